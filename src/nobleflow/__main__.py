@@ -1,0 +1,3 @@
+from nobleflow.cli.main import main
+
+main()

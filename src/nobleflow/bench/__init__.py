@@ -1,0 +1,1 @@
+"""Local clusters, workloads, faults, the history checker and reports."""

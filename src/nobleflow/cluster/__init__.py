@@ -1,0 +1,1 @@
+"""Membership and the links between router processes."""

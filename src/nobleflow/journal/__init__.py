@@ -1,0 +1,1 @@
+"""Replicated segments: consensus, recovery and storage."""

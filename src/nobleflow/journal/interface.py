@@ -1,0 +1,66 @@
+"""What the journal offers to the stream layer, and what it asks of it. Entries and archive items are opaque."""
+
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+SegmentPhase = Literal["unknown", "recovering", "active", "closed", "deleted"]
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    process_id: ProcessId
+    boot_id: int
+
+
+class JournalObserver(Protocol):
+    """The replicated state machine. Its methods may call `write_archive_item` and the journal's getters only."""
+
+    def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
+        """Receive each committed entry once per boot, in order, on every member."""
+
+    def start_leading(self, segment_id: SegmentId) -> None:
+        """This process took the segment over, and every entry of earlier terms has been applied.
+
+        Not called for the term that `open_segment` starts.
+        """
+
+    def stop_leading(self, segment_id: SegmentId) -> None:
+        """Entries that were proposed and not yet applied may or may not commit."""
+
+    def release_segment(self, segment_id: SegmentId) -> None:
+        """The segment is closed or deleted, and no further entry will be applied."""
+
+
+class JournalPort(Protocol):
+    def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
+        """Start a segment that this process leads, at once, in term 1."""
+
+    def propose_entry(self, segment_id: SegmentId, payload: bytes) -> None:
+        """Append an entry. Allowed only between the start of leadership and `stop_leading`."""
+
+    def close_segment(self, segment_id: SegmentId) -> None:
+        """Append the last entry. Each member that applies it makes its archive durable and drops the log."""
+
+    def transfer_leadership(self, segment_id: SegmentId) -> None:
+        """Hand the segment to a caught-up follower, if there is one. Repeat the call until `stop_leading`."""
+
+    def write_archive_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
+        """Store a result of `apply_entry`, the same on every member. It outlives the log by the retention period."""
+
+    def read_archive_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
+        """Return the item, or None if this member does not hold an intact copy."""
+
+    def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
+
+    def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...
+
+    def is_peer_failing(self, process_id: ProcessId) -> bool:
+        """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""
+
+    def is_storage_healthy(self) -> bool:
+        """Return False while the local disk is slow, nearly full or failing."""
+
+    def is_recovered(self) -> bool:
+        """Return whether this process has finished recovering in every segment that it knows to be active."""

@@ -1,0 +1,1 @@
+"""Wallets, reservations and settlements."""

@@ -1,0 +1,1 @@
+"""Authenticated links and TLS, shared by routers and the ledger."""

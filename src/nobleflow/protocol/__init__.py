@@ -1,0 +1,1 @@
+"""Wire messages, identifiers and credentials. Imports no other package of the project."""

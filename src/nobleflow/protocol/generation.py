@@ -1,0 +1,42 @@
+"""What a worker is asked to generate, and the limits on it."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MAX_ANSWER_TOKENS = 131_072
+MAX_TOKEN_TEXT_CHARACTERS = 256
+
+TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
+TokenText = Annotated[str, Meta(max_length=MAX_TOKEN_TEXT_CHARACTERS)]
+
+
+class ChatMessage(Struct, gc=False):
+    role: Literal["system", "user", "assistant"]
+    content: str
+
+
+class GenerationRequest(Struct, omit_defaults=True):
+    """Exactly one of `messages` and `prompt_token_ids` is set. Routers pass it on as opaque MessagePack."""
+
+    messages: list[ChatMessage] | None = None
+    prompt_token_ids: list[TokenId] | None = None
+    ignore_eos: bool = False
+    temperature: float | None = None
+    top_p: float | None = None
+    top_k: int | None = None
+    seed: int | None = None
+    frequency_penalty: float | None = None
+    presence_penalty: float | None = None
+
+
+class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """A pool. It admits only workers that report this name and this hash of weights, tokenizer and template."""
+
+    name: str
+    fingerprint: str
+    context_tokens: Annotated[int, Meta(ge=2)]
+    default_max_tokens: Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)] = 2000
+
+
+SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

@@ -1,0 +1,83 @@
+"""Process ids, segment ids and receipts. A receipt names its segment's members, so no directory is needed."""
+
+import base64
+import hashlib
+import re
+import zlib
+from random import Random
+from typing import NamedTuple
+
+ProcessId = int
+"""CRC-32 of the router id, followed by 8 bits of process index. Stable across restarts."""
+
+SegmentId = bytes
+"""4 bytes of Unix seconds, 8 random bytes and three process ids of 5 bytes, the opener first."""
+
+MAX_PROCESSES_PER_ROUTER = 256
+SEGMENT_ID_BYTES = 27
+MAX_STREAMS_PER_SEGMENT = 1 << 24
+
+_RECEIPT_PREFIX = "nf_"
+_RECEIPT_PATTERN = re.compile(_RECEIPT_PREFIX + "[0-9a-v]{56}")
+_STREAM_KEY_BYTES = SEGMENT_ID_BYTES + 3
+_WALLET_TAG_BYTES = 5
+
+
+class StreamKey(NamedTuple):
+    segment_id: SegmentId
+    stream_index: int
+
+
+def build_process_id(router_id: str, process_index: int) -> ProcessId:
+    return zlib.crc32(router_id.encode()) << 8 | process_index
+
+
+def is_same_router(first_process_id: ProcessId, second_process_id: ProcessId) -> bool:
+    return first_process_id >> 8 == second_process_id >> 8
+
+
+def build_segment_id(member_ids: tuple[ProcessId, ProcessId, ProcessId], unix_time: float, random: Random) -> SegmentId:
+    members = b"".join(member_id.to_bytes(5) for member_id in member_ids)
+    return int(unix_time).to_bytes(4) + random.randbytes(8) + members
+
+
+def get_segment_members(segment_id: SegmentId) -> tuple[ProcessId, ProcessId, ProcessId]:
+    return int.from_bytes(segment_id[12:17]), int.from_bytes(segment_id[17:22]), int.from_bytes(segment_id[22:27])
+
+
+def get_segment_time(segment_id: SegmentId) -> int:
+    """Return the Unix seconds at which the segment was opened."""
+    return int.from_bytes(segment_id[:4])
+
+
+def build_receipt(segment_id: SegmentId, stream_index: int, wallet_id: str) -> str:
+    """Return a receipt. Receipts sort by segment time, and those of one segment are adjacent."""
+    stream_key = segment_id + stream_index.to_bytes(3)
+    return encode_receipt(stream_key + _compute_wallet_tag(stream_key, wallet_id))
+
+
+def encode_receipt(data: bytes) -> str:
+    return _RECEIPT_PREFIX + base64.b32hexencode(data).decode().lower()
+
+
+def decode_receipt(receipt: str) -> bytes:
+    """Return the 35 bytes of `receipt`, or raise ValueError."""
+    if not _RECEIPT_PATTERN.fullmatch(receipt):
+        raise ValueError(f"receipt={receipt[:80]!r} must be 'nf_' and 56 characters from 0-9 and a-v")
+    return int(receipt[len(_RECEIPT_PREFIX) :], 32).to_bytes(_STREAM_KEY_BYTES + _WALLET_TAG_BYTES)
+
+
+def parse_receipt(receipt: str) -> StreamKey:
+    """Return the segment and index that `receipt` names, or raise ValueError."""
+    data = decode_receipt(receipt)
+    return StreamKey(data[:SEGMENT_ID_BYTES], int.from_bytes(data[SEGMENT_ID_BYTES:_STREAM_KEY_BYTES]))
+
+
+def matches_wallet(receipt: str, wallet_id: str) -> bool:
+    """Reject mistyped receipts and those of other wallets without a lookup. The journal makes the final check."""
+    data = decode_receipt(receipt)
+    return data[_STREAM_KEY_BYTES:] == _compute_wallet_tag(data[:_STREAM_KEY_BYTES], wallet_id)
+
+
+def _compute_wallet_tag(stream_key: bytes, wallet_id: str) -> bytes:
+    return hashlib.blake2s(stream_key + wallet_id.encode(), digest_size=_WALLET_TAG_BYTES).digest()

@@ -1,0 +1,91 @@
+"""A stream as its readers see it."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+DoneReason = Literal["stop", "length", "cancelled", "abandoned"]
+InterruptionReason = Literal["no_replacement", "journal_lost"]
+
+
+class NewStream(Struct, kw_only=True, gc=False):
+    """A validated request for a stream."""
+
+    wallet_id: str
+    key_id: str
+    model: str
+    generation_request: bytes
+    """A GenerationRequest in MessagePack."""
+    prompt_token_estimate: int
+    """Exact for prompt_token_ids. For messages, an estimate that is used only for placement."""
+    max_tokens: int
+    is_max_tokens_default: bool = False
+    """The client gave no max_tokens, so the ledger may reserve less."""
+    is_background: bool = False
+    stop: tuple[str, ...] = ()
+    """The stream ends with the token that completes one of these strings."""
+    idempotency_key: str | None = None
+    replaces_idempotency_key: bool = False
+    """Start a new stream and bind the key to it, even if the key is known. See Reserve."""
+    request_hash: bytes = b""
+    attributes: bytes = b""
+    """Opaque data of the API encoding, kept as long as the tokens. It must not hold the prompt."""
+
+
+class StreamInfo(Struct, array_like=True, gc=False):
+    """What is fixed once a stream is accepted."""
+
+    receipt: str
+    wallet_id: str
+    model: str
+    created_at: int
+    max_tokens: int
+    is_background: bool
+    stop: tuple[str, ...]
+    attributes: bytes
+
+
+class TokenRun(Struct, array_like=True, gc=False):
+    """Consecutive tokens, at least one. `offset` is that of the first."""
+
+    offset: int
+    token_ids: list[int]
+    texts: list[str]
+
+
+class StreamEnd(Struct, array_like=True, gc=False):
+    """The end marker, the same for every reader."""
+
+    reason: DoneReason | InterruptionReason
+    token_count: int
+    prompt_token_count: int
+
+    @property
+    def is_interrupted(self) -> bool:
+        return self.reason in ("no_replacement", "journal_lost")
+
+
+class Assignment(Struct, array_like=True, gc=False):
+    epoch: int
+    worker_id: str
+    start_offset: int
+    cause: str
+    """Why the previous worker was replaced; `first` for epoch 1."""
+    assigned_at: float
+
+
+class StreamSummary(Struct, array_like=True, gc=False):
+    """The committed state of a stream, without its prompt and tokens."""
+
+    info: StreamInfo
+    assignments: list[Assignment]
+    token_count: int
+    end: StreamEnd | None
+    is_settled: bool
+
+    def get_payment(self) -> tuple[str | None, int]:
+        """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""
+        if self.end is None or self.end.is_interrupted or not self.assignments:
+            return None, 0
+        last_assignment = self.assignments[-1]
+        return last_assignment.worker_id, self.token_count - last_assignment.start_offset

@@ -1,0 +1,1 @@
+"""One router process, and the supervisor of a machine's processes."""

@@ -1,0 +1,20 @@
+"""What connects the worker pools to the WebSocket endpoint."""
+
+from typing import Protocol
+
+from nobleflow.protocol.worker import RouterFrame, WorkerFrame
+
+
+class WorkerConnection(Protocol):
+    """One authenticated connection. Neither method calls back into the pool."""
+
+    def send_frame(self, frame: RouterFrame) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class WorkerListener(Protocol):
+    def receive_frame(self, frame: WorkerFrame) -> None: ...
+
+    def handle_disconnect(self) -> None:
+        """The connection is gone, for any reason. Idempotent."""

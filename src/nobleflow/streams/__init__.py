@@ -1,0 +1,1 @@
+"""The stream state machine, its leader and its readers."""

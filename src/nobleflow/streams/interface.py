@@ -1,0 +1,57 @@
+"""What the API encodings use to create and read streams."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary, TokenRun
+
+
+class StreamSink(Protocol):
+    """One client response. The calls are: `start`, any tokens and keepalives, then `end`; or `fail` at any point.
+
+    They may come inside the call that created the reader. A sink may pause or close its reader inside them.
+    """
+
+    def start(self, info: StreamInfo) -> None: ...
+
+    def send_tokens(self, run: TokenRun) -> None:
+        """Receive committed tokens, with no gap and no repeat. A backlog comes in runs of bounded length."""
+
+    def send_keepalive(self) -> None: ...
+
+    def end(self, end: StreamEnd) -> None: ...
+
+    def fail(self, error: RequestError) -> None: ...
+
+
+class ReaderControl(Protocol):
+    def pause(self) -> None:
+        """Stop tokens and keepalives while the client's buffer is full. The reader stays attached."""
+
+    def resume(self) -> None: ...
+
+    def close(self) -> None:
+        """The client is gone. Idempotent; the sink gets no further call."""
+
+
+class StreamGateway(Protocol):
+    """`wallet_id` None means that the caller is authorized otherwise: by a resume token or the admin token."""
+
+    def create_stream(self, request: NewStream, sink: StreamSink) -> ReaderControl:
+        """Start a stream, or attach from offset 0 to the one that the idempotency key names."""
+
+    def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
+
+    def query_stream(
+        self,
+        receipt: str,
+        wallet_id: str | None,
+        callback: Callable[[StreamSummary | RequestError, int], None],
+        *,
+        cancels: bool = False,
+    ) -> None:
+        """Call back with the summary and the id of the process that answered, the leader if the stream is open.
+
+        With `cancels`, the answer comes once the stream has ended.
+        """

@@ -1,0 +1,1 @@
+"""The volunteer's agent and its generator back ends."""
