@@ -1,0 +1,16 @@
+"""PostgreSQL parameters for the ledger's workload: one writer, batches of small rows, recent rows updated once."""
+
+PERFORMANCE_PARAMETERS: dict[str, str] = {
+    "shared_buffers": "2GB",
+    "wal_buffers": "64MB",
+    "wal_compression": "lz4",
+    "max_wal_size": "4GB",
+    "checkpoint_timeout": "5min",
+    "random_page_cost": "1.1",
+    "jit": "off",
+    # Allocated inside the main segment, so that a killed server leaves almost nothing in /dev/shm.
+    "min_dynamic_shared_memory": "16MB",
+    "autovacuum_naptime": "10s",
+    "autovacuum_vacuum_cost_limit": "2000",
+    "unix_socket_directories": "",
+}
