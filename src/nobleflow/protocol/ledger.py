@@ -1,36 +1,41 @@
-"""Operations that routers send to the ledger, and their results. Every operation is idempotent."""
+"""Operations that routers and operators send to the ledger, and their results. Every operation is idempotent."""
 
 from collections.abc import Callable
-from typing import Literal, Protocol
+from typing import Annotated, Generic, Literal, Protocol, TypeVar
 
-from msgspec import Struct
+from msgspec import Meta, Raw, Struct
+
+from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
+from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES
+
+MAX_CREDITS = 10**18
+"""Bounds the sum of all deposits, so that no balance or total overflows a signed 64-bit integer."""
+MAX_TOKEN_COUNT = 2**31 - 1
+MAX_BULK_ITEMS = 5000
+IDEMPOTENCY_KEY_LIFETIME_SECONDS = 3600
+"""A key is remembered for at least this long after the request that bound it."""
+
+Identifier = Annotated[str, Meta(pattern=rf"\A{IDENTIFIER_PATTERN.pattern}\Z")]
+IdentifierList = Annotated[list[Identifier], Meta(max_length=MAX_BULK_ITEMS)]
+Receipt = Annotated[str, Meta(pattern=r"\Anf_[0-9a-v]{56}\Z")]
+TokenCount = Annotated[int, Meta(ge=0, le=MAX_TOKEN_COUNT)]
+RequestHash = Annotated[bytes, Meta(max_length=64)]
+ConcurrencyLimit = Annotated[int, Meta(ge=0, le=2**31 - 1)]
+
+ResultT = TypeVar("ResultT", covariant=True)
 
 
 class LedgerMessage(Struct, array_like=True, gc=False):
     pass
 
 
-class Reserve(LedgerMessage, tag="reserve"):
-    """Hold `max_tokens` credits for `receipt`. A repeat gets the first answer, a refusal included."""
-
-    receipt: str
-    wallet_id: str
-    key_id: str
-    max_tokens: int
-    allows_partial: bool
-    """Hold the available balance if that is less than `max_tokens` and at least 1."""
-    idempotency_key: str | None
-    request_hash: bytes
-    replaces_idempotency_key: bool
-    """Reserve even if the key is known, and on success bind the key to `receipt`."""
+class Operation(LedgerMessage, Generic[ResultT]):
+    """Answered with a `ResultT`, or with an `OperationError` that affects no other operation."""
 
 
-class FindIdempotencyKey(LedgerMessage, tag="find_idempotency_key"):
-    """Answered `duplicate`, `idempotency_conflict` or `unknown_key`. It stores nothing."""
-
-    wallet_id: str
-    idempotency_key: str
-    request_hash: bytes
+class OperationError(LedgerMessage, tag="error"):
+    code: Literal["invalid", "not_found", "conflict"]
+    message: str
 
 
 ReserveStatus = Literal[
@@ -42,7 +47,9 @@ ReserveStatus = Literal[
     "unauthorized",
     "too_old",
     "unknown_key",
+    "invalid",
 ]
+"""`unauthorized`: no such wallet, or a revoked key. `too_old`: past the retention period, or a released segment."""
 
 
 class ReserveResult(LedgerMessage, tag="reserve_result"):
@@ -52,16 +59,223 @@ class ReserveResult(LedgerMessage, tag="reserve_result"):
     """Set for `duplicate`."""
 
 
-class Settle(LedgerMessage, tag="settle"):
-    receipt: str
-    token_count: int
-    worker_id: str | None
-    worker_token_count: int
+class Reserve(Operation[ReserveResult], tag="reserve"):
+    """Hold `max_tokens` credits for `receipt`. A repeat gets the first answer, a refusal included."""
+
+    receipt: Receipt
+    wallet_id: Identifier
+    key_id: Identifier
+    max_tokens: Annotated[int, Meta(ge=1, le=MAX_TOKEN_COUNT)]
+    allows_partial: bool
+    """Hold the available balance if that is less than `max_tokens` and at least 1."""
+    idempotency_key: str | None
+    request_hash: RequestHash
+    replaces_idempotency_key: bool
+    """Reserve even if the key is known, and on success bind the key to `receipt`."""
+
+
+class FindIdempotencyKey(Operation[ReserveResult], tag="find_idempotency_key"):
+    """Answered `duplicate`, `idempotency_conflict` or `unknown_key`. It stores nothing."""
+
+    wallet_id: Identifier
+    idempotency_key: str
+    request_hash: RequestHash
 
 
 class SettleResult(LedgerMessage, tag="settle_result"):
     status: Literal["settled", "conflict"]
     """`conflict` is final and raises an alert: the receipt has no such reservation, or other settled values."""
+
+
+class Settle(Operation[SettleResult], tag="settle"):
+    """Charge `token_count`, release the rest of the reservation and pay `worker_token_count` to `worker_id`."""
+
+    receipt: Receipt
+    token_count: TokenCount
+    worker_id: Identifier | None
+    worker_token_count: TokenCount
+
+
+class WalletInfo(LedgerMessage, tag="wallet"):
+    wallet_id: str
+    balance: int
+    reserved: int
+    available: int
+    deposited: int
+    open_reservation_count: int
+    concurrency_limit: int | None
+
+
+class WalletList(LedgerMessage, tag="wallet_list"):
+    wallets: list[WalletInfo | None]
+    """In the order of the ids; None for an unknown wallet."""
+
+
+class GetWallets(Operation[WalletList], tag="get_wallets"):
+    wallet_ids: IdentifierList
+
+
+class CountResult(LedgerMessage, tag="count"):
+    count: int
+    """The rows that this attempt changed; a retry after an unknown outcome may report 0."""
+
+
+class CreateWallets(Operation[CountResult], tag="create_wallets"):
+    """Create each missing wallet with `initial_balance`. An existing wallet is left as it is."""
+
+    wallet_ids: IdentifierList
+    initial_balance: Annotated[int, Meta(ge=0, le=MAX_CREDITS)] = 0
+
+
+class Deposit(Operation[WalletInfo], tag="deposit"):
+    """Add `amount` once per (`wallet_id`, `deposit_id`). A repeat with another amount is a `conflict`."""
+
+    wallet_id: Identifier
+    deposit_id: Identifier
+    amount: Annotated[int, Meta(ge=1, le=MAX_CREDITS)]
+
+
+class SetConcurrencyLimit(Operation[WalletInfo], tag="set_concurrency_limit"):
+    wallet_id: Identifier
+    concurrency_limit: ConcurrencyLimit | None
+    """The most open reservations; None removes the limit."""
+
+
+class ReceiptInfo(LedgerMessage):
+    receipt: str
+    wallet_id: str
+    state: Literal["reserved", "settled"]
+    reserved: int
+    charged: int
+    paid_worker_id: str | None
+    paid_amount: int
+
+
+class ReceiptList(LedgerMessage, tag="receipt_list"):
+    receipts: list[ReceiptInfo | None]
+
+
+class GetReceipts(Operation[ReceiptList], tag="get_receipts"):
+    """Answered in the order of `receipts`, with None for one that is unknown, refused or past retention."""
+
+    receipts: Annotated[list[Receipt], Meta(max_length=MAX_BULK_ITEMS)]
+
+
+class ReceiptPage(LedgerMessage, tag="receipt_page"):
+    receipts: list[ReceiptInfo]
+
+
+class ListReceipts(Operation[ReceiptPage], tag="list_receipts"):
+    """List accepted receipts in descending order, so the newest segment comes first."""
+
+    wallet_id: Identifier | None = None
+    only_open: bool = False
+    before: Receipt | None = None
+    """The last receipt of the previous page."""
+    limit: Annotated[int, Meta(ge=1, le=MAX_BULK_ITEMS)] = 100
+
+
+class EarningsList(LedgerMessage, tag="earnings_list"):
+    earnings: list[int]
+    """In the order of the ids; 0 for a worker that was never paid."""
+
+
+class GetEarnings(Operation[EarningsList], tag="get_earnings"):
+    worker_ids: IdentifierList
+
+
+class RevokeKey(Operation[CountResult], tag="revoke_key"):
+    wallet_id: Identifier
+    key_id: Identifier
+
+
+class RevokeWorker(Operation[CountResult], tag="revoke_worker"):
+    worker_id: Identifier
+
+
+class Revocations(LedgerMessage, tag="revocations"):
+    last_sequence: int
+    keys: list[tuple[str, str]]
+    """Pairs of wallet id and key id."""
+    worker_ids: list[str]
+
+
+class ListRevocations(Operation[Revocations], tag="list_revocations"):
+    """Answered with up to MAX_BULK_ITEMS revocations. A revocation is permanent."""
+
+    after_sequence: Annotated[int, Meta(ge=0, le=2**62)] = 0
+
+
+class ReleaseSegment(Operation[CountResult], tag="release_segment"):
+    """Settle every open reservation of the segment with no charge, and refuse its later reservations."""
+
+    segment_id: Annotated[bytes, Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
+
+
+class AuditReport(LedgerMessage, tag="audit_report"):
+    deposits: int
+    balances: int
+    reserved: int
+    worker_earnings: int
+    operator_revenue: int
+    wallet_count: int
+    open_receipt_count: int
+    settled_receipt_count: int
+    """Without the receipts that were exported and deleted."""
+    violations: list[str]
+    """Empty if the ledger balances."""
+
+
+class Audit(Operation[AuditReport], tag="audit"):
+    """Recompute every balance from deposits and receipts, in one snapshot."""
+
+
+TransactionOperation = (
+    Reserve
+    | FindIdempotencyKey
+    | Settle
+    | GetWallets
+    | CreateWallets
+    | Deposit
+    | SetConcurrencyLimit
+    | GetReceipts
+    | GetEarnings
+    | RevokeKey
+    | RevokeWorker
+    | ReleaseSegment
+)
+ScanOperation = ListReceipts | ListRevocations | Audit
+"""Reads of unbounded duration. Each travels alone in its request and runs beside the writer."""
+
+Result = (
+    OperationError
+    | ReserveResult
+    | SettleResult
+    | WalletInfo
+    | WalletList
+    | CountResult
+    | ReceiptList
+    | ReceiptPage
+    | EarningsList
+    | Revocations
+    | AuditReport
+)
+
+
+class LedgerRequest(LedgerMessage):
+    """One frame from a client. Without operations it asks whether the service can commit."""
+
+    request_id: int
+    operations: list[Raw]
+    """Encoded one by one, so that an invalid operation fails alone."""
+
+
+class LedgerResponse(LedgerMessage):
+    request_id: int
+    results: list[Result] | None
+    """None means "not active": the outcome is unknown and the client repeats the operations, here or elsewhere."""
+    revocation_sequence: int = 0
+    """The number of revocations so far, which tells a client when to send `ListRevocations`."""
 
 
 class LedgerPort(Protocol):
