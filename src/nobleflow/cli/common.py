@@ -1,0 +1,145 @@
+"""Options, output and exit codes that the commands share.
+
+A connection option that is neither given nor in the environment comes from the `cluster.json` of `nobleflow dev`.
+"""
+
+import re
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from enum import IntEnum
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from nobleflow.network.addresses import parse_address
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.secrets_file import read_secrets
+from nobleflow.protocol.credentials import Secrets
+
+DEFAULT_DATA_DIR = Path("nobleflow-data")
+
+_CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029\u202a-\u202e\u2066-\u2069]")
+
+
+class ExitCode(IntEnum):
+    FAILURE = 1
+    INVALID = 2
+    UNREACHABLE = 3
+    UNHEALTHY = 4
+
+
+class CommandError(Exception):
+    """Ends the command with a message on stderr and no traceback."""
+
+    def __init__(self, message: str, exit_code: ExitCode = ExitCode.FAILURE) -> None:
+        super().__init__(message)
+        self.exit_code = exit_code
+
+
+def _declare_option(name: str, help_text: str) -> Any:
+    return typer.Option(f"--{name}", envvar=f"NOBLEFLOW_{name.upper().replace('-', '_')}", help=help_text)
+
+
+DataDirOption = Annotated[
+    Path, _declare_option("data-dir", "A directory of `nobleflow dev`; its cluster.json supplies missing options.")
+]
+SecretsFileOption = Annotated[Path | None, _declare_option("secrets-file", "The cluster's secrets file.")]
+LedgerAddressesOption = Annotated[
+    str | None, _declare_option("ledger-addresses", "host:port of each ledger service, separated by commas.")
+]
+RouterUrlOption = Annotated[str | None, _declare_option("router-url", "URLs of routers, separated by commas.")]
+AdminTokenOption = Annotated[str | None, _declare_option("admin-token", "Default: the one in the secrets file.")]
+ApiKeyOption = Annotated[str | None, _declare_option("api-key", "An API key from `nobleflow key create`.")]
+TlsCertFileOption = Annotated[Path | None, _declare_option("tls-cert-file", "This node's PEM certificate chain.")]
+TlsKeyFileOption = Annotated[Path | None, _declare_option("tls-key-file", "The PEM private key of the certificate.")]
+TlsCaFileOption = Annotated[Path | None, _declare_option("tls-ca-file", "PEM authorities that sign the nodes.")]
+AllowPlaintextOption = Annotated[bool, _declare_option("allow-plaintext", "Allow links without TLS outside loopback.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON with stable field names.")]
+ForceOption = Annotated[bool, typer.Option("--force", help="Do not ask for confirmation.")]
+
+
+def read_cluster_field(data_dir: Path, field: str, option_name: str) -> Any:
+    """Return `field` of the local cluster's description, which stands in for the missing option `option_name`."""
+    path = data_dir / "cluster.json"
+    try:
+        return msgspec.json.decode(path.read_bytes())[field]
+    except (OSError, msgspec.DecodeError, KeyError, TypeError) as error:
+        raise ConfigError(
+            f"give --{option_name}, or the --data-dir of a running `nobleflow dev` ({path} has no {field!r})"
+        ) from error
+
+
+def resolve_secrets(secrets_file: Path | None, data_dir: Path) -> Secrets:
+    return read_secrets(secrets_file or Path(read_cluster_field(data_dir, "secrets_file", "secrets-file")))
+
+
+def resolve_ledger_addresses(ledger_addresses: str | None, data_dir: Path) -> list[str]:
+    if not ledger_addresses:
+        return [node["address"] for node in read_cluster_field(data_dir, "ledger", "ledger-addresses")]
+    addresses = split_list(ledger_addresses)
+    for address in addresses:
+        parse_address(address)
+    return addresses
+
+
+def resolve_router_urls(router_url: str | None, data_dir: Path) -> list[str]:
+    if not router_url:
+        return [router["url"] for router in read_cluster_field(data_dir, "routers", "router-url")]
+    urls = [url.rstrip("/") for url in split_list(router_url)]
+    if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+        raise ConfigError(f"each URL of {router_url=} must start with http:// or https://")
+    return urls
+
+
+def resolve_admin_token(admin_token: str | None, secrets_file: Path | None, data_dir: Path) -> str:
+    if admin_token:
+        return admin_token
+    if secrets_file:
+        return read_secrets(secrets_file).admin_tokens[0]
+    return str(read_cluster_field(data_dir, "admin_token", "admin-token"))
+
+
+def resolve_api_key(api_key: str | None, data_dir: Path) -> str:
+    return api_key or str(read_cluster_field(data_dir, "api_key", "api-key"))
+
+
+def split_list(text: str) -> list[str]:
+    return [item.strip() for item in text.split(",") if item.strip()]
+
+
+def escape_control_characters(text: str, *, keep: str = "") -> str:
+    """Return `text` with terminal control characters, except those in `keep`, written as escape sequences."""
+    return _CONTROL_CHARACTERS.sub(
+        lambda match: match[0] if match[0] in keep else match[0].encode("unicode_escape").decode(), text
+    )
+
+
+def print_error(message: str) -> None:
+    print(f"error: {escape_control_characters(message)}", file=sys.stderr)
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns. Cells are never truncated or wrapped, so receipts and keys can be copied."""
+    _print_columns([[header.upper() for header in headers], *rows])
+
+
+def print_record(record: msgspec.Struct | Mapping[str, object], *, as_json: bool) -> None:
+    """Print one object: as JSON, or as one line for each field."""
+    if as_json:
+        print_json(record)
+    else:
+        fields = msgspec.structs.asdict(record) if isinstance(record, msgspec.Struct) else record
+        _print_columns(list(fields.items()))
+
+
+def _print_columns(rows: Sequence[Sequence[object]]) -> None:
+    cells = [["-" if value is None else escape_control_characters(str(value)) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())

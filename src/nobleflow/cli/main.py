@@ -1,0 +1,38 @@
+"""The `nobleflow` command. Only the module of the requested command is imported, which keeps start-up quick."""
+
+import importlib
+import sys
+from collections.abc import Iterable
+
+import typer
+
+from nobleflow.cli.common import CommandError, ExitCode, print_error
+from nobleflow.network.errors import ConfigError
+
+# Each module of this package defines `app = typer.Typer()` with these top-level commands and groups.
+MODULE_COMMANDS: dict[str, tuple[str, ...]] = {}
+
+
+def build_app(module_names: Iterable[str] = MODULE_COMMANDS) -> typer.Typer:
+    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+    @app.callback()
+    def describe_product() -> None:
+        """A streaming router that continues an answer at the next token when its worker vanishes, and bills once."""
+
+    for module_name in module_names:
+        app.add_typer(importlib.import_module(f"nobleflow.cli.{module_name}").app)
+    return app
+
+
+def main() -> None:
+    command = sys.argv[1] if len(sys.argv) > 1 else ""
+    module_names = [name for name, commands in MODULE_COMMANDS.items() if command in commands]
+    try:
+        build_app(module_names or MODULE_COMMANDS)(prog_name="nobleflow")
+    except ConfigError as error:
+        print_error(str(error))
+        sys.exit(ExitCode.INVALID)
+    except CommandError as error:
+        print_error(str(error))
+        sys.exit(error.exit_code)

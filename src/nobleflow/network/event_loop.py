@@ -1,0 +1,39 @@
+"""The event loop of every command, and the process settings of servers."""
+
+import asyncio
+import ctypes
+import gc
+import resource
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import aiofastnet
+import uvloop
+
+from nobleflow.network.errors import ConfigError
+
+Result = TypeVar("Result")
+
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+
+
+def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:
+    """Run `main` on uvloop with aiofastnet's transports, which keep accepting connections when saturated."""
+    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(uvloop.new_event_loop)) as runner:
+        return runner.run(main)
+
+
+def configure_server_process() -> None:
+    """Prepare this Linux process for many connections. Call it after the imports."""
+    if not __debug__:
+        raise ConfigError("python -O and PYTHONOPTIMIZE remove the invariant assertions; start the server without them")
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    # aiofastnet allocates 256 KiB for each read. Above glibc's default thresholds, each would cost system calls.
+    libc = ctypes.CDLL(None)
+    libc.mallopt(_M_MMAP_THRESHOLD, 4 << 20)
+    libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(20_000, 5, 100)

@@ -1,0 +1,219 @@
+"""A TCP link between two nodes that carries length-prefixed frames, after both proved a cluster secret.
+
+The handshake is three frames: the server's nonce; the client's nonce with one proof for each of its secrets; the
+server's proof. The link opens if the two lists of secrets intersect. Only TLS protects the frames that follow.
+"""
+
+import asyncio
+import hmac
+import logging
+import os
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol, cast
+
+from nobleflow.network.addresses import parse_address
+from nobleflow.protocol.credentials import Secrets
+
+CONNECT_TIMEOUT_SECONDS = 1.0
+"""Ends an attempt before the kernel's SYN backoff grows, so that a healed partition is noticed at once."""
+HANDSHAKE_TIMEOUT_SECONDS = 5.0
+UNACKNOWLEDGED_TIMEOUT_SECONDS = 3
+"""TCP_USER_TIMEOUT. Without it, retransmissions back off to minutes during a partition."""
+
+_MAX_HANDSHAKE_FRAME_BYTES = 1024
+_NONCE_BYTES = 32
+_PROOF_BYTES = 32
+_HEADER = struct.Struct(">I")
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class LinkOptions:
+    service: str
+    """The name and version of the protocol, such as `ledger/1`. Both sides must use the same."""
+    secrets: Secrets
+    tls_context: ssl.SSLContext | None = None
+    """A server context for `serve_links`, a client context for `connect_link`."""
+    max_frame_bytes: int = 64 << 20
+    max_write_buffer_bytes: int = 64 << 20
+
+
+class LinkHandler(Protocol):
+    def receive_frame(self, payload: bytes) -> None:
+        """Call `Link.abort` if `payload` is invalid."""
+
+    def handle_close(self) -> None:
+        """Called once, for any reason, and never inside a method of the link."""
+
+
+HandlerFactory = Callable[["Link"], LinkHandler]
+"""Called when the handshake completes. It may send frames."""
+
+
+class Link(asyncio.Protocol):
+    def __init__(self, options: LinkOptions, create_handler: HandlerFactory, *, is_server: bool) -> None:
+        self._options = options
+        self._create_handler = create_handler
+        self._handler: LinkHandler | None = None
+        self._receive_frame: Callable[[bytes], None] = self._check_client if is_server else self._answer_challenge
+        self._is_server = is_server
+        self._nonces = os.urandom(_NONCE_BYTES)
+        self._max_frame_bytes = _MAX_HANDSHAKE_FRAME_BYTES
+        self._partial_chunks: list[bytes] = []
+        self._missing_byte_count = 0
+        self._is_closing = False
+        self._handshake_finished = asyncio.Event()
+
+    def send_frame(self, payload: bytes | bytearray) -> None:
+        """Send `payload`, unless the link is closed. A receiver that leaves the write buffer full loses the link."""
+        if not self._is_closing:
+            self._transport.write(_HEADER.pack(len(payload)) + payload)
+
+    def get_write_buffer_size(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def close(self) -> None:
+        """Close after the buffered frames are sent. No further frame is received."""
+        self._is_closing = True
+        self._transport.close()
+
+    def abort(self, reason: str) -> None:
+        if not self._is_closing:
+            logger.warning(
+                "link aborted", extra={"service": self._options.service, "address": self._address, "reason": reason}
+            )
+        self._is_closing = True
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(self._options.max_write_buffer_bytes)
+        self._address = transport.get_extra_info("peername")
+        set_tcp_timeout(transport.get_extra_info("socket"), UNACKNOWLEDGED_TIMEOUT_SECONDS)
+        self._handshake_timer = asyncio.get_running_loop().call_later(
+            HANDSHAKE_TIMEOUT_SECONDS, self.abort, f"no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s"
+        )
+        if self._is_server:
+            self.send_frame(self._nonces)
+
+    def pause_writing(self) -> None:
+        self.abort(f"write buffer exceeds max_write_buffer_bytes={self._options.max_write_buffer_bytes}")
+
+    def data_received(self, data: bytes) -> None:
+        if self._partial_chunks:
+            # The chunks of a large frame are joined once, which keeps the cost linear in its size.
+            self._partial_chunks.append(data)
+            self._missing_byte_count -= len(data)
+            if self._missing_byte_count > 0:
+                return
+            data = b"".join(self._partial_chunks)
+            self._partial_chunks.clear()
+        start, size = 0, len(data)
+        while start < size and not self._is_closing:
+            end = payload_start = start + _HEADER.size
+            if end <= size:
+                (frame_bytes,) = _HEADER.unpack_from(data, start)
+                if frame_bytes > self._max_frame_bytes:
+                    self.abort(f"{frame_bytes=} exceeds max_frame_bytes={self._max_frame_bytes}")
+                    return
+                end += frame_bytes
+            if end > size:
+                self._partial_chunks.append(data[start:])
+                self._missing_byte_count = end - size
+                return
+            self._receive_frame(data[payload_start:end])
+            start = end
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._is_closing = True
+        self._handshake_timer.cancel()
+        self._handshake_finished.set()
+        if self._handler is not None:
+            self._handler.handle_close()
+
+    async def wait_until_open(self) -> None:
+        await self._handshake_finished.wait()
+        if self._handler is None:
+            raise ConnectionResetError(
+                f"the {self._options.service} handshake failed; check that the secrets and TLS settings match"
+            )
+
+    def _answer_challenge(self, server_nonce: bytes) -> None:
+        client_nonce = self._nonces
+        self._nonces = server_nonce + client_nonce
+        self._receive_frame = self._check_server
+        proofs = [self._compute_proof(secret, "client") for secret in self._options.secrets.cluster_secrets]
+        self.send_frame(client_nonce + b"".join(proofs))
+
+    def _check_client(self, frame: bytes) -> None:
+        self._nonces += frame[:_NONCE_BYTES]
+        for start in range(_NONCE_BYTES, len(frame), _PROOF_BYTES):
+            if secret := self._find_secret(frame[start : start + _PROOF_BYTES], "client"):
+                self.send_frame(self._compute_proof(secret, "server"))
+                self._open()
+                return
+        self.abort("the client proved no cluster secret")
+
+    def _check_server(self, proof: bytes) -> None:
+        if self._find_secret(proof, "server"):
+            self._open()
+        else:
+            self.abort("the server proved no cluster secret")
+
+    def _find_secret(self, proof: bytes, role: str) -> str | None:
+        for secret in self._options.secrets.cluster_secrets:
+            if hmac.compare_digest(proof, self._compute_proof(secret, role)):
+                return secret
+        return None
+
+    def _compute_proof(self, secret: str, role: str) -> bytes:
+        return hmac.digest(secret.encode(), f"{self._options.service} {role} ".encode() + self._nonces, "sha256")
+
+    def _open(self) -> None:
+        self._handshake_timer.cancel()
+        self._max_frame_bytes = self._options.max_frame_bytes
+        self._handler = self._create_handler(self)
+        self._receive_frame = self._handler.receive_frame
+        self._handshake_finished.set()
+
+
+def set_tcp_timeout(tcp_socket: socket.socket, timeout_seconds: int) -> None:
+    """Reset the connection once the other machine has acknowledged nothing for `timeout_seconds`, even if idle."""
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_seconds * 1000)
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, timeout_seconds)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+
+
+async def serve_links(host: str, port: int, options: LinkOptions, create_handler: HandlerFactory) -> asyncio.Server:
+    """Listen for links. Closing the returned server leaves its links open."""
+    return await asyncio.get_running_loop().create_server(
+        lambda: Link(options, create_handler, is_server=True),
+        host,
+        port,
+        backlog=1024,
+        ssl=options.tls_context,
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else None,
+    )
+
+
+async def connect_link(address: str, options: LinkOptions, create_handler: HandlerFactory) -> Link:
+    """Return an authenticated link to `address`, or raise OSError, which includes TimeoutError."""
+    loop = asyncio.get_running_loop()
+    host, port = parse_address(address)
+    timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else CONNECT_TIMEOUT_SECONDS
+    async with asyncio.timeout(timeout_seconds):
+        _, link = await loop.create_connection(
+            lambda: Link(options, create_handler, is_server=False), host, port, ssl=options.tls_context
+        )
+    try:
+        await link.wait_until_open()
+    except asyncio.CancelledError:
+        link.close()
+        raise
+    return link

@@ -1,0 +1,37 @@
+"""TLS contexts, and the rule that plaintext outside loopback needs an explicit flag."""
+
+import ssl
+from pathlib import Path
+
+from nobleflow.network.addresses import is_loopback
+from nobleflow.network.errors import ConfigError
+
+
+def create_server_context(cert_file: str | Path | None, key_file: str | Path | None) -> ssl.SSLContext | None:
+    """Return None, meaning plaintext, if neither file is given."""
+    if not cert_file and not key_file:
+        return None
+    if not cert_file or not key_file:
+        raise ConfigError(f"tls_cert_file={cert_file!r} and tls_key_file={key_file!r} must be set together")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(cert_file, key_file)
+    except OSError as error:
+        raise ConfigError(f"cannot load tls_cert_file={cert_file} with tls_key_file={key_file}: {error}") from error
+    return context
+
+
+def create_client_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    """Verify servers and their host names against `ca_file`, or against the system's authorities if None."""
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise ConfigError(f"cannot load tls_ca_file={ca_file}: {error}") from error
+
+
+def require_tls_outside_loopback(host: str, *, has_tls: bool, allow_plaintext: bool) -> None:
+    if not (has_tls or allow_plaintext or is_loopback(host)):
+        raise ConfigError(
+            f"{host=} is not a loopback address, so it needs TLS (--tls-cert-file, --tls-key-file, --tls-ca-file) "
+            "or, on a trusted network, --allow-plaintext"
+        )
