@@ -1,0 +1,222 @@
+"""The WebSocket endpoint of the workers. They are untrusted: whatever one sends costs only its own connection."""
+
+import asyncio
+import logging
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+
+import msgspec
+from picows import (
+    WSCloseCode,
+    WSFrame,
+    WSListener,
+    WSMsgType,
+    WSTransport,
+    WSUpgradeRequest,
+    WSUpgradeResponse,
+    WSUpgradeResponseWithListener,
+    ws_create_server,
+)
+
+from nobleflow.protocol.credentials import Secrets, verify_worker_credential
+from nobleflow.protocol.worker import (
+    MAX_ROUTER_FRAME_BYTES,
+    MAX_WORKER_FRAME_BYTES,
+    WORKER_PATH,
+    Hello,
+    Rejected,
+    RouterFrame,
+    WorkerFrame,
+    decode_worker_frame,
+    encode_frame,
+)
+from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
+
+HANDSHAKE_TIMEOUT_SECONDS = 5.0
+"""Applies to each of the TLS handshake, the upgrade request and the Hello frame."""
+CLOSE_TIMEOUT_SECONDS = 1.0
+MAX_WRITE_BUFFER_BYTES = 2 * MAX_ROUTER_FRAME_BYTES
+MAX_FRAMES_PER_SECOND = 2000
+"""Each KiB of payload counts as one more frame."""
+MAX_BURST_FRAMES = 8000
+
+_BINARY = WSMsgType.BINARY
+
+AttachWorker = Callable[[str, WorkerConnection], WorkerListener]
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerEndpoint:
+    def __init__(self, *, secrets: Secrets, attach_worker: AttachWorker, max_connections: int) -> None:
+        self.attach_worker = attach_worker
+        self.connection_count = 0
+        self.rejection_count = 0
+        self._secrets = secrets
+        self._max_connections = max_connections
+
+    async def start_server(self, listening_socket: socket.socket, tls_context: ssl.SSLContext | None) -> asyncio.Server:
+        # picows logs several lines for each connection, and an error for each invalid frame.
+        logging.getLogger("picows.server").setLevel(logging.CRITICAL)
+        return await ws_create_server(
+            self._route_request,
+            sock=listening_socket,
+            backlog=4096,
+            ssl=tls_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if tls_context else None,
+            websocket_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            max_frame_size=MAX_WORKER_FRAME_BYTES,
+            read_buffer_init_size=4096,
+            enable_auto_pong=False,  # Pings must count toward the frame rate.
+        )
+
+    def _route_request(self, request: WSUpgradeRequest) -> WSListener | WSUpgradeResponseWithListener:
+        if request.path != WORKER_PATH.encode():
+            return _build_refusal(HTTPStatus.NOT_FOUND, f"workers connect to {WORKER_PATH}")
+        scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
+        worker_id = verify_worker_credential(self._secrets, credential) if scheme.lower() == "bearer" else None
+        if worker_id is None:
+            return _build_refusal(HTTPStatus.UNAUTHORIZED, "the Authorization header must be 'Bearer <credential>'")
+        if self.connection_count >= self._max_connections:
+            return _build_refusal(HTTPStatus.SERVICE_UNAVAILABLE, f"max_worker_connections={self._max_connections}")
+        return _WorkerSocket(self, worker_id)
+
+
+def _build_refusal(status: HTTPStatus, message: str) -> WSUpgradeResponseWithListener:
+    return WSUpgradeResponseWithListener(WSUpgradeResponse.create_error_response(status, message.encode()), None)
+
+
+class _WorkerSocket(WSListener):
+    """Implements WorkerConnection. The pool learns of the connection when its Hello arrives."""
+
+    _timer: asyncio.TimerHandle
+
+    def __init__(self, endpoint: WorkerEndpoint, worker_id: str) -> None:
+        self._endpoint = endpoint
+        self._worker_id = worker_id
+        self._listener: WorkerListener | None = None
+        self._receive_frame: Callable[[WorkerFrame], None] = self._receive_hello
+        self._fragments: bytearray | None = None
+        self._frame_budget = MAX_BURST_FRAMES
+        self._refill_time = time.monotonic()
+        self._is_closed = False
+
+    def send_frame(self, frame: RouterFrame) -> None:
+        if not self._is_closed:
+            self._transport.send(_BINARY, encode_frame(frame))
+
+    def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._transport.send_close(WSCloseCode.OK)
+        self._transport.disconnect()
+        # A graceful close waits for the write buffer, which a worker that does not read never empties.
+        self._timer.cancel()
+        self._timer = self._loop.call_later(CLOSE_TIMEOUT_SECONDS, self._transport.underlying_transport.abort)
+        self._loop.call_soon(self._detach_listener)
+
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        self._transport = transport
+        self._loop = asyncio.get_running_loop()
+        self._endpoint.connection_count += 1
+        self._timer = self._loop.call_later(
+            HANDSHAKE_TIMEOUT_SECONDS, self._reject, f"no Hello within {HANDSHAKE_TIMEOUT_SECONDS} s"
+        )
+        transport.underlying_transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        # The hottest path of a router. The clock is read only when the budget is spent.
+        self._frame_budget -= 1 + (frame.payload_size >> 10)
+        if self._frame_budget < 0:
+            self._refill_budget()
+        if self._is_closed:
+            return
+        payload: memoryview | bytearray | None
+        if frame.msg_type == _BINARY and frame.fin and self._fragments is None:
+            payload = frame.get_payload_as_memoryview()
+        elif (payload := self._receive_other_frame(frame)) is None:
+            return
+        try:
+            worker_frame = decode_worker_frame(payload)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            self._reject(f"invalid frame: {str(error)[:200]}")
+            return
+        try:
+            self._receive_frame(worker_frame)
+        except Exception as error:
+            # picows would swallow the exception; the loop's handler decides whether the process must stop.
+            self._loop.call_exception_handler({"message": "worker frame failed", "exception": error})
+            self.close()
+
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        self._is_closed = True
+        self._endpoint.connection_count -= 1
+        self._timer.cancel()
+        self._loop.call_soon(self._detach_listener)
+
+    def pause_writing(self) -> None:
+        self._is_closed = True
+        self._record_rejection(f"more than {MAX_WRITE_BUFFER_BYTES} bytes are unread")
+        self._transport.underlying_transport.abort()
+
+    def _receive_hello(self, frame: WorkerFrame) -> None:
+        if not isinstance(frame, Hello):
+            self._reject(f"the first frame must be Hello, not {type(frame).__name__}")
+            return
+        self._timer.cancel()
+        self._listener = self._endpoint.attach_worker(self._worker_id, self)
+        self._receive_frame = self._listener.receive_frame
+        self._receive_frame(frame)
+
+    def _receive_other_frame(self, frame: WSFrame) -> bytearray | None:
+        """Handle a control frame or a fragment. Return the message that it completes, if any."""
+        is_first_fragment = frame.msg_type == _BINARY and self._fragments is None
+        if is_first_fragment:
+            self._fragments = bytearray(frame.get_payload_as_memoryview())
+        elif frame.msg_type == WSMsgType.CONTINUATION and self._fragments is not None:
+            self._fragments += frame.get_payload_as_memoryview()
+            if len(self._fragments) > MAX_WORKER_FRAME_BYTES:
+                self._reject(f"a message exceeds {MAX_WORKER_FRAME_BYTES} bytes")
+            elif frame.fin:
+                message, self._fragments = self._fragments, None
+                return message
+        elif frame.msg_type == WSMsgType.PING:
+            self._transport.send_pong(frame.get_payload_as_bytes())
+        elif frame.msg_type == WSMsgType.CLOSE:
+            self.close()
+        elif frame.msg_type != WSMsgType.PONG:
+            self._reject(f"unexpected WebSocket frame of type {WSMsgType(frame.msg_type).name}")
+        return None
+
+    def _refill_budget(self) -> None:
+        now = time.monotonic()
+        earned_frames = min(int((now - self._refill_time) * MAX_FRAMES_PER_SECOND), MAX_BURST_FRAMES)
+        self._refill_time = now
+        self._frame_budget += earned_frames
+        if self._frame_budget < 0:
+            self._reject(f"more than {MAX_FRAMES_PER_SECOND} frames or KiB per second")
+
+    def _reject(self, reason: str) -> None:
+        if not self._is_closed:
+            self._record_rejection(reason)
+            self.send_frame(Rejected(reason, is_permanent=False))
+            self.close()
+
+    def _record_rejection(self, reason: str) -> None:
+        self._endpoint.rejection_count += 1
+        logger.warning("worker connection rejected", extra={"worker_id": self._worker_id, "reason": reason})
+
+    def _detach_listener(self) -> None:
+        listener, self._listener = self._listener, None
+        # Dropping the bound method breaks the reference cycles, so that no garbage collection is needed.
+        self._receive_frame = _ignore_frame
+        if listener is not None:
+            listener.handle_disconnect()
+
+
+def _ignore_frame(frame: WorkerFrame) -> None:
+    pass

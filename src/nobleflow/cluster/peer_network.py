@@ -1,0 +1,187 @@
+"""Links to other router processes: opened on demand, addressed by process id, and closed when idle.
+
+A process sends only on links that it opened, and only the opener closes an idle link. Any other close therefore
+means that the peer is gone.
+"""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any, Protocol
+
+import msgspec
+
+from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.messages import MemberRecord
+from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
+from nobleflow.protocol.identifiers import ProcessId
+
+PEER_SERVICE = "peer/1"
+IDLE_TIMEOUT_SECONDS = 10.0
+RECONNECT_DELAY_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class LinkHello(msgspec.Struct, array_like=True):
+    """The first frame of a link. The only frame in the other direction is the reason for a refusal."""
+
+    sender: MemberRecord
+    receiver_id: ProcessId | None
+    """Guards against an address that now belongs to another process. None in an introduction."""
+
+
+class PeerObserver(Protocol):
+    def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
+        """Raise msgspec.DecodeError if `payload` is invalid."""
+
+    def handle_link_reset(self, process_id: ProcessId) -> None: ...
+
+
+class PeerNetwork:
+    def __init__(
+        self,
+        *,
+        process_id: ProcessId,
+        membership: Membership,
+        observer: PeerObserver,
+        server_options: LinkOptions,
+        client_options: LinkOptions,
+    ) -> None:
+        self.process_id = process_id
+        self.membership = membership
+        self.observer = observer
+        self._server_options = server_options
+        self._client_options = client_options
+        self._outbound_links: dict[ProcessId, _OutboundLink] = {}
+        self._introduction_addresses: set[str] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def start_server(self, host: str, port: int) -> asyncio.Server:
+        return await serve_links(host, port, self._server_options, lambda link: _InboundLink(self, link))
+
+    def send_frame(self, process_id: ProcessId, payload: bytes) -> None:
+        """Send `payload` in order, at most once. It is dropped if the process is unknown or unreachable."""
+        outbound = self._outbound_links.get(process_id)
+        if outbound is None:
+            if (peer := self.membership.get_peer(process_id)) is None:
+                return
+            outbound = self._outbound_links[process_id] = _OutboundLink(self, process_id, self._client_options)
+            self._start_task(self._maintain_link(process_id, peer.info.peer_address, outbound))
+        outbound.send_frame(payload)
+
+    def introduce_to(self, address: str) -> None:
+        if address not in self._introduction_addresses:
+            self._introduction_addresses.add(address)
+            self._start_task(self._send_introduction(address))
+
+    def get_link_count(self) -> int:
+        return len(self._outbound_links)
+
+    async def _maintain_link(self, process_id: ProcessId, address: str, outbound: "_OutboundLink") -> None:
+        with suppress(OSError):
+            await outbound.connect(address)
+            while not await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS):
+                if not outbound.was_used:
+                    del self._outbound_links[process_id]
+                    outbound.close()
+                    return
+                outbound.was_used = False
+        outbound.close()
+        asyncio.get_running_loop().call_soon(self.observer.handle_link_reset, process_id)
+        # Frames are dropped during the delay, which limits the rate of attempts.
+        await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+        del self._outbound_links[process_id]
+
+    async def _send_introduction(self, address: str) -> None:
+        outbound = _OutboundLink(self, None, self._client_options)
+        try:
+            await outbound.connect(address)
+            await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS)
+        except (ConnectionRefusedError, TimeoutError):
+            pass
+        except OSError as error:
+            outbound.refusal = str(error)
+        outbound.close()
+        if outbound.refusal:
+            logger.warning("cannot join peer", extra={"peer_address": address, "reason": outbound.refusal})
+            await asyncio.sleep(1.0)
+        self._introduction_addresses.remove(address)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+
+class _OutboundLink:
+    def __init__(self, network: PeerNetwork, receiver_id: ProcessId | None, options: LinkOptions) -> None:
+        self.was_used = False
+        self.refusal = ""
+        self._network = network
+        self._receiver_id = receiver_id
+        self._options = options
+        self._link: Link | None = None
+        self._pending_frames: list[bytes] = []
+        self._pending_byte_count = 0
+        self._closed = asyncio.Event()
+
+    async def connect(self, address: str) -> None:
+        self._link = await connect_link(address, self._options, lambda _: self)
+        hello = LinkHello(self._network.membership.get_own_record(), self._receiver_id)
+        for frame in (msgspec.msgpack.encode(hello), *self._pending_frames):
+            self._link.send_frame(frame)
+        self._pending_frames.clear()
+
+    def send_frame(self, payload: bytes) -> None:
+        self.was_used = True
+        if self._link is not None:
+            self._link.send_frame(payload)
+        elif self._pending_byte_count < self._options.max_write_buffer_bytes:
+            self._pending_frames.append(payload)
+            self._pending_byte_count += len(payload)
+
+    async def wait_for_close(self, timeout_seconds: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._closed.wait()
+        return self._closed.is_set()
+
+    def close(self) -> None:
+        if self._link is not None:
+            self._link.close()
+
+    def receive_frame(self, payload: bytes) -> None:
+        self.refusal = payload.decode(errors="replace")
+
+    def handle_close(self) -> None:
+        self._closed.set()
+
+
+class _InboundLink:
+    def __init__(self, network: PeerNetwork, link: Link) -> None:
+        self._network = network
+        self._link = link
+        self._sender: ProcessId | None = None
+
+    def receive_frame(self, payload: bytes) -> None:
+        try:
+            if self._sender is None:
+                self._receive_hello(msgspec.msgpack.decode(payload, type=LinkHello))
+            else:
+                self._network.observer.receive_frame(self._sender, payload)
+        except msgspec.DecodeError as error:
+            self._link.abort(f"invalid frame: {error}")
+
+    def _receive_hello(self, hello: LinkHello) -> None:
+        refusal = self._network.membership.admit_member(hello.sender)
+        if refusal is None and hello.receiver_id == self._network.process_id:
+            self._sender = hello.sender.info.process_id
+            return
+        if refusal is not None:
+            self._link.send_frame(refusal.encode())
+        self._link.close()
+
+    def handle_close(self) -> None:
+        pass
