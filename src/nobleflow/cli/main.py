@@ -10,7 +10,9 @@ from nobleflow.cli.common import CommandError, ExitCode, print_error
 from nobleflow.network.errors import ConfigError
 
 # Each module of this package defines `app = typer.Typer()` with these top-level commands and groups.
-MODULE_COMMANDS: dict[str, tuple[str, ...]] = {}
+MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
+    "worker": ("worker",),
+}
 
 
 def build_app(module_names: Iterable[str] = MODULE_COMMANDS) -> typer.Typer:

@@ -1,0 +1,223 @@
+"""The worker's side of the protocol: it owns the jobs and joins a generator to a router link. Sans-I/O."""
+
+from collections.abc import Sequence
+from random import Random
+
+import msgspec
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, GenerationRequest
+from nobleflow.protocol.worker import (
+    MAX_JOBS,
+    PROTOCOL_VERSION,
+    Accepted,
+    Assign,
+    ClaimResult,
+    Hello,
+    Notice,
+    Ping,
+    Prepare,
+    Refused,
+    RouterFrame,
+    Stop,
+    Welcome,
+)
+from nobleflow.worker.claims import ClaimTracker
+from nobleflow.worker.interface import Dialer, Generator, RefusalReason, Timer, Timers, WorkerObserver
+from nobleflow.worker.job import Job
+from nobleflow.worker.link import RouterLink
+from nobleflow.worker.reports import Reporter
+from nobleflow.worker.routers import RouterDirectory
+
+UNASSIGNED_JOB_TIMEOUT_SECONDS = 5.0
+"""How long a job without an epoch keeps its slot while the worker has no connection."""
+
+_decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
+
+
+class WorkerAgent:
+    def __init__(
+        self,
+        generator: Generator,
+        *,
+        router_urls: Sequence[str],
+        uses_discovery: bool = True,
+        dialer: Dialer,
+        clock: Clock,
+        timers: Timers,
+        random: Random,
+        observer: WorkerObserver | None = None,
+    ) -> None:
+        """Without `uses_discovery` the agent dials only `router_urls`, as it must behind a load balancer."""
+        self.jobs: dict[str, Job] = {}
+        self.is_departing = False
+        self._generator = generator
+        self._timers = timers
+        self._observer = observer or WorkerObserver()
+        directory = RouterDirectory(router_urls, uses_discovery=uses_discovery, random=random)
+        self._link = RouterLink(self, directory, dialer=dialer, clock=clock, timers=timers, random=random)
+        self._reporter = Reporter(self.jobs, generator, self._link, clock=clock, timers=timers)
+        self._claims = ClaimTracker(self._link.send, clock=clock, timers=timers, observer=self._observer)
+        self._expiry_timer: Timer | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        return self._link.is_connected
+
+    @property
+    def open_claim_count(self) -> int:
+        return len(self._claims)
+
+    @property
+    def used_slot_count(self) -> int:
+        return sum(job.finish_reason is None for job in self.jobs.values())
+
+    def start(self) -> None:
+        self._generator.start(self)
+        self._link.start()
+
+    def give_notice(self) -> None:
+        """Refuse new jobs and ask the routers to move the current ones. The caller closes the agent later."""
+        self.is_departing = True
+        self._link.send(Notice())
+
+    def close(self) -> None:
+        """Leave at once and delete all jobs."""
+        self._link.close()
+        for job in list(self.jobs.values()):
+            self._remove_job(job)
+        self._reporter.close()
+        self._claims.close()
+        self._cancel_expiry()
+
+    # GeneratorListener
+
+    def handle_job_accepted(self, job: Job) -> None:
+        self._link.send(Accepted(job.receipt, job.prompt_token_count))
+
+    def handle_job_failed(self, job: Job, reason: RefusalReason) -> None:
+        self._link.send(Refused(job.receipt, reason))
+        self._remove_job(job)
+
+    def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
+        self._reporter.handle_step(has_tokens, is_urgent)
+
+    # LinkListener
+
+    def has_jobs(self) -> bool:
+        return bool(self.jobs)
+
+    def build_hello(self, connection_number: int) -> Hello:
+        profile = self._generator.profile
+        return Hello(
+            PROTOCOL_VERSION,
+            profile.model,
+            profile.model_fingerprint,
+            profile.slot_count,
+            profile.prefill_tokens_per_second,
+            profile.decode_tokens_per_second,
+            profile.prefill_chunk_tokens,
+            connection_number,
+            [job.get_status() for job in self.jobs.values()],
+        )
+
+    def handle_connected(self, url: str, welcome: Welcome) -> None:
+        self._cancel_expiry()
+        if self.is_departing:
+            self._link.send(Notice())
+        self._reporter.start_connection()
+        self._observer.handle_connected(url, welcome)
+
+    def handle_disconnected(self, reason: str) -> None:
+        if self._expiry_timer is None and not self.is_connected:
+            self._expiry_timer = self._timers.call_later(UNASSIGNED_JOB_TIMEOUT_SECONDS, self._expire_unassigned_jobs)
+        self._observer.handle_disconnected(reason)
+
+    def handle_rejected(self, message: str) -> None:
+        self.close()
+        self._observer.handle_rejected(message)
+
+    def handle_frame(self, frame: RouterFrame) -> None:
+        if isinstance(frame, Ping):
+            self._reporter.handle_ping(frame)
+        elif isinstance(frame, Prepare):
+            self._prepare_job(frame)
+        elif isinstance(frame, Assign):
+            self._assign_job(frame)
+        elif isinstance(frame, Stop) and frame.receipt in self.jobs:
+            self._remove_job(self.jobs[frame.receipt])
+        elif isinstance(frame, ClaimResult):
+            self._claims.handle_result(frame)
+
+    def _prepare_job(self, frame: Prepare) -> None:
+        if frame.receipt in self.jobs:
+            self._remove_job(self.jobs[frame.receipt])
+        if self.is_departing:
+            self._link.send(Refused(frame.receipt, "departing"))
+        elif self._link.is_superseded or self.used_slot_count >= self._generator.profile.slot_count:
+            self._link.send(Refused(frame.receipt, "full"))
+        elif (job := _parse_job(frame)) is None:
+            self._link.send(Refused(frame.receipt, "invalid_request"))
+        else:
+            if len(self.jobs) == MAX_JOBS:
+                self.handle_job_failed(next(old for old in self.jobs.values() if old.finish_reason), "unknown_job")
+            self.jobs[job.receipt] = job
+            self._generator.prepare_job(job)
+            self._reporter.advance_heartbeat()
+
+    def _assign_job(self, frame: Assign) -> None:
+        job = self.jobs.get(frame.receipt)
+        if job is None:
+            self._link.send(Refused(frame.receipt, "unknown_job"))
+        elif frame.epoch < job.epoch:
+            pass  # A delayed frame from before this job's Prepare.
+        elif not _is_valid_assignment(job, frame):
+            self.handle_job_failed(job, "unknown_job")
+        elif job.epoch:
+            job.attach(frame.next_offset)
+            self._reporter.send_report()
+        else:
+            job.epoch = frame.epoch
+            job.replace_prefix(job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids)
+            job.attach(frame.next_offset)
+            self._generator.assign_job(job)
+
+    def _remove_job(self, job: Job) -> None:
+        del self.jobs[job.receipt]
+        self._generator.remove_job(job)
+        if job.epoch:
+            self._claims.add_claim(job.receipt, job.epoch)
+        self._observer.handle_job_removed(job)
+
+    def _expire_unassigned_jobs(self) -> None:
+        for job in [job for job in self.jobs.values() if not job.epoch]:
+            self._remove_job(job)
+
+    def _cancel_expiry(self) -> None:
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
+            self._expiry_timer = None
+
+
+def _parse_job(frame: Prepare) -> Job | None:
+    try:
+        request = _decode_request(frame.request)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    if bool(request.messages) == bool(request.prompt_token_ids):
+        return None
+    if not len(frame.prefix_token_ids) <= frame.max_tokens <= MAX_ANSWER_TOKENS:
+        return None
+    return Job(frame.receipt, request, frame.max_tokens, frame.prefix_token_ids)
+
+
+def _is_valid_assignment(job: Job, frame: Assign) -> bool:
+    """Return whether `job` has every token before `frame.next_offset` and can supply those after it."""
+    if job.epoch:
+        return frame.epoch == job.epoch and 0 <= frame.next_offset - len(job.prefix_token_ids) <= len(job.token_ids)
+    start_offset = frame.prefix_offset + len(frame.prefix_token_ids)
+    return (
+        frame.epoch > 0
+        and 0 <= frame.prefix_offset <= len(job.prefix_token_ids)
+        and frame.next_offset == start_offset <= job.max_tokens
+    )

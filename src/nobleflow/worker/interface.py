@@ -1,0 +1,110 @@
+"""The ports of the worker agent: timers, connections, the generator and an observer."""
+
+from collections.abc import Callable
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from nobleflow.protocol.worker import Welcome
+from nobleflow.worker.job import Job
+
+TIMER_RESOLUTION_SECONDS = 0.002
+"""A timer may fire this much early: uvloop rounds both its clock and its delays to milliseconds."""
+
+RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
+ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
+
+
+class Timer(Protocol):
+    def cancel(self) -> None: ...
+
+
+class Timers(Protocol):
+    """An asyncio event loop satisfies this protocol."""
+
+    def call_later(self, delay: float, callback: Callable[[], object], /) -> Timer: ...
+
+
+class Connection(Protocol):
+    def send(self, data: bytes) -> None:
+        """Send one binary message. Valid only after `handle_open`."""
+
+    def close(self) -> None:
+        """Close after the queued messages, or cancel the dial. The listener receives no further call."""
+
+
+class ConnectionListener(Protocol):
+    """Never called from inside `dial`, `send` or `close`."""
+
+    def handle_open(self) -> None: ...
+
+    def handle_data(self, data: bytes) -> None: ...
+
+    def handle_close(self, reason: str, is_permanent: bool = False) -> None:
+        """The dial failed or the connection ended. `is_permanent` means that the credential was refused."""
+
+
+class Dialer(Protocol):
+    def dial(self, url: str, listener: ConnectionListener) -> Connection: ...
+
+
+class GeneratorProfile(Struct, frozen=True):
+    """What a worker declares in Hello."""
+
+    model: str
+    model_fingerprint: str
+    slot_count: int
+    prefill_tokens_per_second: float
+    decode_tokens_per_second: float
+    prefill_chunk_tokens: int
+
+
+class GeneratorListener(Protocol):
+    def handle_job_accepted(self, job: Job) -> None:
+        """`job.prompt_token_count` is known."""
+
+    def handle_job_failed(self, job: Job, reason: RefusalReason) -> None: ...
+
+    def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
+        """A step ended, started, or both, and the generator has updated its jobs.
+
+        `is_urgent` marks a job's first or last token, and the start or end of a prefill chunk.
+        """
+
+
+class Generator(Protocol):
+    """A model back end. It writes the prefill position, tokens and finish reason of the jobs that it is given."""
+
+    profile: GeneratorProfile
+    step_count: int
+    step_end_time: float
+    """The predicted monotonic time at which the running step ends; 0 if none runs."""
+
+    def start(self, listener: GeneratorListener) -> None: ...
+
+    def prepare_job(self, job: Job) -> None:
+        """Accept or fail `job`, then prefill its prompt and prefix."""
+
+    def assign_job(self, job: Job) -> None:
+        """Generate: the prefix of `job` is now complete."""
+
+    def remove_job(self, job: Job) -> None: ...
+
+
+class WorkerObserver:
+    """Events for a status display or a recorder. Subclasses override what they need."""
+
+    def handle_connected(self, url: str, welcome: Welcome) -> None:
+        pass
+
+    def handle_disconnected(self, reason: str) -> None:
+        """The connection was lost, or an attempt failed while there was none."""
+
+    def handle_rejected(self, message: str) -> None:
+        """A router refused this worker permanently, and the agent has closed."""
+
+    def handle_job_removed(self, job: Job) -> None:
+        pass
+
+    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
+        pass

@@ -1,0 +1,77 @@
+"""One stream on one worker: its prefix, its tokens, and how many of them were sent."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, JobStatus
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    receipt: str
+    request: GenerationRequest
+    max_tokens: int
+    prefix_token_ids: list[int]
+    epoch: int = 0
+
+    # Written by the generator.
+    prompt_token_count: int = 0
+    prefill_position: int = 0
+    token_ids: list[int] = field(default_factory=list)
+    """The tokens that follow the prefix."""
+    texts: list[str] = field(default_factory=list)
+    """A token that ends inside a character has the empty text; the token that completes it has all of it."""
+    finish_reason: Literal["stop", "length"] | None = None
+
+    # The state of the current connection.
+    is_attached: bool = False
+    """Assign arrived on this connection, so tokens may be sent on it."""
+    sent_count: int = 0
+    is_finish_sent: bool = False
+    reported_prefill_position: int = 0
+
+    @property
+    def context_token_count(self) -> int:
+        return self.prompt_token_count + len(self.prefix_token_ids)
+
+    def get_status(self) -> JobStatus:
+        is_finished = self.finish_reason is not None
+        return JobStatus(self.receipt, self.epoch, len(self.prefix_token_ids), self.prompt_token_count, is_finished)
+
+    def replace_prefix(self, prefix_token_ids: list[int]) -> None:
+        """Set the final prefix. The prefill stays valid up to the first token that differs."""
+        common_count = min(len(prefix_token_ids), len(self.prefix_token_ids))
+        if prefix_token_ids[:common_count] != self.prefix_token_ids[:common_count]:
+            common_count = next(i for i in range(common_count) if prefix_token_ids[i] != self.prefix_token_ids[i])
+        self.prefill_position = min(self.prefill_position, self.prompt_token_count + common_count)
+        self.prefix_token_ids = prefix_token_ids
+
+    def attach(self, next_offset: int) -> None:
+        """Send tokens on the current connection, starting at `next_offset`."""
+        self.is_attached = True
+        self.sent_count = next_offset - len(self.prefix_token_ids)
+        self.is_finish_sent = False
+
+    def take_run(self) -> JobRun | None:
+        """Return the next unsent tokens, up to a character boundary, and count them as sent."""
+        start = self.sent_count
+        end = len(self.texts)
+        finish_reason = self.finish_reason
+        if end - start > MAX_RUN_TOKENS:
+            end, finish_reason = start + MAX_RUN_TOKENS, None
+        if finish_reason is None:
+            while end > start and not self.texts[end - 1]:
+                end -= 1
+            if end == start:
+                if len(self.texts) - start <= MAX_RUN_TOKENS:
+                    return None
+                # No character has this many tokens, so these are control tokens without text.
+                end = start + MAX_RUN_TOKENS
+        elif self.is_finish_sent:
+            return None
+        else:
+            self.is_finish_sent = True
+        self.sent_count = end
+        offset = len(self.prefix_token_ids) + start
+        return JobRun(self.receipt, self.epoch, offset, self.token_ids[start:end], self.texts[start:end], finish_reason)

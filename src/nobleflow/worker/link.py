@@ -1,0 +1,280 @@
+"""Keeps a worker connected to one router, and replaces that connection before giving it up.
+
+A router may route the worker's jobs to any connection on which it has read Hello, and it prefers the highest
+connection number. Two rules keep the worker on that connection: only one Hello is unanswered at a time, and once a
+Hello is sent, dialing continues until one is answered, even if the older connection still works.
+"""
+
+from random import Random
+from typing import Protocol
+
+import msgspec
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.worker import (
+    PING_INTERVAL_SECONDS,
+    ROUTER_TIMEOUT_SECONDS,
+    Hello,
+    Move,
+    Moved,
+    Rejected,
+    RouterFrame,
+    Welcome,
+    WorkerFrame,
+    decode_router_frame,
+    encode_frame,
+)
+from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Dialer, Timer, Timers
+from nobleflow.worker.routers import RouterDirectory
+
+MIN_ATTEMPT_TIMEOUT_SECONDS = 1.0
+MAX_ATTEMPT_TIMEOUT_SECONDS = 10.0
+ATTEMPT_INTERVAL_SECONDS = 0.25
+IMMEDIATE_ATTEMPT_COUNT = 3
+URGENT_ATTEMPT_COUNT = 12
+"""A worker with jobs makes this many attempts without backoff, to cover a new leader's wait for re-attachment."""
+MAX_BACKOFF_SECONDS = 5.0
+MIN_STABLE_CONNECTION_SECONDS = 1.0
+"""A connection that ends sooner does not reset the backoff."""
+
+
+class LinkListener(Protocol):
+    def has_jobs(self) -> bool: ...
+
+    def build_hello(self, connection_number: int) -> Hello: ...
+
+    def handle_connected(self, url: str, welcome: Welcome) -> None: ...
+
+    def handle_frame(self, frame: RouterFrame) -> None: ...
+
+    def handle_disconnected(self, reason: str) -> None: ...
+
+    def handle_rejected(self, message: str) -> None: ...
+
+
+class _Channel:
+    """One connection, from the dial on."""
+
+    def __init__(self, link: "RouterLink", dialer: Dialer, url: str, now: float) -> None:
+        self.link = link
+        self.url = url
+        self.dialed_at = now
+        self.received_at = now
+        self.is_open = False
+        self.timer: Timer | None = None
+        self.connection = dialer.dial(url, self)
+
+    def handle_open(self) -> None:
+        self.is_open = True
+        self.link.send_hello()
+
+    def handle_data(self, data: bytes) -> None:
+        try:
+            frame = decode_router_frame(data)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            self.link.handle_failure(self, f"malformed frame: {error}")
+        else:
+            self.link.handle_frame(self, frame)
+
+    def handle_close(self, reason: str, is_permanent: bool = False) -> None:
+        self.is_open = False
+        self.link.handle_failure(self, reason, is_permanent)
+
+    def set_timer(self, timer: Timer | None) -> None:
+        if self.timer is not None:
+            self.timer.cancel()
+        self.timer = timer
+
+    def close(self, *, keeps_jobs: bool) -> None:
+        self.set_timer(None)
+        if keeps_jobs and self.is_open:
+            self.connection.send(encode_frame(Moved()))
+        self.connection.close()
+
+
+class RouterLink:
+    def __init__(
+        self,
+        listener: LinkListener,
+        directory: RouterDirectory,
+        *,
+        dialer: Dialer,
+        clock: Clock,
+        timers: Timers,
+        random: Random,
+    ) -> None:
+        self._listener = listener
+        self._directory = directory
+        self._dialer = dialer
+        self._clock = clock
+        self._timers = timers
+        self._random = random
+        self._current: _Channel | None = None
+        self._attempts: list[_Channel] = []
+        self._candidate: _Channel | None = None
+        """The attempt whose Hello is unanswered."""
+        self._dial_timer: Timer | None = None
+        self._is_dialing = False
+        self._is_move_required = False
+        self._attempt_count = 0
+        self._timeout_count = 0
+        self._connection_number = 0
+        self._connected_at = 0.0
+        self._handshake_seconds = 0.0
+        self.is_superseded = False
+        """Hello was sent on a newer connection, whose router would not know a job accepted now."""
+
+    @property
+    def is_connected(self) -> bool:
+        return self._current is not None
+
+    def start(self) -> None:
+        self._start_dialing()
+
+    def send(self, frame: WorkerFrame) -> bool:
+        """Send `frame` on the current connection. Return False if there is none."""
+        if self._current is None:
+            return False
+        self._current.connection.send(encode_frame(frame))
+        return True
+
+    def close(self) -> None:
+        self._stop_dialing()
+        if self._current is not None:
+            self._current.close(keeps_jobs=False)
+            self._current = None
+
+    def send_hello(self) -> None:
+        """Send Hello on the oldest open attempt, unless one is unanswered."""
+        if self._candidate is not None:
+            return
+        self._candidate = next((attempt for attempt in self._attempts if attempt.is_open), None)
+        if self._candidate is not None:
+            self._connection_number += 1
+            self.is_superseded = self._is_move_required = True
+            self._candidate.connection.send(encode_frame(self._listener.build_hello(self._connection_number)))
+
+    def handle_frame(self, channel: _Channel, frame: RouterFrame) -> None:
+        if isinstance(frame, Rejected):
+            self.handle_failure(channel, frame.message, frame.is_permanent)
+        elif channel is self._current:
+            channel.received_at = self._clock.monotonic()
+            if isinstance(frame, Move):
+                self._is_move_required = True
+                self._start_dialing(preferred_url=frame.router_url)
+                return
+            if self._is_dialing and not self._is_move_required:
+                self._stop_dialing()
+            if isinstance(frame, Welcome):
+                self._directory.set_advertised_urls(frame.router_urls)
+            else:
+                self._listener.handle_frame(frame)
+        elif channel is self._candidate and isinstance(frame, Welcome):
+            self._adopt_channel(channel, frame)
+        else:
+            self.handle_failure(channel, f"expected Welcome, received {type(frame).__name__}")
+
+    def handle_failure(self, channel: _Channel, reason: str, is_permanent: bool = False) -> None:
+        if is_permanent:
+            self._listener.handle_rejected(reason)
+            return
+        if channel is self._current:
+            channel.close(keeps_jobs=True)
+            self._start_dialing()
+            self._current = None
+        else:
+            self._close_attempt(channel)
+            self.send_hello()
+            if not self._attempts and self._attempt_count < IMMEDIATE_ATTEMPT_COUNT and self._listener.has_jobs():
+                self._dial_router()
+        if self._current is None:
+            self._listener.handle_disconnected(f"{channel.url}: {reason}")
+
+    def _adopt_channel(self, channel: _Channel, welcome: Welcome) -> None:
+        self._attempts.remove(channel)
+        self._stop_dialing()
+        if self._current is not None:
+            self._current.close(keeps_jobs=True)
+        self._current = channel
+        self._connected_at = channel.received_at = self._clock.monotonic()
+        self._handshake_seconds = self._connected_at - channel.dialed_at
+        self._timeout_count = 0
+        self.is_superseded = self._is_move_required = False
+        self._directory.set_advertised_urls(welcome.router_urls)
+        self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)
+        self._listener.handle_connected(channel.url, welcome)
+
+    def _schedule_silence_check(self, channel: _Channel, delay_seconds: float) -> None:
+        due_time = self._clock.monotonic() + delay_seconds
+        channel.set_timer(self._timers.call_later(delay_seconds, lambda: self._check_silence(channel, due_time)))
+
+    def _check_silence(self, channel: _Channel, due_time: float) -> None:
+        now = self._clock.monotonic()
+        remaining_seconds = channel.received_at + ROUTER_TIMEOUT_SECONDS - now
+        if remaining_seconds > TIMER_RESOLUTION_SECONDS:
+            self._schedule_silence_check(channel, remaining_seconds)
+            return
+        # A late timer means that this process was suspended, and the router's frames may be unread in the socket.
+        if now - due_time < PING_INTERVAL_SECONDS:
+            self._start_dialing()
+            self._listener.handle_disconnected(f"{channel.url}: no frame for {now - channel.received_at:.1f} s")
+            self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)
+        else:
+            self._schedule_silence_check(channel, PING_INTERVAL_SECONDS)
+
+    def _start_dialing(self, preferred_url: str | None = None) -> None:
+        if self._is_dialing:
+            return
+        self._is_dialing = True
+        self._directory.start_round(preferred_url=preferred_url, last_url=self._current.url if self._current else None)
+        if self._clock.monotonic() - self._connected_at >= MIN_STABLE_CONNECTION_SECONDS:
+            self._attempt_count = 0
+        if self._attempt_count < IMMEDIATE_ATTEMPT_COUNT:
+            self._dial_router()
+        else:
+            self._schedule_dial()
+
+    def _stop_dialing(self) -> None:
+        self._is_dialing = False
+        if self._dial_timer is not None:
+            self._dial_timer.cancel()
+            self._dial_timer = None
+        for attempt in list(self._attempts):
+            self._close_attempt(attempt)
+        self._candidate = None
+
+    def _close_attempt(self, attempt: _Channel) -> None:
+        self._attempts.remove(attempt)
+        attempt.close(keeps_jobs=attempt is self._candidate)
+        if attempt is self._candidate:
+            self._candidate = None
+
+    def _dial_router(self) -> None:
+        attempt = _Channel(self, self._dialer, self._directory.take_url(), self._clock.monotonic())
+        attempt.set_timer(self._timers.call_later(self._get_attempt_timeout(), lambda: self._expire_attempt(attempt)))
+        self._attempts.append(attempt)
+        self._attempt_count += 1
+        self._schedule_dial()
+
+    def _expire_attempt(self, attempt: _Channel) -> None:
+        self._timeout_count += 1
+        self.handle_failure(attempt, f"no Welcome after {self._clock.monotonic() - attempt.dialed_at:.1f} s")
+
+    def _get_attempt_timeout(self) -> float:
+        """Allow three times the last handshake, and more after each timeout, in case the network became slower."""
+        timeout_seconds = max(MIN_ATTEMPT_TIMEOUT_SECONDS, 3 * self._handshake_seconds)
+        return min(timeout_seconds * 1.25 ** min(self._timeout_count, 16), MAX_ATTEMPT_TIMEOUT_SECONDS)
+
+    def _schedule_dial(self) -> None:
+        if self._listener.has_jobs():
+            base_seconds = max(ATTEMPT_INTERVAL_SECONDS, min(1.25 * self._handshake_seconds, 0.75))
+            backoff_count = max(0, self._attempt_count - URGENT_ATTEMPT_COUNT)
+        else:
+            base_seconds, backoff_count = (
+                MIN_ATTEMPT_TIMEOUT_SECONDS,
+                max(0, self._attempt_count - IMMEDIATE_ATTEMPT_COUNT),
+            )
+        delay_seconds = min(base_seconds * 1.5 ** min(backoff_count, 16), MAX_BACKOFF_SECONDS)
+        if self._dial_timer is not None:
+            self._dial_timer.cancel()
+        self._dial_timer = self._timers.call_later(delay_seconds * self._random.uniform(0.7, 1.3), self._dial_router)

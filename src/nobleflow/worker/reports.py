@@ -1,0 +1,136 @@
+"""Decides when a worker sends a Report, and builds it."""
+
+import math
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.generation import MAX_TOKEN_TEXT_CHARACTERS
+from nobleflow.protocol.worker import (
+    MAX_RUN_TOKENS,
+    MAX_WORKER_FRAME_BYTES,
+    REPORT_INTERVAL_SECONDS,
+    JobRun,
+    Ping,
+    PrefillProgress,
+    Report,
+)
+from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Generator, Timer, Timers
+from nobleflow.worker.job import Job
+from nobleflow.worker.link import RouterLink
+
+MAX_REPORTED_SECONDS = 3600.0
+MAX_REPORT_TOKENS = MAX_RUN_TOKENS
+
+# A token takes at most 4 bytes per character and 8 for its id and header. The other half is for per-job fields.
+assert MAX_REPORT_TOKENS * (4 * MAX_TOKEN_TEXT_CHARACTERS + 8) < 0.51 * MAX_WORKER_FRAME_BYTES
+
+
+class Reporter:
+    """Tokens are flushed from the generator's step callback, so the only timer is the heartbeat's."""
+
+    def __init__(
+        self, jobs: dict[str, Job], generator: Generator, link: RouterLink, *, clock: Clock, timers: Timers
+    ) -> None:
+        self._jobs = jobs
+        self._generator = generator
+        self._link = link
+        self._clock = clock
+        self._timers = timers
+        self._hold_seconds = 0.0
+        self._idle_interval_seconds = REPORT_INTERVAL_SECONDS
+        self._ping_sequence = 0
+        self._ping_received_at = 0.0
+        self._reported_at = 0.0
+        self._flush_deadline = math.inf
+        self._timer: Timer | None = None
+        self._timer_due_time = math.inf
+
+    def start_connection(self) -> None:
+        for job in self._jobs.values():
+            job.is_attached = False
+            job.reported_prefill_position = 0
+        self._ping_sequence = 0
+        self.send_report()
+        self.advance_heartbeat()
+
+    def handle_ping(self, ping: Ping) -> None:
+        self._ping_sequence = ping.sequence
+        self._ping_received_at = self._clock.monotonic()
+        self._hold_seconds = ping.hold_seconds
+        idle_interval_seconds = max(REPORT_INTERVAL_SECONDS, ping.idle_report_interval_seconds)
+        if idle_interval_seconds != self._idle_interval_seconds:
+            self._idle_interval_seconds = idle_interval_seconds
+            self.advance_heartbeat()
+
+    def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
+        """Send now if the next step is predicted to end after a token's hold time or the next heartbeat."""
+        if has_tokens and self._flush_deadline == math.inf:
+            self._flush_deadline = min(
+                self._clock.monotonic() + self._hold_seconds, self._reported_at + REPORT_INTERVAL_SECONDS
+            )
+        if is_urgent or self._generator.step_end_time >= self._flush_deadline or not self._hold_seconds:
+            self.send_report()
+
+    def send_report(self) -> None:
+        """Send all unsent tokens and progress, in one frame unless a resend exceeds MAX_REPORT_TOKENS."""
+        self._reported_at = self._clock.monotonic()
+        self._flush_deadline = math.inf
+        if not self._link.is_connected:
+            return
+        runs: list[JobRun] = []
+        prefills: list[PrefillProgress] = []
+        token_count = 0
+        for job in self._jobs.values():
+            if job.prefill_position != job.reported_prefill_position:
+                job.reported_prefill_position = job.prefill_position
+                prefills.append(PrefillProgress(job.receipt, job.prefill_position))
+            while job.is_attached and (run := job.take_run()):
+                token_count += len(run.token_ids)
+                if token_count > MAX_REPORT_TOKENS or (runs and runs[-1].receipt == job.receipt):
+                    self._send_frame(runs, [])
+                    runs, token_count = [], len(run.token_ids)
+                runs.append(run)
+                if job.sent_count == len(job.texts):
+                    break
+        self._send_frame(runs, prefills)
+
+    def advance_heartbeat(self) -> None:
+        """Move the timer forward if the report interval became shorter."""
+        due_time = self._get_heartbeat_time()
+        if due_time < self._timer_due_time:
+            self.close()
+            self._schedule_heartbeat(due_time)
+
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._timer_due_time = None, math.inf
+
+    def _send_frame(self, runs: list[JobRun], prefills: list[PrefillProgress]) -> None:
+        now = self._reported_at
+        step_seconds = min(max(self._generator.step_end_time - now, 0.0), MAX_REPORTED_SECONDS)
+        report = Report(runs, self._generator.step_count, step_seconds, prefills)
+        if self._ping_sequence:
+            report.ping_sequence, self._ping_sequence = self._ping_sequence, 0
+            report.ping_delay_seconds = min(now - self._ping_received_at, MAX_REPORTED_SECONDS)
+        self._link.send(report)
+
+    def _get_heartbeat_time(self) -> float:
+        for job in self._jobs.values():
+            if job.finish_reason is None:
+                return self._reported_at + REPORT_INTERVAL_SECONDS
+        return self._reported_at + self._idle_interval_seconds
+
+    def _schedule_heartbeat(self, due_time: float) -> None:
+        self._timer_due_time = due_time
+        self._timer = self._timers.call_later(max(0.0, due_time - self._clock.monotonic()), self._check_heartbeat)
+
+    def _check_heartbeat(self) -> None:
+        # Reports do not reset the timer; that would cost two timer operations per frame.
+        if not self._link.is_connected:
+            self.close()
+            return
+        due_time = self._get_heartbeat_time()
+        if due_time - self._clock.monotonic() <= TIMER_RESOLUTION_SECONDS:
+            self.send_report()
+            due_time = self._get_heartbeat_time()
+        self._schedule_heartbeat(due_time)

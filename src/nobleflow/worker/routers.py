@@ -1,0 +1,42 @@
+"""Which router a worker dials next."""
+
+from collections.abc import Sequence
+from random import Random
+
+
+class RouterDirectory:
+    """The configured URLs and, if `uses_discovery`, those that routers advertise."""
+
+    def __init__(self, configured_urls: Sequence[str], *, uses_discovery: bool, random: Random) -> None:
+        if not configured_urls:
+            raise ValueError("router_urls must hold at least one URL")
+        self._configured_urls = list(dict.fromkeys(configured_urls))
+        self._uses_discovery = uses_discovery
+        self._random = random
+        requires_tls = any(url.lower().startswith("wss://") for url in configured_urls)
+        self._allowed_schemes = ("wss://",) if requires_tls else ("ws://", "wss://")
+        self._urls = self._configured_urls
+        self._untried_urls: list[str] = []
+
+    def set_advertised_urls(self, urls: list[str]) -> None:
+        self._urls = list(dict.fromkeys([*filter(self._is_allowed, urls), *self._configured_urls]))
+
+    def start_round(self, *, preferred_url: str | None, last_url: str | None) -> None:
+        """Order the URLs for a reconnection: `preferred_url`, the others at random, then `last_url`."""
+        self._shuffle_urls()
+        if last_url in self._untried_urls:
+            self._untried_urls.remove(last_url)
+            self._untried_urls.insert(0, last_url)
+        if preferred_url is not None and self._is_allowed(preferred_url):
+            self._untried_urls.append(preferred_url)
+
+    def take_url(self) -> str:
+        if not self._untried_urls:
+            self._shuffle_urls()
+        return self._untried_urls.pop()
+
+    def _shuffle_urls(self) -> None:
+        self._untried_urls = self._random.sample(self._urls, len(self._urls))
+
+    def _is_allowed(self, url: str) -> bool:
+        return url in self._configured_urls or (self._uses_discovery and url.startswith(self._allowed_schemes))

@@ -1,0 +1,198 @@
+"""The simulated generator, with the step costs of workloads/README.md. Sans-I/O: one timer per step."""
+
+from array import array
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
+from nobleflow.worker.job import Job
+from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
+
+BATCH_COST_RATIO = 0.15
+PREFILL_DOUBLING_TOKENS = 10_000
+MAX_CATCH_UP_SECONDS = 0.25
+"""A step starts when the previous one was due, so timer delays do not accumulate. A longer delay is a suspension."""
+
+
+def get_prefill_seconds(token_count: int, prefill_tokens_per_second: float) -> float:
+    return token_count * (1 + token_count / PREFILL_DOUBLING_TOKENS) / prefill_tokens_per_second
+
+
+@dataclass(slots=True, eq=False)
+class SimulatedJob:
+    """A job with what only its generator knows. Times are monotonic."""
+
+    job: Job
+    nonce: int
+    prepared_at: float
+    assigned_at: float | None = None
+    emit_times: "array[float]" = field(default_factory=lambda: array("d"))
+    prefill_seconds: float = 0.0
+    decode_seconds: float = 0.0
+    """This job's equal share of the decoding time of its steps."""
+    remaining_token_ids: list[int] = field(default_factory=list)
+    """In reverse order, like `remaining_texts`."""
+    remaining_texts: list[str] = field(default_factory=list)
+
+
+class SimulatedGenerator:
+    def __init__(
+        self,
+        profile: GeneratorProfile,
+        *,
+        clock: Clock,
+        timers: Timers,
+        random: Random,
+        get_answer_length: Callable[[GenerationRequest], int] = get_default_answer_length,
+        record_job: Callable[[SimulatedJob], None] = lambda _: None,
+    ) -> None:
+        """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed."""
+        self.profile = profile
+        self.step_count = 0
+        self.step_end_time = 0.0
+        self.slowdown_factor = 1.0
+        """Multiplies the duration of later steps, but not their prediction."""
+        self._clock = clock
+        self._timers = timers
+        self._random = random
+        self._get_answer_length = get_answer_length
+        self._record_job = record_job
+        self._listener: GeneratorListener
+        self._jobs: dict[Job, SimulatedJob] = {}
+        self._prefilling: list[SimulatedJob] = []
+        self._decoding: list[SimulatedJob] = []
+        self._is_suspended = False
+        # The running step.
+        self._timer: Timer | None = None
+        self._due_time: float | None = None
+        self._decode_seconds_per_job = 0.0
+        self._chunk_job: SimulatedJob | None = None
+        self._chunk_token_count = 0
+
+    def start(self, listener: GeneratorListener) -> None:
+        self._listener = listener
+
+    def prepare_job(self, job: Job) -> None:
+        job.prompt_token_count = count_prompt_tokens(job.request)
+        self._jobs[job] = SimulatedJob(job, self._random.getrandbits(63), self._clock.monotonic())
+        self._listener.handle_job_accepted(job)
+        self._queue_prefill(self._jobs[job])
+
+    def assign_job(self, job: Job) -> None:
+        state = self._jobs[job]
+        state.assigned_at = self._clock.monotonic()
+        answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
+        token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
+        token_ids, texts = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)
+        state.remaining_token_ids, state.remaining_texts = token_ids[::-1], texts[::-1]
+        # The first token needs the logits of the last context token, which an earlier prefill did not keep.
+        job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
+        if state not in self._prefilling:
+            self._queue_prefill(state)
+
+    def remove_job(self, job: Job) -> None:
+        state = self._jobs.pop(job)
+        for states in (self._prefilling, self._decoding):
+            if state in states:
+                states.remove(state)
+        if state is self._chunk_job:
+            self._chunk_job = None
+        if not self._jobs:
+            self._cancel_timer()
+            self._due_time, self.step_end_time = None, 0.0
+        self._record_job(state)
+
+    def suspend(self) -> None:
+        """Stop completing steps, as a hung or sleeping machine does."""
+        self._is_suspended = True
+        self._cancel_timer()
+
+    def resume(self) -> None:
+        if not self._is_suspended:
+            return
+        self._is_suspended = False
+        now = self._clock.monotonic()
+        if self._due_time is None:
+            self._start_if_idle()
+        else:
+            self._due_time = max(self._due_time, now)
+            self._timer = self._timers.call_later(self._due_time - now, self._complete_step)
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _queue_prefill(self, state: SimulatedJob) -> None:
+        self._prefilling.append(state)
+        self._prefilling.sort(key=lambda queued: queued.prepared_at)
+        self._start_if_idle()
+
+    def _start_if_idle(self) -> None:
+        if self._due_time is None and self._prefilling and not self._is_suspended:
+            now = self._clock.monotonic()
+            self._start_step(now, now)
+            self._listener.handle_step(False, True)
+
+    def _start_step(self, start_time: float, now: float) -> None:
+        step_seconds = 0.0
+        if job_count := len(self._decoding):
+            step_seconds = (1 + BATCH_COST_RATIO * (job_count - 1)) / self.profile.decode_tokens_per_second
+            self._decode_seconds_per_job = step_seconds * self.slowdown_factor / job_count
+        if self._prefilling:
+            step_seconds += self._start_chunk(self._prefilling[0])
+        self.step_count += 1
+        self.step_end_time = start_time + step_seconds
+        self._due_time = start_time + step_seconds * self.slowdown_factor
+        self._timer = self._timers.call_later(max(0.0, self._due_time - now), self._complete_step)
+
+    def _start_chunk(self, state: SimulatedJob) -> float:
+        """Return the duration of the next chunk of `state`."""
+        start = state.job.prefill_position
+        end = min(start + self.profile.prefill_chunk_tokens, state.job.context_token_count)
+        speed = self.profile.prefill_tokens_per_second
+        chunk_seconds = get_prefill_seconds(end, speed) - get_prefill_seconds(start, speed)
+        self._chunk_job, self._chunk_token_count = state, end - start
+        state.prefill_seconds += chunk_seconds * self.slowdown_factor
+        return chunk_seconds
+
+    def _complete_step(self) -> None:
+        assert self._due_time is not None
+        now = self._clock.monotonic()
+        self.step_count += 1
+        is_urgent = self._chunk_job is not None
+        for state in self._decoding:
+            state.decode_seconds += self._decode_seconds_per_job
+        if self._chunk_job is not None:
+            self._complete_chunk(self._chunk_job)
+        has_tokens = bool(self._decoding)
+        has_finished_job = False
+        for state in self._decoding:
+            job = state.job
+            if state.remaining_token_ids:
+                job.token_ids.append(state.remaining_token_ids.pop())
+                job.texts.append(state.remaining_texts.pop())
+                state.emit_times.append(now)
+            if not state.remaining_token_ids:
+                is_at_limit = len(job.prefix_token_ids) + len(job.token_ids) == job.max_tokens
+                job.finish_reason = "length" if is_at_limit else "stop"
+                has_finished_job = True
+        if has_finished_job:
+            self._decoding = [state for state in self._decoding if state.remaining_token_ids]
+        if self._decoding or self._prefilling:
+            self._start_step(self._due_time if now - self._due_time < MAX_CATCH_UP_SECONDS else now, now)
+        else:
+            self._timer, self._due_time, self.step_end_time = None, None, 0.0
+        self._listener.handle_step(has_tokens, is_urgent or has_finished_job or self._chunk_job is not None)
+
+    def _complete_chunk(self, state: SimulatedJob) -> None:
+        job = state.job
+        self._chunk_job = None
+        job.prefill_position = min(job.prefill_position + self._chunk_token_count, job.context_token_count)
+        if job.prefill_position == job.context_token_count:
+            self._prefilling.remove(state)
+            if job.epoch:
+                self._decoding.append(state)

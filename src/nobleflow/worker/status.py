@@ -1,0 +1,101 @@
+"""What a volunteer sees: one event for each change, and running totals."""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from nobleflow.protocol.worker import Welcome
+from nobleflow.worker.interface import ClaimStatus, WorkerObserver
+from nobleflow.worker.job import Job
+
+
+class Event(Struct, tag_field="event"):
+    def describe(self) -> str:
+        raise NotImplementedError
+
+
+class Connected(Event, tag="connected"):
+    worker_id: str
+    router_id: str
+    url: str
+
+    def describe(self) -> str:
+        return f"Connected to router {self.router_id} at {self.url} as {self.worker_id}."
+
+
+class Disconnected(Event, tag="disconnected"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"No connection ({self.reason}). Retrying."
+
+
+class ClaimAnswered(Event, tag="claim"):
+    receipt: str
+    epoch: int
+    status: ClaimStatus
+    amount: int
+
+    def describe(self) -> str:
+        if self.status == "paid":
+            return f"Earned {self.amount:,} credits for {self.receipt}."
+        if self.status == "fenced":
+            return f"Earned nothing for {self.receipt}: it was handed off or interrupted."
+        return f"The routers no longer store {self.receipt}; the ledger has any pay for it."
+
+
+class Departing(Event, tag="departing"):
+    job_count: int
+
+    def describe(self) -> str:
+        return f"Leaving when {self.job_count} jobs have moved to other workers. Press Ctrl-C again to leave now."
+
+
+class Totals(Event, tag="status"):
+    """Since this process started."""
+
+    is_connected: bool = False
+    used_slot_count: int = 0
+    slot_count: int = 0
+    generated_token_count: int = 0
+    paid_job_count: int = 0
+    unpaid_job_count: int = 0
+    earned_credits: int = 0
+
+    def describe(self) -> str:
+        return (
+            f"{'Online' if self.is_connected else 'Offline'}: {self.used_slot_count} of {self.slot_count} slots in "
+            f"use, {self.generated_token_count:,} tokens generated, {self.paid_job_count:,} answers paid and "
+            f"{self.unpaid_job_count:,} unpaid, {self.earned_credits:,} credits earned."
+        )
+
+
+class StatusObserver(WorkerObserver):
+    def __init__(self, print_event: Callable[[Event], None]) -> None:
+        self.totals = Totals()
+        self.rejection_message: str | None = None
+        self._print_event = print_event
+        self._is_outage_reported = False
+
+    def handle_connected(self, url: str, welcome: Welcome) -> None:
+        self._is_outage_reported = False
+        self._print_event(Connected(welcome.worker_id, welcome.router_id, url))
+
+    def handle_disconnected(self, reason: str) -> None:
+        if not self._is_outage_reported:
+            self._is_outage_reported = True
+            self._print_event(Disconnected(reason))
+
+    def handle_rejected(self, message: str) -> None:
+        self.rejection_message = message
+
+    def handle_job_removed(self, job: Job) -> None:
+        self.totals.generated_token_count += len(job.token_ids)
+
+    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
+        if status == "pending":
+            return
+        self.totals.paid_job_count += status == "paid"
+        self.totals.unpaid_job_count += status == "fenced"
+        self.totals.earned_credits += amount
+        self._print_event(ClaimAnswered(receipt, epoch, status, amount))

@@ -1,0 +1,198 @@
+from random import Random
+
+import pytest
+
+from nobleflow.protocol.worker import (
+    ROUTER_TIMEOUT_SECONDS,
+    Assign,
+    Hello,
+    JobStatus,
+    Move,
+    Moved,
+    Ping,
+    Refused,
+    Rejected,
+)
+from nobleflow.worker.link import MAX_BACKOFF_SECONDS
+from tests.unit.worker.support import FakeWorker
+
+
+@pytest.fixture
+def worker():
+    """A worker that has been generating job "a" for 2 s."""
+    worker = FakeWorker()
+    worker.connect().start_job("a", max_tokens=1000)
+    worker.time.advance(2)
+    return worker
+
+
+def test_lost_connection_is_replaced_at_once_and_tokens_are_resent_on_request(worker):
+    old_router = worker.connections[0]
+    old_router.disconnect()
+    assert worker.connections[1].url != old_router.url
+    worker.time.advance(0.1)
+    new_router = worker.connect()
+    worker.time.advance(1)
+    (hello,) = new_router.list_frames(Hello)
+    assert (hello.connection_number, hello.jobs) == (2, [JobStatus("a", 1, 0, 100, False)])
+    assert not new_router.list_runs("a")
+
+    new_router.deliver(Assign("a", 1, 0, [], 10))
+    assert new_router.list_token_ids("a") == worker.agent.jobs["a"].token_ids[10:]
+    assert len(new_router.list_token_ids("a")) > len(old_router.list_token_ids("a")) + 30
+
+
+def test_move_keeps_the_old_connection_until_welcome_and_ends_it_with_moved(worker):
+    old_router = worker.connections[0]
+    old_router.deliver(Move("ws://d"))
+    new_router = worker.connections[1]
+    new_router.open()
+    token_count = len(old_router.list_token_ids("a"))
+    old_router.prepare("b")
+    worker.time.advance(0.15)
+    assert new_router.url == "ws://d"
+    assert len(old_router.list_token_ids("a")) > token_count
+    assert old_router.list_frames(Refused) == [Refused("b", "full")]
+
+    new_router.welcome()
+    assert old_router.is_closed
+    assert old_router.frames[-1] == Moved()
+
+
+def test_silent_router_is_kept_if_it_answers_before_another_hello_was_sent(worker):
+    router = worker.connections[0]
+    router.is_silent = True
+    worker.time.advance(ROUTER_TIMEOUT_SECONDS - 0.01)
+    assert len(worker.connections) == 1
+    worker.time.advance(0.02)
+    assert len(worker.connections) == 2
+    router.is_silent = False
+    worker.time.advance(10)
+    assert [connection for connection in worker.connections if not connection.is_closed] == [router]
+
+
+def test_worker_leaves_a_working_connection_once_hello_was_sent_elsewhere(worker):
+    router = worker.connections[0]
+    router.is_silent = True
+    worker.time.advance(ROUTER_TIMEOUT_SECONDS + 0.01)
+    unanswered = worker.connections[1]
+    unanswered.open()
+    router.is_silent = False
+    worker.time.advance(5)
+    assert unanswered.frames[-1] == Moved()
+    assert worker.connect().list_frames(Hello)[0].connection_number == 3
+    assert router.is_closed
+
+
+def test_own_suspension_is_not_blamed_on_the_router(worker):
+    worker.connections[0].is_silent = True
+    worker.time.now += 30
+    worker.time.advance(0.1)
+    assert len(worker.connections) == 1
+    worker.time.advance(0.5)
+    assert len(worker.connections) == 2
+
+
+def test_worker_with_jobs_tries_every_router_within_a_second_then_backs_off(worker):
+    worker.connections[0].disconnect()
+    worker.time.advance(0.7)
+    assert len({connection.url for connection in worker.connections[1:]}) == 3
+    worker.time.advance(60)
+    attempt_count = len(worker.connections)
+    worker.time.advance(60)
+    assert len(worker.connections) - attempt_count <= 60 / (0.7 * MAX_BACKOFF_SECONDS) + 1
+
+
+def test_router_that_closes_every_connection_is_not_dialed_in_a_loop():
+    worker = FakeWorker()
+    for _ in range(600):
+        if not worker.connections[-1].is_closed:
+            worker.connect().disconnect()
+        worker.time.advance(0.01)
+    assert len(worker.connections) < 10
+
+
+def test_handshake_longer_than_the_first_timeout_succeeds_later(worker):
+    worker.connections[0].disconnect()
+    for _ in range(200):
+        worker.time.advance(0.1)
+        for connection in worker.connections:
+            if not connection.is_closed and worker.time.now - connection.dialed_at > 3:
+                connection.welcome()
+                assert worker.agent.is_connected
+                return
+    pytest.fail("no attempt lasted 3 s")
+
+
+def test_only_unassigned_jobs_expire_without_a_connection(worker):
+    worker.connections[0].prepare("standby")
+    worker.connections[0].disconnect()
+    worker.time.advance(600)
+    assert list(worker.agent.jobs) == ["a"]
+    assert len(worker.agent.jobs["a"].token_ids) == 1000
+
+
+@pytest.mark.parametrize(
+    ("router_url", "uses_discovery", "expected_urls"),
+    [
+        ("ws://a", True, {"ws://a", "ws://b", "wss://c"}),
+        ("wss://a", True, {"wss://a", "wss://c"}),
+        ("ws://a", False, {"ws://a"}),
+    ],
+)
+def test_advertised_urls_never_downgrade_tls_and_can_be_ignored(router_url, uses_discovery, expected_urls):
+    worker = FakeWorker(router_urls=[router_url], uses_discovery=uses_discovery)
+    worker.connect(router_urls=["ws://b", "wss://c", "file:///d"]).deliver(Move("ws://b"))
+    worker.time.advance(60)
+    assert {connection.url for connection in worker.connections} == expected_urls
+
+
+def test_permanent_rejection_closes_the_agent(worker):
+    worker.connections[0].deliver(Rejected("revoked", is_permanent=True))
+    worker.time.advance(60)
+    assert worker.rejections == ["revoked"]
+    assert [connection.is_closed for connection in worker.connections] == [True]
+    assert not worker.time.timers
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_worker_settles_on_the_connection_with_the_highest_number(seed):
+    random = Random(seed)
+    worker = FakeWorker(seed=seed)
+    worker.connect().start_job("a", max_tokens=5000)
+    welcomed = {worker.connections[0]}
+
+    def advance_handshake(connection):
+        if not connection.is_open:
+            connection.open()
+        elif connection not in welcomed and connection.list_frames(Hello):
+            welcomed.add(connection.welcome())
+
+    def list_live_connections():
+        return [connection for connection in worker.connections if not connection.is_closed]
+
+    for _ in range(60):
+        worker.time.advance(random.expovariate(3))
+        for connection in list_live_connections():
+            action = random.choice(["handshake", "handshake", "disconnect", "silence", "frame", "none", "none"])
+            if connection.is_closed:
+                continue
+            if action == "handshake":
+                advance_handshake(connection)
+            elif action == "disconnect":
+                connection.disconnect()
+            elif action == "silence":
+                connection.is_silent = not connection.is_silent
+            elif action == "frame" and connection in welcomed:
+                connection.deliver(random.choice([Move(None), Ping(1, 0, 1), Rejected("busy", False)]))
+    for _ in range(200):
+        worker.time.advance(0.05)
+        for connection in list_live_connections():
+            connection.is_silent = False
+            if not connection.is_closed:
+                advance_handshake(connection)
+
+    (connection,) = list_live_connections()
+    numbers = [hello.connection_number for other in worker.connections for hello in other.list_frames(Hello)]
+    assert len(set(numbers)) == len(numbers)
+    assert connection.list_frames(Hello)[0].connection_number == max(numbers)
