@@ -1,1 +1,23 @@
-"""The Python client."""
+"""The Python client. It resumes an answer on any router by itself, with no token repeated or skipped."""
+
+from nobleflow.client.async_client import AsyncClient
+from nobleflow.client.errors import ApiError, ClusterUnreachableError, NobleflowError, StreamInterruptedError
+from nobleflow.client.models import Assignment, Done, Receipt, Tokens, Wallet
+from nobleflow.client.stream import AsyncStream
+from nobleflow.client.sync_client import Client, Stream
+
+__all__ = [
+    "ApiError",
+    "Assignment",
+    "AsyncClient",
+    "AsyncStream",
+    "Client",
+    "ClusterUnreachableError",
+    "Done",
+    "NobleflowError",
+    "Receipt",
+    "Stream",
+    "StreamInterruptedError",
+    "Tokens",
+    "Wallet",
+]

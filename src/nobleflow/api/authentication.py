@@ -1,0 +1,63 @@
+"""Who may do what: API keys, resume tokens and the admin token."""
+
+from aiohttp import web
+
+from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.protocol.credentials import ApiKey, verify_admin_token, verify_api_key, verify_resume_token
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
+
+
+def authorize_api_key(request: web.Request) -> ApiKey:
+    context = request.app[CONTEXT_KEY]
+    api_key = verify_api_key(context.secrets, _get_bearer_token(request))
+    if api_key is None:
+        raise RequestError("unauthorized", "the API key is not valid")
+    if api_key in context.revoked_keys:
+        raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
+    return api_key
+
+
+def authorize_admin(request: web.Request) -> None:
+    if not verify_admin_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
+        raise RequestError("unauthorized", "the admin token is not valid")
+
+
+def authorize_receipt(request: web.Request) -> tuple[str, str]:
+    """Return the receipt in the path and the wallet of the API key, which owns it."""
+    wallet_id = authorize_api_key(request).wallet_id
+    receipt = get_receipt_parameter(request)
+    if not matches_wallet(receipt, wallet_id):
+        raise build_not_found_error(receipt)
+    return receipt, wallet_id
+
+
+def authorize_stream(request: web.Request) -> tuple[str, str | None]:
+    """Like `authorize_receipt`, but also accept `?resume_token=`, for which the wallet is None."""
+    resume_token = request.query.get("resume_token")
+    if resume_token is None:
+        return authorize_receipt(request)
+    receipt = request.match_info["receipt"]
+    if not verify_resume_token(request.app[CONTEXT_KEY].secrets, receipt, resume_token):
+        raise RequestError("unauthorized", "resume_token is not valid for this receipt")
+    return receipt, None
+
+
+def get_receipt_parameter(request: web.Request) -> str:
+    receipt = request.match_info["receipt"]
+    try:
+        decode_receipt(receipt)
+    except ValueError as error:
+        raise RequestError("not_found", str(error)) from None
+    return receipt
+
+
+def build_not_found_error(receipt: str) -> RequestError:
+    return RequestError("not_found", f"{receipt=} does not exist")
+
+
+def _get_bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token:
+        raise RequestError("unauthorized", "the header 'Authorization: Bearer <token>' is missing")
+    return token.strip()

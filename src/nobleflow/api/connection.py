@@ -1,0 +1,100 @@
+"""One client connection: aiohttp's protocol, extended to report flow control and disconnects without a task switch."""
+
+import asyncio
+import socket
+import struct
+from typing import Protocol
+
+from aiohttp import web
+
+from nobleflow.api.responses import build_error_response
+
+WRITE_BUFFER_BYTES = 16 << 10
+"""The limit on unsent bytes, once in the kernel and once in the transport. Beyond it the reader pauses."""
+
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class ConnectionObserver(Protocol):
+    def pause_writing(self) -> None: ...
+
+    def resume_writing(self) -> None: ...
+
+    def handle_disconnect(self) -> None: ...
+
+
+class ClientConnection(web.RequestHandler):
+    __slots__ = ("_open_connections", "has_request", "observer", "opened_at")
+
+    def __init__(
+        self, server: web.Server, open_connections: set["ClientConnection"], *, idle_timeout_seconds: float
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        super().__init__(
+            server,
+            loop=loop,
+            keepalive_timeout=idle_timeout_seconds,
+            tcp_keepalive=False,  # Inherited from the listener.
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            lingering_time=2.0,
+        )
+        self.observer: ConnectionObserver | None = None
+        self.opened_at = loop.time()
+        self.has_request = False
+        self._open_connections = open_connections
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._open_connections.add(self)
+        assert self.transport is not None
+        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        if self.observer is not None:
+            self.observer.pause_writing()
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        if self.observer is not None:
+            self.observer.resume_writing()
+
+    def eof_received(self) -> None:
+        # The transport reports the loss only after it has flushed its buffer, which a stalled client prevents.
+        self._report_disconnect()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._open_connections.discard(self)
+        self._report_disconnect()
+        super().connection_lost(exc)
+
+    def reset(self) -> None:
+        """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""
+        self._report_disconnect()
+        if self.transport is not None and not self.transport.is_closing():
+            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self.transport.abort()
+
+    def handle_error(
+        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
+    ) -> web.StreamResponse:
+        """Answer malformed HTTP and handler defects in the JSON error shape."""
+        if status == 400:
+            # The parser's message quotes the request, which may hold a credential, so it is not logged.
+            response = build_error_response(400, "invalid", f"malformed HTTP request: {message}")
+        else:
+            self.logger.error("request handler failed", exc_info=exc, extra={"path": request.path})
+            response = build_error_response(500, "internal", "the router failed to handle the request")
+        response.force_close()
+        return response
+
+    def _report_disconnect(self) -> None:
+        if self.observer is not None:
+            self.observer.handle_disconnect()
+
+
+def get_connection(request: web.Request) -> ClientConnection:
+    connection = request.protocol
+    assert isinstance(connection, ClientConnection), "the application must be served by ApiServer"
+    return connection

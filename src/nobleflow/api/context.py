@@ -1,0 +1,35 @@
+"""What the HTTP handlers of one router process depend on."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.ledger.client import LedgerClient
+from nobleflow.protocol.credentials import Secrets
+from nobleflow.protocol.generation import ModelConfig
+from nobleflow.streams.interface import StreamGateway
+
+
+@dataclass(kw_only=True, slots=True)
+class ApiContext:
+    gateway: StreamGateway
+    membership: MembershipView
+    process: ProcessInfo
+    ledger: LedgerClient
+    secrets: Secrets
+    models: Sequence[ModelConfig]
+    revoked_keys: set[tuple[str, str]] = field(default_factory=set)
+    """Pairs of wallet id and key id, to be updated from the ledger's revocations."""
+    cors_origins: Sequence[str] = ()
+    """Origins whose pages may call the API, or `*`. The routers' own origins are always allowed."""
+    max_request_bytes: int = 2 << 20
+    request_timeout_seconds: float = 10.0
+    """The time for a new connection to send its request head, and for any request to send its body."""
+    idle_timeout_seconds: float = 75.0
+    """The time for which a connection is kept between requests."""
+    max_connections: int = 20_000
+
+
+CONTEXT_KEY = web.AppKey("context", ApiContext)

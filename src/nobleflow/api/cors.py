@@ -1,0 +1,48 @@
+"""Cross-origin access for browsers. Credentials are bearer tokens, never cookies, so no origin gains ambient access."""
+
+import re
+
+from aiohttp import web
+
+from nobleflow.api.context import CONTEXT_KEY, ApiContext
+
+_ORIGIN_PATTERN = re.compile(r"[!-~]{1,255}")
+_HEADER_LIST_PATTERN = re.compile(r"[A-Za-z0-9_, -]*")
+
+
+def build_cors_headers(request: web.Request) -> dict[str, str]:
+    """Return the headers that let the request's origin read the response; none if the origin is not allowed."""
+    origin = request.headers.get("Origin")
+    if origin is None or not _is_allowed_origin(request.app[CONTEXT_KEY], origin):
+        return {}
+    return {
+        "Access-Control-Allow-Origin": origin,
+        "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Should-Retry",
+        "Vary": "Origin",
+    }
+
+
+def is_preflight(request: web.Request) -> bool:
+    return request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers
+
+
+def build_preflight_response(request: web.Request) -> web.Response:
+    """Allow any header. The browser still refuses unless `build_cors_headers` names the origin."""
+    requested_headers = request.headers.get("Access-Control-Request-Headers", "")
+    headers = {
+        "Access-Control-Allow-Methods": "GET, POST",
+        "Access-Control-Allow-Headers": requested_headers if _HEADER_LIST_PATTERN.fullmatch(requested_headers) else "",
+        "Access-Control-Max-Age": "600",
+    }
+    return web.Response(status=204, headers=headers)
+
+
+def _is_allowed_origin(context: ApiContext, origin: str) -> bool:
+    if not _ORIGIN_PATTERN.fullmatch(origin):
+        return False
+    return (
+        "*" in context.cors_origins
+        or origin in context.cors_origins
+        # The web page of one router resumes its stream on the others.
+        or any(peer.info.client_url == origin for peer in context.membership.list_peers())
+    )

@@ -1,0 +1,196 @@
+"""The native streams API: create, resume, cancel and inspect a stream."""
+
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from nobleflow.api.authentication import authorize_admin, authorize_api_key, authorize_stream, get_receipt_parameter
+from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.api.responses import INTERRUPTION_MESSAGES, build_error_document, build_json_response, encode_json
+from nobleflow.api.sinks import EventStreamSink, query_stream
+from nobleflow.api.validation import (
+    GenerationOptions,
+    TokenLimit,
+    build_new_stream,
+    get_idempotency_key,
+    parse_offset,
+    read_json_body,
+)
+from nobleflow.protocol.credentials import Secrets, sign_resume_token
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.generation import ChatMessage, TokenId
+from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
+
+_END_EVENT_ID = "end"
+_RETRY_FIELD = b"retry: 250\n"
+
+routes = web.RouteTableDef()
+
+
+class CreateStreamBody(GenerationOptions, kw_only=True):
+    messages: list[ChatMessage] | None = None
+    prompt_token_ids: list[TokenId] | None = None
+    max_tokens: TokenLimit | None = None
+    background: bool = False
+
+
+_BODY_DECODER = msgspec.json.Decoder(CreateStreamBody)
+
+
+class NativeEncoder:
+    """The events of a resumed stream."""
+
+    keepalive = b": keepalive\n\n"
+
+    def encode_start(self, info: StreamInfo) -> bytes:
+        return b""
+
+    def encode_tokens(self, run: TokenRun) -> bytes:
+        return b'event: tokens\nid: %d\ndata: {"offset":%d,"token_ids":%b,"texts":%b}\n\n' % (
+            run.offset + len(run.token_ids) - 1,
+            run.offset,
+            encode_json(run.token_ids),
+            encode_json(run.texts),
+        )
+
+    def encode_end(self, end: StreamEnd) -> bytes:
+        return _encode_event(b"interrupted" if end.is_interrupted else b"done", _describe_end(end))
+
+    def encode_error(self, error: RequestError) -> bytes:
+        return _encode_event(b"error", build_error_document(error.code, error.message))
+
+
+class NewStreamEncoder(NativeEncoder):
+    """The events of a new stream, which begin with its receipt."""
+
+    def __init__(self, secrets: Secrets) -> None:
+        self._secrets = secrets
+
+    def encode_start(self, info: StreamInfo) -> bytes:
+        resume_token = sign_resume_token(self._secrets, info.receipt)
+        return _encode_event(b"accepted", {"receipt": info.receipt, "resume_token": resume_token})
+
+
+class EventSourceEncoder(NativeEncoder):
+    """For a browser's EventSource, which reconnects after every response until it gets a status other than 200.
+
+    The end marker has an id of its own, so the next request tells a client that has seen it from one that has not.
+    """
+
+    def encode_start(self, info: StreamInfo) -> bytes:
+        return _RETRY_FIELD + self.keepalive
+
+    def encode_end(self, end: StreamEnd) -> bytes:
+        return b"%bid: %b\n\n" % (super().encode_end(end)[:-1], _END_EVENT_ID.encode())
+
+    def encode_error(self, error: RequestError) -> bytes:
+        return b"%b%b\n" % (super().encode_error(error)[:-1], _RETRY_FIELD)
+
+
+@routes.post("/v1/streams")
+async def create_stream(request: web.Request) -> web.StreamResponse:
+    context = request.app[CONTEXT_KEY]
+    api_key = authorize_api_key(request)
+    body = await read_json_body(request, _BODY_DECODER)
+    new_stream = build_new_stream(
+        context,
+        api_key,
+        body,
+        messages=body.messages,
+        prompt_token_ids=body.prompt_token_ids,
+        max_tokens=body.max_tokens,
+        is_background=body.background,
+        idempotency_key=get_idempotency_key(request),
+    )
+    # The handler's variables live as long as the stream, and a decoded prompt takes 36 bytes per token.
+    del body
+    sink = EventStreamSink(request, NewStreamEncoder(context.secrets))
+    return await sink.send_response(partial(context.gateway.create_stream, new_stream))
+
+
+@routes.get("/v1/streams/{receipt}", allow_head=False)
+async def resume_stream(request: web.Request) -> web.StreamResponse:
+    receipt, wallet_id = authorize_stream(request)
+    if last_event_id := request.headers.get("Last-Event-ID"):
+        if last_event_id == _END_EVENT_ID:
+            return web.Response(status=204)
+        last_offset = parse_offset("Last-Event-ID", last_event_id)
+    else:
+        last_offset = parse_offset("after", request.query.get("after", "-1"))
+    has_resume_token = wallet_id is None
+    sink = EventStreamSink(request, EventSourceEncoder() if has_resume_token else NativeEncoder())
+    try:
+        gateway = request.app[CONTEXT_KEY].gateway
+        return await sink.send_response(partial(gateway.read_stream, receipt, wallet_id, last_offset + 1))
+    except RequestError as error:
+        if has_resume_token and error.code in ("unavailable", "overloaded"):
+            return sink.send_error_response(RequestError("unavailable", error.message))
+        raise
+
+
+@routes.post("/v1/streams/{receipt}/cancel")
+async def cancel_stream(request: web.Request) -> web.Response:
+    summary, _ = await query_stream(request, *authorize_stream(request), cancels=True)
+    assert summary.end is not None, f"receipt={summary.info.receipt}: the answer to a cancellation has no end"
+    return build_json_response({"receipt": summary.info.receipt, **_describe_end(summary.end)})
+
+
+@routes.get("/v1/streams/{receipt}/assignments")
+async def get_assignments(request: web.Request) -> web.Response:
+    summary, _ = await query_stream(request, *authorize_stream(request))
+    return build_json_response(_describe_stream(summary))
+
+
+@routes.get("/admin/streams/{receipt}")
+async def inspect_stream(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT_KEY]
+    authorize_admin(request)
+    receipt = get_receipt_parameter(request)
+    summary, leader_id = await query_stream(request, receipt, None)
+    member_ids = get_segment_members(parse_receipt(receipt).segment_id)
+    paid_worker_id, paid_amount = summary.get_payment()
+    return build_json_response(
+        {
+            "leader_router_id": _get_router_id(context, leader_id),
+            "replica_router_ids": [_get_router_id(context, member_id) for member_id in member_ids],
+            "wallet_id": summary.info.wallet_id,
+            "paid_worker_id": paid_worker_id,
+            "paid_amount": paid_amount,
+            **_describe_stream(summary),
+        }
+    )
+
+
+def _encode_event(name: bytes, data: object) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (name, encode_json(data))
+
+
+def _describe_end(end: StreamEnd) -> dict[str, object]:
+    if end.is_interrupted:
+        return {"token_count": end.token_count, **build_error_document(end.reason, INTERRUPTION_MESSAGES[end.reason])}
+    return {"token_count": end.token_count, "reason": end.reason}
+
+
+def _describe_stream(summary: StreamSummary) -> dict[str, object]:
+    info = summary.info
+    return {
+        "receipt": info.receipt,
+        "model": info.model,
+        "created_at": info.created_at,
+        "max_tokens": info.max_tokens,
+        "background": info.is_background,
+        "token_count": summary.token_count,
+        "end": summary.end and _describe_end(summary.end),
+        "is_settled": summary.is_settled,
+        "assignments": [msgspec.structs.asdict(assignment) for assignment in summary.assignments],
+    }
+
+
+def _get_router_id(context: ApiContext, process_id: ProcessId) -> str | None:
+    """Return None for a process that this one has never heard of."""
+    if process_id == context.process.process_id:
+        return context.process.router_id
+    peer = context.membership.get_peer(process_id)
+    return None if peer is None else peer.info.router_id

@@ -1,0 +1,1 @@
+"""The OpenAI-compatible encodings of streams: Chat Completions, Responses and the model list."""

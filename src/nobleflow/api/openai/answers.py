@@ -1,0 +1,42 @@
+"""What both encodings share: the whole text of a non-streaming request, and the errors of an unfinished answer."""
+
+from aiohttp import web
+
+from nobleflow.api.openai.stop_filter import StopFilter
+from nobleflow.api.responses import INTERRUPTION_MESSAGES, build_error_response
+from nobleflow.api.sinks import RequestSink
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+
+# With no blank line, which the Python SDK would dispatch as an event without data if an earlier one had an id.
+KEEPALIVE = b": keepalive\n"
+
+
+class AnswerSink(RequestSink):
+    """Collects a whole answer. It writes nothing, so a disconnect shows as end of input or as failed TCP keepalives."""
+
+    __slots__ = ("_texts", "info", "stream_end")
+
+    def start(self, info: StreamInfo) -> None:
+        self.info = info
+        self._texts: list[str] = []
+
+    def send_tokens(self, run: TokenRun) -> None:
+        self._texts.append("".join(run.texts))
+
+    def end(self, end: StreamEnd) -> None:
+        self.stream_end = end
+        super().end(end)
+
+    def get_text(self) -> str:
+        stop_filter = StopFilter(self.info.stop)
+        return stop_filter.filter_text("".join(self._texts)) + stop_filter.release_text()
+
+
+def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
+    cause = INTERRUPTION_MESSAGES.get(end.reason, f"the answer was {end.reason}")
+    return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
+
+
+def build_early_end_response(info: StreamInfo, end: StreamEnd) -> web.Response:
+    """Return an error that the SDKs do not retry: the delivered tokens are charged, and another attempt would be too."""
+    return build_error_response(502 if end.is_interrupted else 409, end.reason, describe_early_end(info, end))

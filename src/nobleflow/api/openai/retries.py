@@ -1,0 +1,58 @@
+"""Makes the official SDKs' automatic retries idempotent, although they send no idempotency key.
+
+The key is derived from the request's bytes. A first attempt always starts a stream and takes the key over, so a
+deliberate repeat gets a new answer. A retry attaches to the stream that holds the key.
+"""
+
+import hashlib
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
+from nobleflow.api.validation import get_idempotency_key
+from nobleflow.protocol.credentials import ApiKey
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream
+
+_RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
+
+
+async def choose_idempotency_key(request: web.Request, api_key: ApiKey) -> str | None:
+    """Return the client's own key, else a derived one for an official SDK, else None."""
+    if not _uses_derived_key(request):
+        return get_idempotency_key(request)
+    digest = hashlib.sha256(f"{api_key.key_id} {request.path} ".encode())
+    digest.update(await request.read())
+    return f"sdk-{digest.hexdigest()[:32]}"
+
+
+async def choose_reader_opener(request: web.Request, new_stream: NewStream) -> ReaderOpener:
+    """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
+    gateway = request.app[CONTEXT_KEY].gateway
+    if not _uses_derived_key(request):
+        return partial(gateway.create_stream, new_stream)
+    if request.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
+        return partial(gateway.read_stream, receipt, new_stream.wallet_id, 0)
+    return partial(gateway.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
+
+
+def _uses_derived_key(request: web.Request) -> bool:
+    return _RETRY_COUNT_HEADER in request.headers and "Idempotency-Key" not in request.headers
+
+
+async def _find_usable_stream(request: web.Request, new_stream: NewStream) -> str | None:
+    """Return the receipt of the key's stream, starting one if there is none; None if it is expired or cut short."""
+    sink = AcceptanceSink(request)
+    try:
+        await sink.run_reader(partial(request.app[CONTEXT_KEY].gateway.create_stream, new_stream))
+        summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
+    except RequestError as error:
+        if error.code == "expired":
+            return None
+        raise
+    if summary.end is not None and summary.end.reason in ("cancelled", "abandoned"):
+        return None
+    return sink.info.receipt

@@ -1,0 +1,139 @@
+"""The handlers of the OpenAI-compatible routes."""
+
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from nobleflow.api.authentication import authorize_api_key, authorize_receipt
+from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.openai.answers import AnswerSink, build_early_end_response
+from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
+from nobleflow.api.openai.requests import ChatCompletionBody, ResponseBody
+from nobleflow.api.openai.response_encoding import (
+    ResponseAttributes,
+    ResponseEncoder,
+    build_ended_response,
+    build_response,
+)
+from nobleflow.api.openai.retries import choose_idempotency_key, choose_reader_opener
+from nobleflow.api.responses import build_json_response
+from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, query_stream
+from nobleflow.api.validation import build_new_stream, parse_offset, read_json_body
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.generation import ModelConfig
+from nobleflow.protocol.streams import StreamSummary
+
+_CHAT_DECODER = msgspec.json.Decoder(ChatCompletionBody)
+_RESPONSE_DECODER = msgspec.json.Decoder(ResponseBody)
+
+routes = web.RouteTableDef()
+
+
+@routes.post("/v1/chat/completions")
+async def create_chat_completion(request: web.Request) -> web.StreamResponse:
+    api_key = authorize_api_key(request)
+    body = await read_json_body(request, _CHAT_DECODER)
+    body.validate_features()
+    new_stream = build_new_stream(
+        request.app[CONTEXT_KEY],
+        api_key,
+        body,
+        messages=body.list_messages(),
+        max_tokens=body.max_completion_tokens or body.max_tokens,
+        idempotency_key=await choose_idempotency_key(request, api_key),
+    )
+    open_reader = await choose_reader_opener(request, new_stream)
+    if body.stream:
+        encoder = ChatEncoder(includes_usage=bool(body.stream_options and body.stream_options.include_usage))
+        return await EventStreamSink(request, encoder).send_response(open_reader)
+    answer = AnswerSink(request)
+    await answer.run_reader(open_reader)
+    if not has_finish_reason(answer.stream_end):
+        return build_early_end_response(answer.info, answer.stream_end)
+    return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
+
+
+@routes.post("/v1/responses")
+async def create_response(request: web.Request) -> web.StreamResponse:
+    api_key = authorize_api_key(request)
+    body = await read_json_body(request, _RESPONSE_DECODER)
+    body.validate_features()
+    new_stream = build_new_stream(
+        request.app[CONTEXT_KEY],
+        api_key,
+        body,
+        messages=body.list_messages(),
+        max_tokens=body.max_output_tokens,
+        is_background=bool(body.background),
+        idempotency_key=await choose_idempotency_key(request, api_key),
+        attributes=msgspec.msgpack.encode(ResponseAttributes(body.temperature, body.top_p, body.metadata)),
+    )
+    open_reader = await choose_reader_opener(request, new_stream)
+    if body.stream:
+        return await EventStreamSink(request, ResponseEncoder()).send_response(open_reader)
+    if body.background:
+        acceptance = AcceptanceSink(request)
+        await acceptance.run_reader(open_reader)
+        return build_json_response(build_response(acceptance.info, "queued"))
+    answer = AnswerSink(request)
+    await answer.run_reader(open_reader)
+    if answer.stream_end.is_interrupted:
+        return build_early_end_response(answer.info, answer.stream_end)
+    return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))
+
+
+@routes.get("/v1/responses/{receipt}", allow_head=False)
+async def get_response(request: web.Request) -> web.StreamResponse:
+    receipt, wallet_id = authorize_receipt(request)
+    stream = request.query.get("stream", "false")
+    if stream not in ("true", "false"):
+        raise RequestError("invalid", f"stream={stream[:40]!r} must be true or false")
+    if stream == "false":
+        summary, _ = await query_stream(request, receipt, wallet_id)
+        return await _describe_response(request, summary)
+    encoder = ResponseEncoder(parse_offset("starting_after", request.query.get("starting_after", "-1")))
+    open_reader = partial(request.app[CONTEXT_KEY].gateway.read_stream, receipt, wallet_id, 0)
+    return await EventStreamSink(request, encoder).send_response(open_reader)
+
+
+@routes.post("/v1/responses/{receipt}/cancel")
+async def cancel_response(request: web.Request) -> web.Response:
+    summary, _ = await query_stream(request, *authorize_receipt(request), cancels=True)
+    return await _describe_response(request, summary)
+
+
+@routes.get("/v1/models")
+async def list_models(request: web.Request) -> web.Response:
+    authorize_api_key(request)
+    return build_json_response({"object": "list", "data": list(map(_describe_model, request.app[CONTEXT_KEY].models))})
+
+
+@routes.get("/v1/models/{model:.+}")
+async def get_model(request: web.Request) -> web.Response:
+    authorize_api_key(request)
+    name = request.match_info["model"]
+    for model in request.app[CONTEXT_KEY].models:
+        if model.name == name:
+            return build_json_response(_describe_model(model))
+    raise RequestError("not_found", f"model={name[:80]!r} does not exist")
+
+
+async def _describe_response(request: web.Request, summary: StreamSummary) -> web.Response:
+    info = summary.info
+    if summary.end is None:
+        return build_json_response(build_response(info, "in_progress" if summary.assignments else "queued"))
+    answer = AnswerSink(request)
+    await answer.run_reader(partial(request.app[CONTEXT_KEY].gateway.read_stream, info.receipt, info.wallet_id, 0))
+    return build_json_response(build_ended_response(info, answer.get_text(), summary.end))
+
+
+def _describe_model(model: ModelConfig) -> dict[str, object]:
+    return {
+        "id": model.name,
+        "object": "model",
+        "created": 0,
+        "owned_by": "nobleflow",
+        "context_tokens": model.context_tokens,
+        "default_max_tokens": model.default_max_tokens,
+    }

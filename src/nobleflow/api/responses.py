@@ -1,0 +1,54 @@
+"""JSON responses and the one error shape of the API."""
+
+import msgspec
+from aiohttp import web
+
+from nobleflow.protocol.errors import ErrorCode, RequestError
+
+encode_json = msgspec.json.Encoder().encode
+
+ERROR_STATUSES: dict[ErrorCode, int] = {
+    "invalid": 400,
+    "unauthorized": 401,
+    "insufficient_balance": 402,
+    "not_found": 404,
+    "idempotency_conflict": 409,
+    "expired": 410,
+    "too_large": 413,
+    "overloaded": 429,
+    "concurrency_limit": 429,
+    "unavailable": 503,
+}
+
+INTERRUPTION_MESSAGES = {
+    "no_replacement": "no worker was found to continue the answer",
+    "journal_lost": "the routers that held the answer were lost",
+}
+
+_MAX_MESSAGE_CHARACTERS = 400
+_STATUS_HEADERS = {
+    401: {"WWW-Authenticate": "Bearer"},
+    # The OpenAI SDKs retry 409 and 5xx unless this header forbids it.
+    409: {"X-Should-Retry": "false"},
+    502: {"X-Should-Retry": "false"},
+    429: {"Retry-After": "1"},
+    503: {"Retry-After": "1"},
+}
+
+
+def build_json_response(document: object, status: int = 200) -> web.Response:
+    headers = {"Content-Type": "application/json", "Cache-Control": "no-store", **_STATUS_HEADERS.get(status, {})}
+    return web.Response(body=encode_json(document), status=status, headers=headers)
+
+
+def build_error_document(code: str, message: str) -> dict[str, dict[str, str]]:
+    """Return the error shape. `message` may quote the client's input, so it is truncated and made valid Unicode."""
+    return {"error": {"code": code, "message": message[:_MAX_MESSAGE_CHARACTERS].encode(errors="replace").decode()}}
+
+
+def build_error_response(status: int, code: str, message: str) -> web.Response:
+    return build_json_response(build_error_document(code, message), status)
+
+
+def build_refusal_response(error: RequestError) -> web.Response:
+    return build_error_response(ERROR_STATUSES[error.code], error.code, error.message)

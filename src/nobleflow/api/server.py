@@ -1,0 +1,118 @@
+"""The client port of a router process: the application, its listener and its connection limits."""
+
+import asyncio
+import socket
+import ssl
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from nobleflow.api import accounts, native
+from nobleflow.api.connection import ClientConnection, get_connection
+from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
+from nobleflow.api.liveness import configure_listener
+from nobleflow.api.openai import routes as openai_routes
+from nobleflow.api.responses import build_error_response, build_refusal_response
+from nobleflow.protocol.errors import RequestError
+
+_LISTEN_BACKLOG = 4096
+_SWEEP_INTERVAL_SECONDS = 1.0
+
+
+def build_application(context: ApiContext) -> web.Application:
+    """Return the application, to which more routes can be added. A handler refuses by raising RequestError."""
+    application = web.Application(middlewares=[_handle_request], client_max_size=context.max_request_bytes)
+    application[CONTEXT_KEY] = context
+    application.on_response_prepare.append(_add_common_headers)
+    for module in (native, accounts, openai_routes):
+        application.add_routes(module.routes)
+    return application
+
+
+class ApiServer:
+    def __init__(self, application: web.Application) -> None:
+        self._context = application[CONTEXT_KEY]
+        self._runner = web.AppRunner(application, shutdown_timeout=1.0, handler_cancellation=True)
+        self._connections: set[ClientConnection] = set()
+
+    @property
+    def connection_count(self) -> int:
+        return len(self._connections)
+
+    async def start(self, listener: socket.socket, ssl_context: ssl.SSLContext | None = None) -> None:
+        """Serve on `listener`, a bound TCP socket."""
+        await self._runner.setup()
+        configure_listener(listener)
+        self._listener = await asyncio.get_running_loop().create_server(
+            self._create_connection,
+            sock=listener,
+            backlog=_LISTEN_BACKLOG,
+            ssl=ssl_context,
+            ssl_handshake_timeout=self._context.request_timeout_seconds if ssl_context else None,
+        )
+        self._sweep_connections()
+
+    def stop_accepting(self) -> None:
+        """Close the listener and the idle connections. The others close after their current response."""
+        self._listener.close()
+        for connection in list(self._connections):
+            connection.close()
+
+    async def stop(self) -> None:
+        """Close all connections. Unfinished event streams are reset, so that no client takes them for complete."""
+        self._listener.close()
+        self._sweep_timer.cancel()
+        for connection in list(self._connections):
+            if connection.observer is not None:
+                connection.reset()
+        await self._runner.cleanup()
+
+    def _create_connection(self) -> asyncio.Protocol:
+        if len(self._connections) >= self._context.max_connections:
+            return _RefusedConnection()
+        assert self._runner.server is not None
+        return ClientConnection(
+            self._runner.server, self._connections, idle_timeout_seconds=self._context.idle_timeout_seconds
+        )
+
+    def _sweep_connections(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._sweep_timer = loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_connections)
+        earliest_open_time = loop.time() - self._context.request_timeout_seconds
+        for connection in list(self._connections):
+            if not connection.has_request and connection.opened_at < earliest_open_time:
+                connection.reset()
+
+
+class _RefusedConnection(asyncio.Protocol):
+    """A connection beyond `max_connections`. Waiting for its request would hold the descriptor that is scarce."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()
+
+
+@web.middleware
+async def _handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    get_connection(request).has_request = True
+    if is_preflight(request):
+        return build_preflight_response(request)
+    try:
+        return await handler(request)
+    except RequestError as error:
+        return build_refusal_response(error)
+    except web.HTTPNotFound:
+        return build_error_response(404, "not_found", f"path={request.path[:200]!r} does not exist")
+    except web.HTTPMethodNotAllowed as error:
+        response = build_error_response(405, "invalid", f"method={request.method!r} must be {error.headers['Allow']}")
+        response.headers["Allow"] = error.headers["Allow"]
+        return response
+    except web.HTTPClientError as error:
+        return build_error_response(error.status, "invalid", error.text or error.reason)
+    except ConnectionError:
+        return build_error_response(400, "invalid", "the client closed the connection before the response")
+
+
+async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers["X-Content-Type-Options"] = "nosniff"
+    response.headers.update(build_cors_headers(request))

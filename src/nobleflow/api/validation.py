@@ -1,0 +1,177 @@
+"""Parsing and validation of requests, shared by all encodings. Nothing is reserved before it has passed."""
+
+import asyncio
+import codecs
+import hashlib
+import re
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.protocol.credentials import ApiKey
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig
+from nobleflow.protocol.streams import NewStream
+
+BodyT = TypeVar("BodyT")
+
+MAX_MESSAGE_COUNT = 4096
+
+TokenLimit = Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)]
+StopString = Annotated[str, Meta(min_length=1, max_length=128)]
+StopStrings = StopString | Annotated[list[StopString], Meta(max_length=4)]
+Penalty = Annotated[float, Meta(ge=-2, le=2)]
+
+_BYTES_PER_TOKEN_ESTIMATE = 4
+_TEMPLATE_TOKENS_PER_MESSAGE = 4
+_IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
+_OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
+
+_encode_msgpack = msgspec.msgpack.Encoder().encode
+
+
+class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
+    """The fields that all encodings share. An unknown field is an error, because a mistyped limit costs money."""
+
+    model: str
+    ignore_eos: bool = False
+    temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
+    top_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] | None = None
+    seed: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)] | None = None
+    frequency_penalty: Penalty | None = None
+    presence_penalty: Penalty | None = None
+    stop: StopStrings | None = None
+
+
+async def read_json_body(request: web.Request, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
+    body = await _read_body(request)
+    if body.startswith(codecs.BOM_UTF8):
+        raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
+    try:
+        return decoder.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise RequestError("invalid", f"invalid request body: {error}") from None
+    except RecursionError:
+        raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
+
+
+def parse_offset(name: str, value: str) -> int:
+    """Parse a cursor. -1 means that nothing has been received."""
+    if not _OFFSET_PATTERN.fullmatch(value):
+        raise RequestError("invalid", f"{name}={value[:40]!r} must be an integer from -1 to 999999999")
+    return int(value)
+
+
+def get_idempotency_key(request: web.Request) -> str | None:
+    key = request.headers.get("Idempotency-Key")
+    if key is not None and not _IDEMPOTENCY_KEY_PATTERN.fullmatch(key):
+        raise RequestError("invalid", "Idempotency-Key must be 1 to 255 printable ASCII characters")
+    return key
+
+
+def get_model(context: ApiContext, name: str) -> ModelConfig:
+    for model in context.models:
+        if model.name == name:
+            return model
+    raise RequestError("invalid", f"model={name[:80]!r} must be one of {[model.name for model in context.models]}")
+
+
+def build_new_stream(
+    context: ApiContext,
+    api_key: ApiKey,
+    options: GenerationOptions,
+    *,
+    messages: list[ChatMessage] | None,
+    prompt_token_ids: list[int] | None = None,
+    max_tokens: int | None,
+    is_background: bool = False,
+    idempotency_key: str | None,
+    attributes: bytes = b"",
+) -> NewStream:
+    model = get_model(context, options.model)
+    prompt_token_count = _estimate_prompt_tokens(messages, prompt_token_ids)
+    token_limit = _choose_max_tokens(model, prompt_token_count, max_tokens)
+    stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
+    generation_request = _encode_msgpack(
+        GenerationRequest(
+            messages=messages,
+            prompt_token_ids=prompt_token_ids,
+            ignore_eos=options.ignore_eos,
+            temperature=options.temperature,
+            top_p=options.top_p,
+            top_k=options.top_k,
+            seed=options.seed,
+            frequency_penalty=options.frequency_penalty,
+            presence_penalty=options.presence_penalty,
+        )
+    )
+    request_hash = b""
+    if idempotency_key is not None:
+        # The parsed request is hashed, so key order and white space in the body do not cause a conflict.
+        fields = (model.name, generation_request, max_tokens, is_background, stop, attributes)
+        request_hash = hashlib.sha256(_encode_msgpack(fields)).digest()[:16]
+    return NewStream(
+        wallet_id=api_key.wallet_id,
+        key_id=api_key.key_id,
+        model=model.name,
+        generation_request=generation_request,
+        prompt_token_estimate=prompt_token_count,
+        max_tokens=token_limit,
+        is_max_tokens_default=max_tokens is None,
+        is_background=is_background,
+        stop=stop,
+        idempotency_key=idempotency_key,
+        request_hash=request_hash,
+        attributes=attributes,
+    )
+
+
+async def _read_body(request: web.Request) -> bytes:
+    context = request.app[CONTEXT_KEY]
+    if (request.content_length or 0) > context.max_request_bytes:
+        raise _build_body_size_error(context)
+    if request.headers.get("Content-Encoding", "identity") != "identity":
+        raise RequestError("invalid", "the body must not have a Content-Encoding")
+    try:
+        if request.content.is_eof():
+            return await request.read()
+        async with asyncio.timeout(context.request_timeout_seconds):
+            return await request.read()
+    except TimeoutError:
+        message = f"the body did not arrive within request_timeout_seconds={context.request_timeout_seconds}"
+        raise web.HTTPRequestTimeout(text=message) from None
+    except web.HTTPRequestEntityTooLarge:
+        raise _build_body_size_error(context) from None
+    except web.RequestPayloadError:
+        raise RequestError("invalid", "the chunked encoding of the body is malformed") from None
+
+
+def _build_body_size_error(context: ApiContext) -> RequestError:
+    return RequestError("too_large", f"the body exceeds max_request_bytes={context.max_request_bytes}")
+
+
+def _estimate_prompt_tokens(messages: list[ChatMessage] | None, prompt_token_ids: list[int] | None) -> int:
+    if prompt_token_ids and messages is None:
+        return len(prompt_token_ids)
+    if not messages or prompt_token_ids is not None:
+        raise RequestError("invalid", "exactly one of messages and prompt_token_ids must be given, and not be empty")
+    if len(messages) > MAX_MESSAGE_COUNT:
+        raise RequestError("too_large", f"message_count={len(messages)} exceeds {MAX_MESSAGE_COUNT}")
+    byte_count = sum(len(message.content.encode()) for message in messages)
+    return byte_count // _BYTES_PER_TOKEN_ESTIMATE + _TEMPLATE_TOKENS_PER_MESSAGE * len(messages)
+
+
+def _choose_max_tokens(model: ModelConfig, prompt_token_count: int, max_tokens: int | None) -> int:
+    context_tokens = model.context_tokens
+    remaining_token_count = context_tokens - prompt_token_count
+    if remaining_token_count < 1:
+        raise RequestError("too_large", f"{prompt_token_count=} must be less than the model's {context_tokens=}")
+    if max_tokens is None:
+        return min(model.default_max_tokens, remaining_token_count)
+    if max_tokens > remaining_token_count:
+        raise RequestError("invalid", f"{prompt_token_count=} plus {max_tokens=} exceeds the model's {context_tokens=}")
+    return max_tokens

@@ -1,0 +1,123 @@
+"""The asynchronous client of the native API."""
+
+import asyncio
+import ssl
+import uuid
+from collections.abc import Sequence
+from typing import Self, TypeVar, Unpack
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from nobleflow.client.failover import ATTEMPT_ERRORS, RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
+from nobleflow.client.models import Assignment, Receipt, StreamRequest, Wallet
+from nobleflow.client.stream import AsyncStream
+
+DocumentT = TypeVar("DocumentT")
+
+_SETTLEMENT_POLL_SECONDS = 0.1
+
+
+class _Model(msgspec.Struct):
+    id: str
+
+
+class _ModelList(msgspec.Struct):
+    data: list[_Model]
+
+
+class _AssignmentList(msgspec.Struct):
+    assignments: list[Assignment]
+
+
+class _Cancellation(msgspec.Struct):
+    token_count: int
+
+
+class AsyncClient:
+    """Tries `router_urls` in their order and stays with the one that answers. Create it inside the event loop.
+
+    A stream moves to the next router after `idle_timeout_seconds` without a byte; routers send a keepalive every
+    second. An operation gives up after failing on every router and for `retry_timeout_seconds` in a row.
+    """
+
+    def __init__(
+        self,
+        router_urls: str | Sequence[str],
+        api_key: str,
+        *,
+        idle_timeout_seconds: float = 3.0,
+        retry_timeout_seconds: float = 60.0,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        urls = [url.rstrip("/") for url in ([router_urls] if isinstance(router_urls, str) else router_urls)]
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"{router_urls=} must be one or more URLs that start with http:// or https://")
+        if not (api_key.isascii() and api_key.isprintable()):
+            raise ValueError("api_key must consist of printable ASCII characters")
+        session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True),
+            headers={"Authorization": f"Bearer {api_key}"},
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
+        self._pool = RouterPool(
+            session=session,
+            urls=urls,
+            idle_timeout_seconds=idle_timeout_seconds,
+            retry_timeout_seconds=retry_timeout_seconds,
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        await self._pool.session.close()
+
+    def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> AsyncStream:
+        """Return a stream that is requested on its first iteration. It is billed once, however often it retries."""
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        return AsyncStream(self._pool, request_body=msgspec.json.encode(request), idempotency_key=key)
+
+    def resume_stream(self, receipt: str, after: int | None = None) -> AsyncStream:
+        """Return the tokens that follow the offset `after`, or all of them."""
+        return AsyncStream(self._pool, receipt=receipt, next_offset=0 if after is None else after + 1)
+
+    async def cancel_stream(self, receipt: str) -> int:
+        """End the stream unless it has ended, and return its final token count, which is the charge."""
+        return (await self._fetch("POST", f"/v1/streams/{quote(receipt, safe='')}/cancel", _Cancellation)).token_count
+
+    async def get_assignments(self, receipt: str) -> list[Assignment]:
+        path = f"/v1/streams/{quote(receipt, safe='')}/assignments"
+        return (await self._fetch("GET", path, _AssignmentList)).assignments
+
+    async def get_receipt(self, receipt: str) -> Receipt:
+        return await self._fetch("GET", f"/v1/receipts/{quote(receipt, safe='')}", Receipt)
+
+    async def wait_for_settlement(self, receipt: str, timeout_seconds: float = 30.0) -> Receipt:
+        """Return the receipt once it is settled, or raise TimeoutError."""
+        async with asyncio.timeout(timeout_seconds):
+            while (document := await self.get_receipt(receipt)).state != "settled":
+                await asyncio.sleep(_SETTLEMENT_POLL_SECONDS)
+        return document
+
+    async def get_wallet(self) -> Wallet:
+        return await self._fetch("GET", "/v1/wallet", Wallet)
+
+    async def list_models(self) -> list[str]:
+        return [model.id for model in (await self._fetch("GET", "/v1/models", _ModelList)).data]
+
+    async def _fetch(self, method: str, path: str, document_type: type[DocumentT]) -> DocumentT:
+        failover = Failover(self._pool)
+        while True:
+            try:
+                async with await failover.send_request(method, path) as response:
+                    body = await asyncio.wait_for(response.read(), RESPONSE_TIMEOUT_SECONDS)
+            except ATTEMPT_ERRORS as error:
+                await failover.handle_failure(error)
+            else:
+                failover.record_progress()
+                return msgspec.json.decode(body, type=document_type)

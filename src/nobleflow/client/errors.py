@@ -1,0 +1,29 @@
+"""The errors that the client raises once retrying cannot help."""
+
+
+class NobleflowError(Exception):
+    pass
+
+
+class ApiError(NobleflowError):
+    """A router refused the request."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.status = status
+        self.code = code
+        self.message = message
+
+
+class StreamInterruptedError(NobleflowError):
+    """The answer ended early and for good. Its `token_count` tokens were delivered and are charged."""
+
+    def __init__(self, token_count: int, code: str, message: str) -> None:
+        super().__init__(f"interrupted after {token_count=}: {code}: {message}")
+        self.token_count = token_count
+        self.code = code
+        self.message = message
+
+
+class ClusterUnreachableError(NobleflowError):
+    """No router served the request within the retry timeout. An accepted stream can still be resumed later."""

@@ -1,0 +1,16 @@
+"""An incremental parser of the routers' server-sent events, whose lines end with a line feed."""
+
+
+class EventParser:
+    def __init__(self) -> None:
+        self._incomplete_event = b""
+
+    def parse_events(self, data: bytes) -> list[tuple[bytes, bytes]]:
+        """Return the name and the data of each event that `data` completes. Comments yield nothing."""
+        *blocks, self._incomplete_event = (self._incomplete_event + data).split(b"\n\n")
+        events = []
+        for block in blocks:
+            fields = dict(line.partition(b": ")[::2] for line in block.split(b"\n"))
+            if b"data" in fields:
+                events.append((fields.get(b"event", b"message"), fields[b"data"]))
+        return events

@@ -1,0 +1,89 @@
+"""The documents of the native API. Unknown fields are ignored, so a newer router can add some."""
+
+from typing import Literal, Required, TypedDict
+
+from msgspec import Struct
+
+
+class Message(TypedDict):
+    role: Literal["system", "user", "assistant"]
+    content: str
+
+
+class StreamRequest(TypedDict, total=False):
+    """Exactly one of `messages` and `prompt_token_ids` must be given."""
+
+    model: Required[str]
+    messages: list[Message]
+    prompt_token_ids: list[int]
+    max_tokens: int | None
+    background: bool
+    stop: str | list[str]
+    ignore_eos: bool
+    temperature: float
+    top_p: float
+    top_k: int
+    seed: int
+    frequency_penalty: float
+    presence_penalty: float
+
+
+class Accepted(Struct):
+    receipt: str
+    resume_token: str
+
+
+class Tokens(Struct):
+    """Consecutive tokens. `offset` is that of the first."""
+
+    offset: int
+    token_ids: list[int]
+    texts: list[str]
+
+    @property
+    def text(self) -> str:
+        return "".join(self.texts)
+
+
+class Done(Struct):
+    token_count: int
+    reason: str
+    """`stop`, `length`, `cancelled` or `abandoned`."""
+
+
+class ErrorDetail(Struct):
+    code: str
+    message: str
+
+
+class ErrorDocument(Struct):
+    error: ErrorDetail
+
+
+class Interrupted(Struct):
+    token_count: int
+    error: ErrorDetail
+
+
+class Receipt(Struct):
+    state: Literal["reserved", "settled"]
+    reserved: int
+    charged: int
+    paid_worker_id: str | None
+    paid_amount: int
+
+
+class Wallet(Struct):
+    balance: int
+    reserved: int
+    available: int
+
+
+class Assignment(Struct):
+    """`worker_id` wrote the tokens from `start_offset` up to the next assignment's."""
+
+    epoch: int
+    worker_id: str
+    start_offset: int
+    cause: str
+    assigned_at: float
