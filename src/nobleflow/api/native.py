@@ -43,6 +43,7 @@ class NativeEncoder:
     """The events of a resumed stream."""
 
     keepalive = b": keepalive\n\n"
+    is_resumable = True
 
     def encode_start(self, info: StreamInfo) -> bytes:
         return b""

@@ -26,6 +26,7 @@ class EventEncoder(Protocol):
     """One API's server-sent events. An empty result writes nothing."""
 
     keepalive: bytes
+    is_resumable: bool
 
     def encode_start(self, info: StreamInfo) -> bytes: ...
 
@@ -46,6 +47,10 @@ class RequestSink:
         self._connection = get_connection(request)
         self._reader: ReaderControl | None = None
         self._completion: asyncio.Future[Exception | None] = asyncio.get_running_loop().create_future()
+
+    @property
+    def is_resumable(self) -> bool:
+        return False
 
     async def run_reader(self, open_reader: ReaderOpener) -> None:
         """Read until the sink completes. Raise the gateway's RequestError, or ConnectionError if the client left."""
@@ -122,6 +127,10 @@ class EventStreamSink(RequestSink):
         self._keeps_connection = self._is_chunked and request.keep_alive
         self._is_started = False
         self._is_finished = False
+
+    @property
+    def is_resumable(self) -> bool:
+        return self._encoder.is_resumable
 
     async def send_response(self, open_reader: ReaderOpener) -> web.StreamResponse:
         """Send the whole response. A refusal before the first byte is raised, and becomes an HTTP status."""

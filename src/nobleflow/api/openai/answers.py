@@ -38,5 +38,5 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
 
 
 def build_early_end_response(info: StreamInfo, end: StreamEnd) -> web.Response:
-    """Return an error that the SDKs do not retry: the delivered tokens are charged, and another attempt would be too."""
+    """Return an error that the SDKs do not retry: the delivered tokens are charged, and a retry's would be too."""
     return build_error_response(502 if end.is_interrupted else 409, end.reason, describe_early_end(info, end))

@@ -11,6 +11,7 @@ class ChatEncoder:
     """One chunk for each run of tokens. Chunks have no numbers, so their boundaries may depend on batching."""
 
     keepalive = KEEPALIVE
+    is_resumable = False
 
     def __init__(self, *, includes_usage: bool) -> None:
         self._includes_usage = includes_usage

@@ -34,6 +34,7 @@ class ResponseEncoder:
     """
 
     keepalive = KEEPALIVE
+    is_resumable = False
 
     def __init__(self, starting_after: int = -1) -> None:
         self._starting_after = starting_after
