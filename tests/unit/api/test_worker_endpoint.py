@@ -1,0 +1,179 @@
+import asyncio
+import socket
+from collections.abc import AsyncIterator
+
+import aiohttp
+import pytest
+
+from nobleflow.api import worker_endpoint
+from nobleflow.api.worker_endpoint import MAX_BURST_FRAMES, WorkerEndpoint
+from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
+from nobleflow.protocol.worker import (
+    MAX_WORKER_FRAME_BYTES,
+    WORKER_PATH,
+    Hello,
+    Notice,
+    Rejected,
+    Stop,
+    WorkerFrame,
+    decode_router_frame,
+    encode_frame,
+)
+from nobleflow.scheduling.interface import WorkerConnection
+from tests.support import wait_until
+
+SECRETS = generate_secrets()
+HELLO = Hello(1, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
+CONTINUATION, TEXT, BINARY, PING = 0, 1, 2, 9
+
+
+class RecordingListener:
+    def __init__(self, connection: WorkerConnection) -> None:
+        self.connection = connection
+        self.frames: list[WorkerFrame] = []
+        self.disconnect_count = 0
+
+    def receive_frame(self, frame: WorkerFrame) -> None:
+        self.frames.append(frame)
+
+    def handle_disconnect(self) -> None:
+        self.disconnect_count += 1
+
+
+class Endpoint:
+    def __init__(self, port: int, session: aiohttp.ClientSession) -> None:
+        self.port = port
+        self.session = session
+        self.listeners: dict[str, RecordingListener] = {}
+
+    def attach_worker(self, worker_id: str, connection: WorkerConnection) -> RecordingListener:
+        self.listeners[worker_id] = RecordingListener(connection)
+        return self.listeners[worker_id]
+
+    async def connect(self, credential: str) -> aiohttp.ClientWebSocketResponse:
+        url = f"ws://127.0.0.1:{self.port}{WORKER_PATH}"
+        return await self.session.ws_connect(url, headers={"Authorization": f"Bearer {credential}"})
+
+    async def connect_raw(self, worker_id: str) -> asyncio.StreamWriter:
+        """Upgrade and send Hello, without a WebSocket library that would refuse to send invalid frames."""
+        reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
+        writer.write(
+            f"GET {WORKER_PATH} HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n"
+            f"Authorization: Bearer {sign_worker_credential(SECRETS, worker_id)}\r\n\r\n".encode()
+        )
+        assert b" 101 " in await reader.readuntil(b"\r\n\r\n")
+        writer.write(build_websocket_frame(BINARY, encode_frame(HELLO)))
+        await wait_until(lambda: worker_id in self.listeners)
+        return writer
+
+
+def build_websocket_frame(opcode: int, payload: bytes, *, is_final: bool = True) -> bytes:
+    size = len(payload)
+    length = bytes([128 | size]) if size < 126 else b"\xff" + size.to_bytes(8)
+    return bytes([is_final << 7 | opcode]) + length + bytes(4) + payload
+
+
+@pytest.fixture
+async def endpoint() -> AsyncIterator[Endpoint]:
+    listening_socket = socket.create_server(("127.0.0.1", 0))
+    async with aiohttp.ClientSession() as session:
+        endpoint = Endpoint(listening_socket.getsockname()[1], session)
+        server = await WorkerEndpoint(
+            secrets=SECRETS, attach_worker=endpoint.attach_worker, max_connections=2
+        ).start_server(listening_socket, None)
+        yield endpoint
+        server.close()
+
+
+async def test_frames_pass_in_both_directions_under_the_id_of_the_credential(endpoint: Endpoint) -> None:
+    websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    await websocket.send_bytes(encode_frame(HELLO))
+    listener = await wait_until(lambda: endpoint.listeners.get("w1"))
+    listener.connection.send_frame(Stop("receipt"))
+    listener.connection.close()
+    assert listener.disconnect_count == 0, "close() must not call back into the pool"
+    assert decode_router_frame(await websocket.receive_bytes()) == Stop("receipt")
+    assert (await websocket.receive()).type == aiohttp.WSMsgType.CLOSE
+    assert (listener.frames, listener.disconnect_count) == ([HELLO], 1)
+
+
+@pytest.mark.parametrize(
+    "credential",
+    ["", "é", sign_api_key(SECRETS, "wallet", "key"), sign_worker_credential(generate_secrets(), "w1")],
+    ids=["empty", "non_ascii", "api_key", "other_cluster"],
+)
+async def test_invalid_credential_is_refused_at_the_upgrade(endpoint: Endpoint, credential: str) -> None:
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
+        await endpoint.connect(credential)
+
+
+async def test_connection_limit_refuses_until_a_worker_leaves(endpoint: Endpoint) -> None:
+    writers = [await endpoint.connect_raw(worker_id) for worker_id in ("w1", "w2")]
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="503"):
+        await endpoint.connect(sign_worker_credential(SECRETS, "w3"))
+    writers[0].close()
+    await wait_until(lambda: endpoint.listeners["w1"].disconnect_count)
+    await endpoint.connect_raw("w3")
+
+
+@pytest.mark.parametrize("first_frame", [None, Notice()])
+async def test_connection_without_hello_never_reaches_the_pool(
+    endpoint: Endpoint, monkeypatch: pytest.MonkeyPatch, first_frame: WorkerFrame | None
+) -> None:
+    monkeypatch.setattr(worker_endpoint, "HANDSHAKE_TIMEOUT_SECONDS", 1000 if first_frame else 0.05)
+    websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    if first_frame:
+        await websocket.send_bytes(encode_frame(first_frame))
+    rejection = decode_router_frame(await websocket.receive_bytes())
+    assert isinstance(rejection, Rejected) and "Hello" in rejection.message
+    assert not endpoint.listeners
+
+
+async def test_fragments_with_a_ping_between_them_form_one_message(endpoint: Endpoint) -> None:
+    writer = await endpoint.connect_raw("w1")
+    message = encode_frame(Notice())
+    writer.write(
+        build_websocket_frame(BINARY, message[:2], is_final=False)
+        + build_websocket_frame(PING, b"")
+        + build_websocket_frame(CONTINUATION, message[2:4], is_final=False)
+        + build_websocket_frame(CONTINUATION, message[4:])
+        + build_websocket_frame(BINARY, message)
+    )
+    await wait_until(lambda: endpoint.listeners["w1"].frames == [HELLO, Notice(), Notice()])
+
+
+INVALID_INPUTS = {
+    "not_messagepack": build_websocket_frame(BINARY, b"\xc1"),
+    "empty": build_websocket_frame(BINARY, b""),
+    "router_frame": build_websocket_frame(BINARY, encode_frame(Stop("receipt"))),
+    "invalid_utf8": build_websocket_frame(BINARY, b"\x93\xa5claim\xa1\xff\x01"),
+    "deep_nesting": build_websocket_frame(BINARY, b"\x92\xa6notice" + b"\x91" * 500_000 + b"\x00"),
+    "text": build_websocket_frame(TEXT, b"text"),
+    "invalid_opcode": build_websocket_frame(5, b""),
+    "continuation_without_start": build_websocket_frame(CONTINUATION, encode_frame(Notice())),
+    "oversized_frame": build_websocket_frame(BINARY, bytes(MAX_WORKER_FRAME_BYTES + 1))[:100],
+    "oversized_message": build_websocket_frame(BINARY, bytes(MAX_WORKER_FRAME_BYTES), is_final=False)
+    + build_websocket_frame(CONTINUATION, b"x", is_final=False),
+    "frame_flood": build_websocket_frame(BINARY, encode_frame(Notice())) * 20 * MAX_BURST_FRAMES,
+    "ping_flood": build_websocket_frame(PING, b"") * 20 * MAX_BURST_FRAMES,
+}
+
+
+@pytest.mark.parametrize("input_name", INVALID_INPUTS)
+async def test_invalid_input_costs_only_its_own_connection(endpoint: Endpoint, input_name: str) -> None:
+    valid_writer, invalid_writer = await endpoint.connect_raw("valid"), await endpoint.connect_raw("invalid")
+    invalid_writer.write(INVALID_INPUTS[input_name])
+    await wait_until(lambda: endpoint.listeners["invalid"].disconnect_count == 1)
+    valid_writer.write(build_websocket_frame(BINARY, encode_frame(Notice())))
+    await wait_until(lambda: endpoint.listeners["valid"].frames == [HELLO, Notice()])
+
+
+async def test_worker_that_does_not_read_is_disconnected(endpoint: Endpoint) -> None:
+    writer = await endpoint.connect_raw("w1")
+    listener = endpoint.listeners["w1"]
+    for _ in range(64):
+        listener.connection.send_frame(Stop("x" * (1 << 20)))
+    assert listener.disconnect_count == 0, "send_frame() must not call back into the pool"
+    await wait_until(lambda: listener.disconnect_count == 1)
+    writer.close()

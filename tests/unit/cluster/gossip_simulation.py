@@ -1,0 +1,127 @@
+"""Memberships that exchange messages in simulated time."""
+
+import heapq
+import itertools
+from collections.abc import Callable
+from random import Random
+
+from nobleflow.cluster.interface import ProcessInfo, ProcessLoad
+from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.messages import MembershipMessage
+from nobleflow.protocol.identifiers import ProcessId, build_process_id
+
+TICK_SECONDS = 0.02
+RETENTION_SECONDS = 30.0
+
+
+class SimulatedProcess:
+    """The clock and the host of one Membership."""
+
+    def __init__(self, cluster: "GossipCluster", info: ProcessInfo, clock_skew_seconds: float) -> None:
+        self.cluster = cluster
+        self.info = info
+        self.clock_skew_seconds = clock_skew_seconds
+        self.refusals: set[str] = set()
+        self.receiver_ids: set[ProcessId] = set()
+        self.membership = Membership(
+            info=info,
+            seeds=cluster.seeds,
+            saved_members=cluster.saved_members.get(info.peer_address, []),
+            retention_seconds=RETENTION_SECONDS,
+            clock=self,
+            random=cluster.random,
+            host=self,
+        )
+
+    def monotonic(self) -> float:
+        return self.cluster.now + self.clock_skew_seconds
+
+    def time(self) -> float:
+        return 1_800_000_000 + self.monotonic()
+
+    def send_membership_message(self, process_id: ProcessId, message: MembershipMessage) -> None:
+        def deliver(receiver: SimulatedProcess) -> None:
+            if process_id in self.receiver_ids or self._open_link(receiver):
+                self.receiver_ids.add(process_id)
+                receiver.membership.receive_message(self.info.process_id, message)
+
+        if peer := self.membership.get_peer(process_id):
+            self.cluster.transmit(self, peer.info.peer_address, deliver)
+
+    def introduce_to(self, address: str) -> None:
+        self.cluster.transmit(self, address, self._open_link)
+
+    def save_members(self, members: list[ProcessInfo]) -> None:
+        self.cluster.saved_members[self.info.peer_address] = members
+
+    def list_router_ids(self, *, is_alive: bool) -> set[str]:
+        return {peer.info.router_id for peer in self.membership.list_peers() if peer.is_alive == is_alive}
+
+    def run_tick(self) -> None:
+        if self.cluster.processes.get(self.info.peer_address) is self:
+            # The load carries the time of its publication, from which a reader derives its staleness.
+            self.membership.publish_load(ProcessLoad(stream_count=round(self.cluster.now * 1000)))
+            self.membership.check_timeouts()
+            self.cluster.schedule(TICK_SECONDS, self.run_tick)
+
+    def _open_link(self, receiver: "SimulatedProcess") -> bool:
+        if refusal := receiver.membership.admit_member(self.membership.get_own_record()):
+            self.refusals.add(refusal)
+        return refusal is None
+
+
+class GossipCluster:
+    def __init__(self, router_count: int, processes_per_router: int = 1, seed: int = 1) -> None:
+        self.now = 0.0
+        self.random = Random(seed)
+        self.seeds = ["r0:0", "r1:0"]
+        self.loss_ratio = 0.0
+        self.isolated_router_ids: set[str] = set()
+        self.processes: dict[str, SimulatedProcess] = {}
+        self.saved_members: dict[str, list[ProcessInfo]] = {}
+        self._events: list[tuple[float, int, Callable[[], object]]] = []
+        self._sequence = itertools.count()
+        for router_index, process_index in itertools.product(range(router_count), range(processes_per_router)):
+            self.start_process(f"r{router_index}", process_index)
+
+    def start_process(
+        self, router_id: str, process_index: int = 0, *, host: str = "", clock_skew_seconds: float = 0.0
+    ) -> SimulatedProcess:
+        address = f"{host or router_id}:{process_index}"
+        process_id = build_process_id(router_id, process_index)
+        info = ProcessInfo(process_id, router_id, self.random.getrandbits(63), "", address, "", "")
+        process = self.processes[address] = SimulatedProcess(self, info, clock_skew_seconds)
+        self.schedule(self.random.uniform(0, 0.5), process.run_tick)
+        return process
+
+    def schedule(self, delay_seconds: float, action: Callable[[], object]) -> None:
+        heapq.heappush(self._events, (self.now + delay_seconds, next(self._sequence), action))
+
+    def transmit(self, sender: SimulatedProcess, address: str, deliver: Callable[[SimulatedProcess], object]) -> None:
+        receiver = self.processes.get(address)
+        if receiver is None or self.random.random() < self.loss_ratio:
+            return
+        if len({process.info.router_id in self.isolated_router_ids for process in (sender, receiver)}) == 1:
+            self.schedule(0.001, lambda: deliver(receiver))
+
+    def advance_time(self, seconds: float) -> None:
+        end_time = self.now + seconds
+        while self._events[0][0] <= end_time:
+            self.now, _, action = heapq.heappop(self._events)
+            action()
+        self.now = end_time
+
+    def is_converged(self) -> bool:
+        """Return whether every process sees exactly the running boots as alive."""
+        running = {process.info for process in self.processes.values()}
+        return all(
+            {peer.info for peer in process.membership.list_peers() if peer.is_alive} == running - {process.info}
+            for process in self.processes.values()
+        )
+
+    def list_staleness_seconds(self) -> list[float]:
+        return [
+            self.now - peer.load.stream_count / 1000
+            for process in self.processes.values()
+            for peer in process.membership.list_peers()
+        ]

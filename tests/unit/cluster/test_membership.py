@@ -1,0 +1,118 @@
+import zlib
+
+import pytest
+
+from tests.unit.cluster.gossip_simulation import RETENTION_SECONDS, GossipCluster
+
+
+def start_converged_cluster(router_count: int, processes_per_router: int = 1) -> GossipCluster:
+    cluster = GossipCluster(router_count, processes_per_router)
+    cluster.advance_time(4)
+    assert cluster.is_converged()
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("router_count", "processes_per_router", "max_staleness_seconds", "max_link_count"),
+    [(3, 1, 0.3, 2), (3, 4, 0.5, 4), (16, 4, 1.0, 6), (64, 2, 1.5, 7)],
+)
+def test_loads_stay_fresh_over_few_links(
+    router_count: int, processes_per_router: int, max_staleness_seconds: float, max_link_count: int
+) -> None:
+    cluster = start_converged_cluster(router_count, processes_per_router)
+    for process in cluster.processes.values():
+        process.receiver_ids.clear()
+    for _ in range(10):
+        cluster.advance_time(0.13)
+        assert max(cluster.list_staleness_seconds()) <= max_staleness_seconds
+    assert {len(process.receiver_ids) for process in cluster.processes.values()} == {max_link_count}
+
+
+def test_message_loss_marks_no_live_process_dead() -> None:
+    cluster = start_converged_cluster(8, 2)
+    cluster.loss_ratio = 0.2
+    for _ in range(100):
+        cluster.advance_time(0.2)
+        assert cluster.is_converged()
+
+
+def test_failure_of_half_the_routers_leaves_the_rest_connected() -> None:
+    cluster = start_converged_cluster(16)
+    for index in range(8):
+        del cluster.processes[f"r{index}:0"]
+    cluster.advance_time(4)
+    assert cluster.is_converged()
+
+
+@pytest.mark.parametrize("clock_skew_seconds", [0, -86_400, 86_400])
+def test_new_boot_replaces_the_old_one_whatever_its_clock(clock_skew_seconds: float) -> None:
+    cluster = start_converged_cluster(5)
+    for skew in (clock_skew_seconds, 0):
+        cluster.start_process("r3", clock_skew_seconds=skew)
+        cluster.advance_time(2)
+        assert cluster.is_converged()
+
+
+def test_partition_heals_without_seeds() -> None:
+    cluster = start_converged_cluster(8)
+    del cluster.processes["r0:0"], cluster.processes["r1:0"]
+    cluster.isolated_router_ids = {"r2", "r3", "r4"}
+    cluster.advance_time(10)
+    assert cluster.processes["r2:0"].list_router_ids(is_alive=True) == {"r3", "r4"}
+    cluster.isolated_router_ids = set()
+    cluster.advance_time(2)
+    assert cluster.is_converged()
+
+
+def test_link_reset_marks_a_process_dead_until_its_next_heartbeat() -> None:
+    cluster = start_converged_cluster(3)
+    process = cluster.processes["r0:0"]
+    process.membership.handle_link_reset(cluster.processes["r2:0"].info.process_id)
+    assert process.list_router_ids(is_alive=False) == {"r2"}
+    cluster.advance_time(0.5)
+    assert cluster.is_converged()
+
+
+def test_third_router_stays_known_while_it_is_down_and_the_others_restart() -> None:
+    cluster = start_converged_cluster(3)
+    del cluster.processes["r2:0"]
+    cluster.advance_time(2 * RETENTION_SECONDS)
+    del cluster.saved_members["r1:0"]
+    survivors = [cluster.start_process("r0"), cluster.start_process("r1")]
+    cluster.advance_time(2 * RETENTION_SECONDS)
+    assert cluster.is_converged()
+    assert [process.list_router_ids(is_alive=False) for process in survivors] == [{"r2"}, {"r2"}]
+
+
+def test_removed_router_is_forgotten_everywhere_and_can_return() -> None:
+    cluster = start_converged_cluster(5)
+    del cluster.processes["r4:0"]
+    cluster.advance_time(RETENTION_SECONDS + 2)
+    assert not any(process.list_router_ids(is_alive=False) for process in cluster.processes.values())
+    assert all(len(cluster.saved_members[address]) == 3 for address in cluster.processes)
+    cluster.start_process("r4")
+    cluster.advance_time(2)
+    assert cluster.is_converged()
+
+
+def test_router_id_with_a_colliding_hash_is_refused() -> None:
+    assert zlib.crc32(b"plumless") == zlib.crc32(b"buckeroo")
+    cluster = start_converged_cluster(3)
+    cluster.start_process("plumless")
+    cluster.advance_time(2)
+    newcomer = cluster.start_process("buckeroo")
+    cluster.advance_time(5)
+    assert newcomer.refusals == {"router_id='buckeroo' has the same CRC-32 as 'plumless'; choose another id"}
+    assert not newcomer.membership.list_peers()
+    del cluster.processes["buckeroo:0"]
+    assert cluster.is_converged()
+
+
+def test_duplicate_router_id_is_refused_until_the_first_is_dead() -> None:
+    cluster = start_converged_cluster(3)
+    duplicate = cluster.start_process("r2", host="other")
+    cluster.advance_time(5)
+    assert duplicate.refusals == {"router_id='r2' is in use by the live router at r2:0"}
+    del cluster.processes["r2:0"]
+    cluster.advance_time(4)
+    assert cluster.is_converged()

@@ -1,0 +1,109 @@
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from random import Random
+
+import msgspec
+import pytest
+
+from nobleflow.cluster import peer_network
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.messages import MembershipMessage
+from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
+from nobleflow.network.link import LinkOptions
+from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.identifiers import ProcessId, build_process_id
+from tests.support import wait_until
+
+OPTIONS = LinkOptions(PEER_SERVICE, generate_secrets())
+
+
+class Process:
+    """A PeerNetwork whose membership sends no gossip, so that only the test uses its links."""
+
+    def __init__(self, router_id: str) -> None:
+        self.process_id = build_process_id(router_id, 0)
+        self.frames: list[tuple[ProcessId, bytes]] = []
+        self.reset_ids: list[ProcessId] = []
+        info = ProcessInfo(self.process_id, router_id, 1, "", "", "", "")
+        self.membership = Membership(
+            info=info, seeds=[], saved_members=[], retention_seconds=60, clock=time, random=Random(1), host=self
+        )
+        self.network = PeerNetwork(
+            process_id=self.process_id,
+            membership=self.membership,
+            observer=self,
+            server_options=OPTIONS,
+            client_options=OPTIONS,
+        )
+
+    def learn_address(self, peer: "Process", address: str) -> None:
+        record = peer.membership.get_own_record()
+        record.info = msgspec.structs.replace(record.info, peer_address=address)
+        assert self.membership.admit_member(record) is None
+
+    def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
+        if payload == b"invalid":
+            raise msgspec.DecodeError("invalid")
+        self.frames.append((sender, payload))
+
+    def handle_link_reset(self, process_id: ProcessId) -> None:
+        self.reset_ids.append(process_id)
+
+    def send_membership_message(self, process_id: ProcessId, message: MembershipMessage) -> None:
+        pass
+
+
+Connection = tuple[Process, Process, asyncio.Server]
+
+
+def get_address(server: asyncio.Server) -> str:
+    return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+@pytest.fixture
+async def connection() -> AsyncIterator[Connection]:
+    sender, receiver = Process("sender"), Process("receiver")
+    server = await receiver.network.start_server("127.0.0.1", 0)
+    sender.learn_address(receiver, get_address(server))
+    yield sender, receiver, server
+    server.close()
+
+
+async def test_idle_link_closes_without_a_reset_and_reopens(
+    connection: Connection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(peer_network, "IDLE_TIMEOUT_SECONDS", 0.05)
+    sender, receiver, _ = connection
+    for frames in ([b"1", b"2"], [b"3"]):
+        for frame in frames:
+            sender.network.send_frame(receiver.process_id, frame)
+        await wait_until(lambda: sender.network.get_link_count() == 0)
+    await wait_until(lambda: receiver.frames == [(sender.process_id, frame) for frame in (b"1", b"2", b"3")])
+    assert sender.reset_ids == receiver.reset_ids == []
+    assert receiver.membership.get_peer(sender.process_id) is not None
+
+
+async def test_broken_link_is_reported_and_reopens(connection: Connection) -> None:
+    sender, receiver, _ = connection
+    sender.network.send_frame(receiver.process_id, b"invalid")
+    await wait_until(lambda: sender.reset_ids == [receiver.process_id] and sender.network.get_link_count() == 0)
+    sender.network.send_frame(receiver.process_id, b"valid")
+    await wait_until(lambda: receiver.frames == [(sender.process_id, b"valid")])
+
+
+async def test_refused_connection_is_reported(connection: Connection) -> None:
+    sender, receiver, server = connection
+    server.close()
+    sender.network.send_frame(receiver.process_id, b"frame")
+    await wait_until(lambda: sender.reset_ids == [receiver.process_id])
+
+
+async def test_frame_never_reaches_another_process_on_the_same_address(connection: Connection) -> None:
+    sender, receiver, server = connection
+    previous_owner = Process("previous")
+    sender.learn_address(previous_owner, get_address(server))
+    sender.network.send_frame(previous_owner.process_id, b"frame")
+    await wait_until(lambda: sender.reset_ids == [previous_owner.process_id])
+    assert receiver.frames == []

@@ -1,0 +1,143 @@
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from nobleflow.network import link as link_module
+from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
+from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.protocol.credentials import Secrets
+from tests.certificates import create_certificates
+from tests.support import wait_until
+
+
+class Recorder:
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.frames: list[bytes] = []
+        self.close_count = 0
+
+    def receive_frame(self, payload: bytes) -> None:
+        self.frames.append(payload)
+
+    def handle_close(self) -> None:
+        self.close_count += 1
+
+
+def build_options(*secret_names: str) -> LinkOptions:
+    return LinkOptions("test/1", Secrets([name * 32 for name in secret_names or "a"], [], []))
+
+
+@contextlib.asynccontextmanager
+async def run_server(options: LinkOptions) -> AsyncIterator[tuple[str, list[Recorder]]]:
+    recorders: list[Recorder] = []
+
+    def create_recorder(link: Link) -> Recorder:
+        recorders.append(Recorder(link))
+        return recorders[-1]
+
+    server = await serve_links("127.0.0.1", 0, options, create_recorder)
+    yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}", recorders
+    server.close()
+    for recorder in recorders:
+        recorder.link.close()
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_frames_arrive_whole_and_in_order_before_the_close(tmp_path: Path, has_tls: bool) -> None:
+    server_options = client_options = build_options()
+    if has_tls:
+        ca_file, cert_file, key_file = create_certificates(tmp_path)
+        server_options = replace(server_options, tls_context=create_server_context(cert_file, key_file))
+        client_options = replace(client_options, tls_context=create_client_context(ca_file))
+    random = Random(1)
+    frames = [random.randbytes(random.choice([0, 1, 100, 70_000, 1_000_000])) for _ in range(50)]
+    async with run_server(server_options) as (address, recorders):
+        link = await connect_link(address, client_options, Recorder)
+        for frame in frames:
+            link.send_frame(frame)
+        link.close()
+        await wait_until(lambda: recorders[0].close_count == 1)
+        assert recorders[0].frames == frames
+
+
+async def test_frames_survive_every_split_of_the_byte_stream() -> None:
+    frames = [b"first", b"", b"x" * 20, b"y"]
+    data = b"".join(len(frame).to_bytes(4) + frame for frame in frames)
+    async with run_server(build_options()) as (address, recorders):
+        await connect_link(address, build_options(), Recorder)
+        for chunk_bytes in range(1, len(data)):
+            for start in range(0, len(data), chunk_bytes):
+                recorders[0].link.data_received(data[start : start + chunk_bytes])
+        assert recorders[0].frames == frames * (len(data) - 1)
+
+
+@pytest.mark.parametrize(("server_secrets", "client_secrets"), [("a", "ba"), ("ab", "b"), ("ba", "ab")])
+async def test_one_shared_secret_opens_the_link(server_secrets: str, client_secrets: str) -> None:
+    async with run_server(build_options(*server_secrets)) as (address, recorders):
+        await connect_link(address, build_options(*client_secrets), Recorder)
+        assert len(recorders) == 1
+
+
+@pytest.mark.parametrize("client_options", [build_options("b"), replace(build_options(), service="other/1")])
+async def test_client_with_another_secret_or_service_is_refused(client_options: LinkOptions) -> None:
+    async with run_server(build_options()) as (address, recorders):
+        with pytest.raises(ConnectionResetError, match="handshake failed"):
+            await connect_link(address, client_options, Recorder)
+        assert not recorders
+
+
+async def test_server_that_echoes_the_proof_of_the_client_is_refused() -> None:
+    async def echo_proof(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write((32).to_bytes(4) + bytes(32))
+        writer.write((32).to_bytes(4) + (await reader.readexactly(68))[-32:])
+        await reader.read()
+        writer.close()
+
+    async with await asyncio.start_server(echo_proof, "127.0.0.1") as server:
+        with pytest.raises(ConnectionResetError):
+            await connect_link(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", build_options(), Recorder)
+
+
+async def test_certificate_of_another_authority_is_refused(tmp_path: Path) -> None:
+    _, cert_file, key_file = create_certificates(tmp_path / "server")
+    client_context = create_client_context(create_certificates(tmp_path / "client").ca_file)
+    server_options = replace(build_options(), tls_context=create_server_context(cert_file, key_file))
+    async with run_server(server_options) as (address, _):
+        with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+            await connect_link(address, replace(build_options(), tls_context=client_context), Recorder)
+
+
+@pytest.mark.parametrize("data", [b"", b"GET / HTTP/1.1\r\n\r\n", (2000).to_bytes(4)])
+async def test_connection_without_a_handshake_is_closed(monkeypatch: pytest.MonkeyPatch, data: bytes) -> None:
+    monkeypatch.setattr(link_module, "HANDSHAKE_TIMEOUT_SECONDS", 1000 if data else 0.1)
+    async with run_server(build_options()) as (address, recorders):
+        reader, writer = await asyncio.open_connection(*address.split(":"))
+        writer.write(data)
+        with contextlib.suppress(ConnectionResetError):
+            await asyncio.wait_for(reader.read(), 30)
+        writer.close()
+        assert not recorders
+
+
+async def test_oversized_frame_closes_the_link() -> None:
+    async with run_server(replace(build_options(), max_frame_bytes=10)) as (address, recorders):
+        link = await connect_link(address, build_options(), Recorder)
+        for frame in (b"x" * 10, b"x" * 11, b"x"):
+            link.send_frame(frame)
+        await wait_until(lambda: recorders[0].close_count)
+        assert recorders[0].frames == [b"x" * 10]
+
+
+async def test_full_write_buffer_closes_the_link() -> None:
+    async with run_server(replace(build_options(), max_write_buffer_bytes=1 << 20)) as (address, recorders):
+        await connect_link(address, build_options(), Recorder)
+        # The receiver shares this event loop, so it reads nothing during the loop.
+        for _ in range(64):
+            recorders[0].link.send_frame(bytes(1 << 20))
+        assert recorders[0].close_count == 0
+        await wait_until(lambda: recorders[0].close_count == 1)

@@ -1,0 +1,36 @@
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from nobleflow.network import secrets_file
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.secrets_file import read_secrets, watch_secrets, write_secrets
+from nobleflow.protocol.credentials import generate_secrets
+from tests.support import wait_until
+
+
+def test_file_is_private_and_refused_once_others_can_read_it(tmp_path: Path) -> None:
+    path, secrets = tmp_path / "secrets.json", generate_secrets()
+    write_secrets(path, secrets)
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert read_secrets(path) == secrets
+    path.chmod(0o644)
+    with pytest.raises(ConfigError, match="mode 0644"):
+        read_secrets(path)
+
+
+async def test_reload_keeps_the_secrets_until_the_file_is_valid(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    monkeypatch.setattr(secrets_file, "RELOAD_INTERVAL_SECONDS", 0.01)
+    path, original, rotated = tmp_path / "secrets.json", generate_secrets(), generate_secrets()
+    write_secrets(path, original)
+    secrets = read_secrets(path)
+    watcher = asyncio.create_task(watch_secrets(path, secrets))
+    path.write_text('{"cluster_secrets": []}')
+    await wait_until(lambda: "secrets not reloaded" in caplog.messages)
+    assert secrets == original
+    write_secrets(path, rotated)
+    await wait_until(lambda: secrets == rotated)
+    watcher.cancel()
