@@ -12,7 +12,11 @@ from nobleflow.network.errors import ConfigError
 # Each module of this package defines `app = typer.Typer()` with these top-level commands and groups.
 MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
     "chat": ("chat",),
+    "demo": ("demo",),
+    "dev": ("dev",),
     "worker": ("worker",),
+    "ledger": ("ledger",),
+    "accounts": ("wallet", "key", "volunteer", "receipt"),
 }
 
 

@@ -1,0 +1,122 @@
+"""`nobleflow ledger serve` and `nobleflow ledger audit`."""
+
+import asyncio
+import signal
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    AllowPlaintextOption,
+    CommandError,
+    DataDirOption,
+    ExitCode,
+    JsonOption,
+    LedgerAddressesOption,
+    SecretsFileOption,
+    TlsCaFileOption,
+    TlsCertFileOption,
+    TlsKeyFileOption,
+    print_error,
+    print_record,
+)
+from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.ledger.client import LEDGER_SERVICE
+from nobleflow.ledger.postgres import PostgresStorage
+from nobleflow.ledger.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
+from nobleflow.ledger.service import serve_ledger
+from nobleflow.ledger.sqlite import SqliteStorage
+from nobleflow.ledger.storage import LedgerStorage
+from nobleflow.network.addresses import format_address
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.link import LinkOptions
+from nobleflow.network.logs import configure_logging
+from nobleflow.network.secrets_file import read_secrets, watch_secrets
+from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
+from nobleflow.protocol.ledger import Audit, GetWallets
+
+app = typer.Typer()
+ledger_app = typer.Typer(no_args_is_help=True, help="Run and audit the ledger.")
+app.add_typer(ledger_app, name="ledger")
+
+RetentionDaysOption = Annotated[
+    int, typer.Option(envvar="NOBLEFLOW_RETENTION_DAYS", min=1, help="Older receipts are exported, then deleted.")
+]
+ExportDirOption = Annotated[
+    Path | None,
+    typer.Option(
+        envvar="NOBLEFLOW_EXPORT_DIR",
+        help="Where old receipts go. Default: DATA_DIR/exports with SQLite; with PostgreSQL, nothing is deleted.",
+    ),
+]
+
+
+@ledger_app.command("serve")
+def run_service(
+    secrets_file: Annotated[Path, typer.Option(envvar="NOBLEFLOW_SECRETS_FILE", help="The cluster's secrets file.")],
+    data_dir: Annotated[Path | None, typer.Option(help="Store the ledger in SQLite, in this directory.")] = None,
+    dsn: Annotated[str | None, typer.Option(envvar="NOBLEFLOW_DSN", help="Store the ledger in PostgreSQL.")] = None,
+    host: Annotated[str, typer.Option(envvar="NOBLEFLOW_HOST", help="The address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=1, max=65535, help="The port to listen on.")] = 8430,
+    retention_days: RetentionDaysOption = DEFAULT_RETENTION_DAYS,
+    export_dir: ExportDirOption = None,
+    tls_cert_file: TlsCertFileOption = None,
+    tls_key_file: TlsKeyFileOption = None,
+    allow_plaintext: AllowPlaintextOption = False,
+) -> None:
+    """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
+    storage: LedgerStorage
+    if dsn and not data_dir:
+        storage = PostgresStorage(dsn)
+    elif data_dir and not dsn:
+        storage = SqliteStorage(data_dir)
+        export_dir = export_dir or data_dir / "exports"
+    else:
+        raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
+    retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
+    tls_context = create_server_context(tls_cert_file, tls_key_file)
+    require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
+    options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
+    address = format_address(host, port)
+
+    async def serve_until_signal() -> None:
+        service_task = asyncio.create_task(serve_ledger(storage, address, options, retention))
+        secrets_task = asyncio.create_task(watch_secrets(secrets_file, options.secrets))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)
+        await asyncio.wait([service_task])
+        secrets_task.cancel()
+        if not service_task.cancelled():
+            service_task.result()
+
+    configure_logging()
+    configure_server_process()
+    try:
+        run_event_loop(serve_until_signal())
+    except OSError as error:
+        raise CommandError(f"cannot serve on {address}: {error}") from error
+
+
+@ledger_app.command("audit")
+def run_audit(
+    timeout_seconds: Annotated[float, typer.Option(min=1, help="The audit reads every stored receipt.")] = 3600,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    ledger_addresses: LedgerAddressesOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute every balance from deposits and receipts. Exit code 4 means that the ledger does not balance."""
+    access = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
+    access.execute(GetWallets([]))  # An unreachable ledger fails here, after the short timeout.
+    report = access.execute(Audit(), timeout_seconds)
+    fields = msgspec.structs.asdict(report) | {"is_balanced": not report.violations}
+    print_record(fields if as_json else fields | {"violations": len(report.violations)}, as_json=as_json)
+    for violation in report.violations:
+        print_error(violation)
+    if report.violations:
+        raise typer.Exit(ExitCode.UNHEALTHY)

@@ -1,0 +1,41 @@
+"""How a command reaches the ledger."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from nobleflow.cli.common import CommandError, ExitCode, resolve_ledger_addresses, resolve_secrets
+from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient, LedgerError, LedgerUnavailableError
+from nobleflow.network.event_loop import run_event_loop
+from nobleflow.network.link import LinkOptions
+from nobleflow.network.tls import create_client_context
+from nobleflow.protocol.ledger import Operation, ResultT
+
+COMMAND_TIMEOUT_SECONDS = 10.0
+"""Longer than a failover."""
+
+
+@dataclass(frozen=True, slots=True)
+class LedgerAccess:
+    """The connection options of a command."""
+
+    data_dir: Path
+    ledger_addresses: str | None
+    secrets_file: Path | None
+    tls_ca_file: Path | None
+
+    def execute(self, operation: Operation[ResultT], timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> ResultT:
+        addresses = resolve_ledger_addresses(self.ledger_addresses, self.data_dir)
+        tls_context = create_client_context(self.tls_ca_file) if self.tls_ca_file else None
+        options = LinkOptions(LEDGER_SERVICE, resolve_secrets(self.secrets_file, self.data_dir), tls_context)
+
+        async def execute_operation() -> ResultT:
+            async with LedgerClient(addresses, options) as client:
+                return await client.execute(operation, timeout_seconds)
+
+        try:
+            return run_event_loop(execute_operation())
+        except LedgerError as error:
+            exit_code = ExitCode.INVALID if error.code == "invalid" else ExitCode.FAILURE
+            raise CommandError(error.message, exit_code) from error
+        except LedgerUnavailableError as error:
+            raise CommandError(str(error), ExitCode.UNREACHABLE) from error

@@ -1,0 +1,288 @@
+"""The ledger's client: finds the active service, batches operations and repeats them until they are answered."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, Self
+
+import msgspec
+
+from nobleflow.ledger.call_queue import Call, CallQueue, Lane
+from nobleflow.network.link import Link, LinkOptions, connect_link
+from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
+    CreateWallets,
+    FindIdempotencyKey,
+    GetEarnings,
+    GetReceipts,
+    GetWallets,
+    LedgerRequest,
+    LedgerResponse,
+    ListRevocations,
+    Operation,
+    OperationError,
+    ReceiptInfo,
+    Reserve,
+    ReserveResult,
+    ResultT,
+    Revocations,
+    ScanOperation,
+    Settle,
+    SettleResult,
+    WalletInfo,
+)
+
+LEDGER_SERVICE = "ledger/1"
+"""The `LinkOptions.service` of the ledger's links."""
+FLUSH_INTERVAL_SECONDS = 0.02
+"""The least time between two batches. An idle client sends at once."""
+CHECK_INTERVAL_SECONDS = 0.1
+HEARTBEAT_INTERVAL_SECONDS = 0.25
+SILENCE_TIMEOUT_SECONDS = 0.4
+"""After this long without an answer, the client asks the other services too, but keeps waiting for the first."""
+BULK_TIMEOUT_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+_encode_message = msgspec.msgpack.Encoder().encode
+_decode_response = msgspec.msgpack.Decoder(LedgerResponse).decode
+_PROBE = LedgerRequest(0, [])
+
+
+class LedgerError(Exception):
+    """The ledger refused the operation, which changed nothing."""
+
+    def __init__(self, error: OperationError) -> None:
+        super().__init__(error.message)
+        self.code = error.code
+        self.message = error.message
+
+
+class LedgerUnavailableError(Exception):
+    """No service answered in time. The operation may still take effect, and is safe to repeat."""
+
+
+class LedgerClient:
+    """Implements `LedgerPort`. Use it as an async context manager; entering does not wait for a connection.
+
+    `on_revocations` first gets all earlier revocations, and then each new one within about half a second.
+    """
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        link_options: LinkOptions,
+        on_revocations: Callable[[Revocations], None] | None = None,
+    ) -> None:
+        self._endpoints = [_Endpoint(self, address, link_options) for address in addresses]
+        self._on_revocations = on_revocations
+        self._queue = CallQueue()
+        self._active_endpoint: _Endpoint | None = None
+        self._waiting_since: float | None = time.monotonic()
+        self._last_flush_time = 0.0
+        self._flush_timer: asyncio.Handle | None = None
+        self._revocation_sequence = 0
+        self._is_listing_revocations = False
+
+    async def __aenter__(self) -> Self:
+        self._loop = asyncio.get_running_loop()
+        self._check_services()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._check_timer.cancel()
+        self._active_endpoint = None
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def reserve(self, operation: Reserve | FindIdempotencyKey, callback: Callable[[ReserveResult], None]) -> None:
+        self._submit(self._queue.urgent_calls, operation, _replace_error(callback, ReserveResult("invalid")))
+
+    def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
+        self._submit(self._queue.settlements, operation, _replace_error(callback, SettleResult("conflict")))
+
+    def get_outage_seconds(self) -> float:
+        waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
+        return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
+
+    async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 5.0) -> ResultT:
+        """Return the result, or raise LedgerError or LedgerUnavailableError. Cancelling stops the retries."""
+        future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
+        lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.urgent_calls
+        call = self._submit(lane, operation, lambda result: None if future.done() else future.set_result(result))
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                result = await future
+        except TimeoutError:
+            statuses = "; ".join(f"{endpoint.address}: {endpoint.status}" for endpoint in self._endpoints)
+            raise LedgerUnavailableError(f"the ledger did not answer within {timeout_seconds} s ({statuses})") from None
+        finally:
+            call.cancel()
+        if isinstance(result, OperationError):
+            raise LedgerError(result)
+        return result
+
+    async def create_wallets(self, wallet_ids: Sequence[str], initial_balance: int) -> None:
+        for chunk in _split_items(wallet_ids):
+            await self.execute(CreateWallets(chunk, initial_balance), BULK_TIMEOUT_SECONDS)
+
+    async def get_wallets(self, wallet_ids: Sequence[str]) -> list[WalletInfo | None]:
+        pages = [await self.execute(GetWallets(chunk), BULK_TIMEOUT_SECONDS) for chunk in _split_items(wallet_ids)]
+        return [wallet for page in pages for wallet in page.wallets]
+
+    async def get_receipts(self, receipts: Sequence[str]) -> list[ReceiptInfo | None]:
+        pages = [await self.execute(GetReceipts(chunk), BULK_TIMEOUT_SECONDS) for chunk in _split_items(receipts)]
+        return [receipt for page in pages for receipt in page.receipts]
+
+    async def get_earnings(self, worker_ids: Sequence[str]) -> list[int]:
+        pages = [await self.execute(GetEarnings(chunk), BULK_TIMEOUT_SECONDS) for chunk in _split_items(worker_ids)]
+        return [earned for page in pages for earned in page.earnings]
+
+    def handle_probe_success(self, endpoint: "_Endpoint") -> None:
+        if self._active_endpoint is None or self.get_outage_seconds():
+            logger.info("ledger service selected", extra={"address": endpoint.address})
+            self._queue.requeue_calls()
+            self._active_endpoint = endpoint
+            self._waiting_since = None
+            self._flush_calls(needs_heartbeat=True)
+
+    def handle_failure(self, endpoint: "_Endpoint") -> None:
+        if endpoint is self._active_endpoint:
+            logger.warning("ledger service lost", extra={"address": endpoint.address, "reason": endpoint.status})
+            self._queue.requeue_calls()
+            self._active_endpoint = None
+            self._waiting_since = self._waiting_since or time.monotonic()
+
+    def handle_results(self, request_id: int, results: Sequence[object], revocation_sequence: int) -> None:
+        calls = self._queue.complete_request(request_id)
+        if calls is None:
+            return
+        self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
+        if self._on_revocations and revocation_sequence > self._revocation_sequence:
+            self._list_revocations(self._on_revocations)
+        if self._queue.has_unsent_calls():
+            self._schedule_flush()
+        for call, result in zip(calls, results, strict=True):
+            call.callback(result)
+
+    def _submit(self, lane: Lane, operation: Operation[object], callback: Callable[[Any], None]) -> Call:
+        try:
+            call = Call(lane, _encode_message(operation), callback)
+        except (OverflowError, UnicodeEncodeError) as error:
+            self._loop.call_soon(callback, OperationError("invalid", f"invalid operation: {error}"))
+            return Call(Lane(), b"", callback)
+        self._schedule_flush()
+        return call
+
+    def _schedule_flush(self) -> None:
+        if self._flush_timer is None:
+            delay_seconds = self._last_flush_time + FLUSH_INTERVAL_SECONDS - time.monotonic()
+            self._flush_timer = self._loop.call_later(max(0.0, delay_seconds), self._handle_flush_timer)
+
+    def _handle_flush_timer(self) -> None:
+        self._flush_timer = None
+        self._flush_calls()
+
+    def _flush_calls(self, *, needs_heartbeat: bool = False) -> None:
+        if self._active_endpoint is None:
+            return
+        for request in self._queue.take_requests(needs_heartbeat=needs_heartbeat):
+            self._last_flush_time = time.monotonic()
+            self._active_endpoint.send_request(request)
+        if self._waiting_since is None and self._queue.has_batches_in_flight():
+            self._waiting_since = self._last_flush_time
+
+    def _check_services(self) -> None:
+        self._check_timer: asyncio.Handle = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_services)
+        if self._active_endpoint is None or self.get_outage_seconds():
+            for endpoint in self._endpoints:
+                if endpoint is not self._active_endpoint:
+                    endpoint.send_probe()
+        elif self._waiting_since is None and time.monotonic() - self._last_flush_time >= HEARTBEAT_INTERVAL_SECONDS:
+            self._flush_calls(needs_heartbeat=True)
+
+    def _list_revocations(self, on_revocations: Callable[[Revocations], None]) -> None:
+        def receive_revocations(revocations: Revocations) -> None:
+            self._is_listing_revocations = False
+            self._revocation_sequence = revocations.last_sequence
+            on_revocations(revocations)
+
+        if not self._is_listing_revocations:
+            self._is_listing_revocations = True
+            self._submit(self._queue.scans, ListRevocations(self._revocation_sequence), receive_revocations)
+
+
+class _Endpoint:
+    """The link to one service. It connects only when the client looks for the active service."""
+
+    def __init__(self, client: LedgerClient, address: str, link_options: LinkOptions) -> None:
+        self.address = address
+        self.status = "no answer"
+        self._client = client
+        self._link_options = link_options
+        self._link: Link | None = None
+        self._connect_task: asyncio.Task[None] | None = None
+        self._is_probing = False
+
+    def send_request(self, request: LedgerRequest) -> None:
+        assert self._link is not None, f"address={self.address} has no link"
+        self._link.send_frame(_encode_message(request))
+
+    def send_probe(self) -> None:
+        if self._link is None:
+            if self._connect_task is None or self._connect_task.done():
+                self._connect_task = asyncio.create_task(self._connect())
+        elif not self._is_probing:
+            self._is_probing = True
+            self.send_request(_PROBE)
+
+    def close(self) -> None:
+        if self._connect_task:
+            self._connect_task.cancel()
+        if self._link:
+            self._link.close()
+
+    def receive_frame(self, payload: bytes) -> None:
+        response = _decode_response(payload)
+        is_probe = response.request_id == _PROBE.request_id
+        if is_probe:
+            self._is_probing = False
+        self.status = "not active" if response.results is None else "no answer"
+        if response.results is None:
+            self._client.handle_failure(self)
+        elif is_probe:
+            self._client.handle_probe_success(self)
+        else:
+            self._client.handle_results(response.request_id, response.results, response.revocation_sequence)
+
+    def handle_close(self) -> None:
+        self._link = None
+        self._is_probing = False
+        self.status = "connection closed"
+        self._client.handle_failure(self)
+
+    async def _connect(self) -> None:
+        try:
+            await connect_link(self.address, self._link_options, self._attach_link)
+        except OSError as error:
+            self.status = str(error) or type(error).__name__
+
+    def _attach_link(self, link: Link) -> Self:
+        self._link = link
+        self.send_probe()
+        return self
+
+
+def _replace_error(callback: Callable[[Any], None], substitute: ReserveResult | SettleResult) -> Callable[[Any], None]:
+    def receive_result(result: Any) -> None:
+        if isinstance(result, OperationError):
+            logger.error("ledger refused an operation", extra={"reason": result.message})
+            result = substitute
+        callback(result)
+
+    return receive_result
+
+
+def _split_items(items: Sequence[str]) -> Iterator[list[str]]:
+    return (list(items[start : start + MAX_BULK_ITEMS]) for start in range(0, len(items), MAX_BULK_ITEMS))

@@ -1,0 +1,112 @@
+"""Exports and deletes the partitions that are past the retention period.
+
+A partition is touched only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
+receipt, and it has no open reservation.
+"""
+
+import asyncio
+import gzip
+import logging
+import os
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from nobleflow.ledger.rules import describe_receipt
+from nobleflow.ledger.state import PARTITION_SECONDS, ReceiptRecord, get_partition_range, get_partition_time
+from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query, StorageUnavailableError
+
+DEFAULT_RETENTION_DAYS = 7
+CHECK_INTERVAL_SECONDS = 600
+EXPORT_PAGE_ROWS = 500
+EXPORT_INTERVAL_SECONDS = 0.005
+"""Between pages, so that the export leaves the event loop to the writer most of the time."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class RetentionPolicy:
+    retention_seconds: int
+    export_directory: Path
+
+
+async def compute_expiry_time(storage: LedgerStorage, policy: RetentionPolicy) -> int:
+    """Return the next value of `Totals.expired_before`."""
+    (((newest_time,),),) = await storage.read_snapshot(Query("SELECT max(partition_time) FROM partitions"))
+    # The value never decreases, so one wrong clock, here or on a router, must not move it past the present.
+    return get_partition_time(min(int(time.time()), newest_time or 0) - policy.retention_seconds)
+
+
+async def delete_expired_partitions(storage: LedgerStorage, export_directory: Path) -> None:
+    sql = f"""SELECT partition_time FROM partitions, totals
+              WHERE partition_time + {PARTITION_SECONDS} <= expired_before ORDER BY partition_time"""
+    (partitions,) = await storage.read_snapshot(Query(sql))
+    for (partition_time,) in partitions:
+        await _delete_partition(storage, partition_time, export_directory)
+
+
+async def _delete_partition(storage: LedgerStorage, partition_time: int, export_directory: Path) -> None:
+    partition_rows, ((open_count, settled_count),) = await storage.read_snapshot(
+        Query("SELECT is_exported FROM partitions WHERE partition_time = $1", (partition_time,)),
+        Query(
+            """SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled')
+               FROM receipts WHERE receipt >= $1 AND receipt < $2""",
+            get_partition_range(partition_time),
+        ),
+    )
+    if not partition_rows:
+        return  # Another service deleted it.
+    hour = f"{datetime.fromtimestamp(partition_time, UTC):%Y-%m-%dT%H}"
+    if open_count:
+        logger.warning("expired partition has open reservations", extra={"hour": hour, "open_count": open_count})
+        return
+    ((is_exported,),) = partition_rows
+    if not is_exported:
+        pages = _read_settled_receipts(storage, partition_time, settled_count)
+        await _write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
+    await storage.delete_partition(partition_time)
+    logger.info("partition exported and deleted", extra={"hour": hour, "receipt_count": settled_count})
+
+
+async def _read_settled_receipts(storage: LedgerStorage, partition_time: int, row_count: int) -> AsyncIterator[bytes]:
+    """Yield pages of JSON lines that hold exactly `row_count` receipts."""
+    encoder = msgspec.json.Encoder()
+    after, end = get_partition_range(partition_time)
+    sql = f"""SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt > $1 AND receipt < $2 AND state = 'settled'
+              ORDER BY receipt LIMIT {EXPORT_PAGE_ROWS}"""
+    while row_count:
+        (rows,) = await storage.read_snapshot(Query(sql, (after, end)))
+        if not rows:
+            raise StorageUnavailableError(f"{partition_time=} was deleted with {row_count=} still to export")
+        yield encoder.encode_lines([msgspec.structs.asdict(describe_receipt(ReceiptRecord(*row))) for row in rows])
+        row_count -= len(rows)
+        after = rows[-1][0]
+        await asyncio.sleep(EXPORT_INTERVAL_SECONDS)
+
+
+async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:
+    """Create `path` atomically and durably."""
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".partial-") as temporary_directory:
+        temporary_path = Path(temporary_directory, path.name)
+        with gzip.open(temporary_path, "wb", compresslevel=3) as file:
+            async for page in pages:
+                await asyncio.to_thread(file.write, page)
+        await asyncio.to_thread(_sync_path, temporary_path)
+        temporary_path.replace(path)
+    for directory in (path.parent, path.parent.parent):
+        await asyncio.to_thread(_sync_path, directory)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,332 @@
+"""The ledger's rules: pure functions of a `LedgerState`, shared by every storage.
+
+Each operation is idempotent, and one that is refused changes no balance.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from typing import assert_never
+
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Wallet
+from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, decode_receipt, encode_receipt, get_segment_time
+from nobleflow.protocol.ledger import (
+    IDEMPOTENCY_KEY_LIFETIME_SECONDS,
+    MAX_CREDITS,
+    CountResult,
+    CreateWallets,
+    Deposit,
+    EarningsList,
+    FindIdempotencyKey,
+    GetEarnings,
+    GetReceipts,
+    GetWallets,
+    OperationError,
+    ReceiptInfo,
+    ReceiptList,
+    ReleaseSegment,
+    Reserve,
+    ReserveResult,
+    Result,
+    Revocations,
+    RevokeKey,
+    RevokeWorker,
+    SetConcurrencyLimit,
+    Settle,
+    SettleResult,
+    TransactionOperation,
+    WalletInfo,
+    WalletList,
+)
+
+INITIAL_DEPOSIT_ID = "(initial)"
+"""Not a valid identifier, so no `Deposit` can use it."""
+
+_KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + 120
+"""A receipt carries the time of its segment, which opened somewhat before the request."""
+
+
+def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -> StateKeys:
+    """Return the keys of all rows that `apply_operation` may read for `operations`."""
+    keys = StateKeys(key_bindings_since=int(unix_time) - _KEY_RETENTION_SECONDS)
+    for operation in operations:
+        match operation:
+            case Reserve():
+                receipt = decode_receipt(operation.receipt)
+                keys.receipts.add(receipt)
+                keys.wallet_ids.add(operation.wallet_id)
+                keys.revocation_subjects.add(_format_key_subject(operation.wallet_id, operation.key_id))
+                keys.revocation_subjects.add(_format_segment_subject(receipt))
+                if operation.idempotency_key is not None and not operation.replaces_idempotency_key:
+                    keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
+                    since = get_segment_time(receipt) - _KEY_RETENTION_SECONDS
+                    keys.key_bindings_since = min(keys.key_bindings_since, since)
+            case Settle():
+                keys.receipts.add(decode_receipt(operation.receipt))
+                if operation.worker_id is not None:
+                    keys.worker_ids.add(operation.worker_id)
+            case FindIdempotencyKey():
+                keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
+            case GetWallets() | CreateWallets():
+                keys.wallet_ids.update(operation.wallet_ids)
+            case GetReceipts():
+                keys.receipts.update(map(decode_receipt, operation.receipts))
+            case GetEarnings():
+                keys.worker_ids.update(operation.worker_ids)
+            case Deposit():
+                keys.wallet_ids.add(operation.wallet_id)
+                keys.deposit_ids.add((operation.wallet_id, operation.deposit_id))
+            case SetConcurrencyLimit():
+                keys.wallet_ids.add(operation.wallet_id)
+            case RevokeKey():
+                keys.wallet_ids.add(operation.wallet_id)
+                keys.revocation_subjects.add(_format_key_subject(operation.wallet_id, operation.key_id))
+            case RevokeWorker():
+                keys.revocation_subjects.add(_format_worker_subject(operation.worker_id))
+            case ReleaseSegment():
+                keys.segment_ids.add(operation.segment_id)
+                keys.revocation_subjects.add(_format_segment_subject(operation.segment_id))
+            case _:
+                assert_never(operation)
+    return keys
+
+
+def apply_operation(state: LedgerState, operation: TransactionOperation, unix_time: float) -> Result:
+    """Apply `operation`, whose fields were validated when it was decoded, and record the changed rows."""
+    match operation:
+        case Reserve():
+            return _reserve_credits(state, operation, unix_time)
+        case Settle():
+            return _settle_receipt(state, operation)
+        case FindIdempotencyKey():
+            key_digest = _compute_key_digest(operation.idempotency_key)
+            return _find_key(state, operation, key_digest, unix_time) or ReserveResult("unknown_key")
+        case GetWallets():
+            wallets = map(state.wallets.get, operation.wallet_ids)
+            return WalletList([_describe_wallet(wallet) if wallet else None for wallet in wallets])
+        case GetReceipts():
+            records = (state.receipts.get(decode_receipt(receipt)) for receipt in operation.receipts)
+            return ReceiptList([describe_receipt(row) if row and row.is_accepted else None for row in records])
+        case GetEarnings():
+            return EarningsList([state.earnings.get(worker_id, 0) for worker_id in operation.worker_ids])
+        case CreateWallets():
+            return _create_wallets(state, operation)
+        case Deposit() | SetConcurrencyLimit() | RevokeKey() if operation.wallet_id not in state.wallets:
+            return OperationError("not_found", f"wallet_id={operation.wallet_id!r} does not exist")
+        case Deposit():
+            return _deposit_credits(state, operation)
+        case SetConcurrencyLimit():
+            wallet = state.changes.wallets[operation.wallet_id] = state.wallets[operation.wallet_id]
+            wallet.concurrency_limit = operation.concurrency_limit
+            return _describe_wallet(wallet)
+        case RevokeKey():
+            return _revoke_subject(state, _format_key_subject(operation.wallet_id, operation.key_id))
+        case RevokeWorker():
+            return _revoke_subject(state, _format_worker_subject(operation.worker_id))
+        case ReleaseSegment():
+            return _release_segment(state, operation.segment_id)
+        case _:
+            assert_never(operation)
+
+
+def describe_receipt(record: ReceiptRecord) -> ReceiptInfo:
+    return ReceiptInfo(
+        encode_receipt(record.receipt),
+        record.wallet_id,
+        "settled" if record.state == "settled" else "reserved",
+        record.reserved,
+        record.charged,
+        record.worker_id,
+        record.paid,
+    )
+
+
+def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocations:
+    revocations = Revocations(last_sequence, [], [])
+    for subject in subjects:
+        match subject.split(":"):
+            case "key", wallet_id, key_id:
+                revocations.keys.append((wallet_id, key_id))
+            case "worker", worker_id:
+                revocations.worker_ids.append(worker_id)
+    return revocations
+
+
+def _reserve_credits(state: LedgerState, operation: Reserve, unix_time: float) -> ReserveResult:
+    receipt = decode_receipt(operation.receipt)
+    # The stored answer comes before every check: the key may have been revoked or rebound, or the receipt expired.
+    record = state.receipts.get(receipt)
+    if record is None:
+        if (
+            get_segment_time(receipt) < state.totals.expired_before
+            or _format_segment_subject(receipt) in state.revocation_subjects
+        ):
+            return ReserveResult("too_old")  # Both conditions are permanent, so this answer needs no row.
+        record = _decide_reservation(state, operation, receipt, unix_time)
+        state.receipts[receipt] = state.changes.receipts[receipt] = record
+    elif record.wallet_id != operation.wallet_id:
+        return ReserveResult("invalid")
+    return ReserveResult(
+        "reserved" if record.state == "settled" else record.state,
+        record.reserved,
+        encode_receipt(record.earlier_receipt) if record.earlier_receipt else None,
+    )
+
+
+def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes, unix_time: float) -> ReceiptRecord:
+    wallet_id = operation.wallet_id
+    wallet = state.wallets.get(wallet_id)
+    if wallet is None or _format_key_subject(wallet_id, operation.key_id) in state.revocation_subjects:
+        return ReceiptRecord(receipt, wallet_id, "unauthorized")
+
+    key_digest = None if operation.idempotency_key is None else _compute_key_digest(operation.idempotency_key)
+    if key_digest and not operation.replaces_idempotency_key:
+        # A reservation that an outage delayed is judged at the time of its request.
+        known = _find_key(state, operation, key_digest, min(unix_time, get_segment_time(receipt)))
+        if known:
+            earlier_receipt = decode_receipt(known.earlier_receipt) if known.earlier_receipt else None
+            return ReceiptRecord(receipt, wallet_id, known.status, earlier_receipt=earlier_receipt)
+
+    if wallet.concurrency_limit is not None and wallet.open_count >= wallet.concurrency_limit:
+        return ReceiptRecord(receipt, wallet_id, "concurrency_limit")
+    amount = min(operation.max_tokens, wallet.balance - wallet.reserved)
+    if amount < (1 if operation.allows_partial else operation.max_tokens):
+        return ReceiptRecord(receipt, wallet_id, "insufficient_balance")
+
+    wallet.reserved += amount
+    wallet.open_count += 1
+    wallet.reservation_count += 1
+    state.changes.wallets[wallet_id] = wallet
+    record = ReceiptRecord(receipt, wallet_id, "reserved", amount, wallet_sequence=wallet.reservation_count)
+    if key_digest:
+        record.key_digest, record.request_hash = key_digest, operation.request_hash
+        state.key_bindings[wallet_id, key_digest] = receipt, operation.request_hash
+    return record
+
+
+def _find_key(
+    state: LedgerState, operation: Reserve | FindIdempotencyKey, key_digest: bytes, unix_time: float
+) -> ReserveResult | None:
+    binding = state.key_bindings.get((operation.wallet_id, key_digest))
+    if binding is None:
+        return None
+    receipt, request_hash = binding
+    if get_segment_time(receipt) < int(unix_time) - _KEY_RETENTION_SECONDS:
+        return None
+    if request_hash != operation.request_hash:
+        return ReserveResult("idempotency_conflict")
+    return ReserveResult("duplicate", earlier_receipt=encode_receipt(receipt))
+
+
+def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
+    record = state.receipts.get(decode_receipt(operation.receipt))
+    charged, worker_id, paid = operation.token_count, operation.worker_id, operation.worker_token_count
+    if record is None or not record.is_accepted:
+        return SettleResult("conflict")
+    if record.state == "settled":
+        is_repeat = (record.charged, record.worker_id, record.paid) == (charged, worker_id, paid)
+        return SettleResult("settled" if is_repeat else "conflict")
+    if not paid <= charged <= record.reserved or (paid and worker_id is None):
+        return SettleResult("conflict")
+    _close_reservation(state, record, charged, worker_id, paid)
+    return SettleResult("settled")
+
+
+def _close_reservation(
+    state: LedgerState, record: ReceiptRecord, charged: int, worker_id: str | None, paid: int
+) -> None:
+    record.state, record.charged, record.worker_id, record.paid = "settled", charged, worker_id, paid
+    state.changes.receipts[record.receipt] = record
+    wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
+    wallet.balance -= charged
+    wallet.reserved -= record.reserved
+    wallet.open_count -= 1
+    if worker_id is not None and paid:
+        state.earnings[worker_id] = state.changes.earnings[worker_id] = state.earnings.get(worker_id, 0) + paid
+    state.totals.operator_revenue += charged - paid
+
+
+def _release_segment(state: LedgerState, segment_id: bytes) -> CountResult:
+    # Without the revocation, a delayed `Reserve` would hold credits that no journal is left to settle.
+    _revoke_subject(state, _format_segment_subject(segment_id))
+    records = [row for row in state.receipts.values() if row.state == "reserved" and row.receipt.startswith(segment_id)]
+    for record in records:
+        _close_reservation(state, record, 0, None, 0)
+    return CountResult(len(records))
+
+
+def _create_wallets(state: LedgerState, operation: CreateWallets) -> CountResult | OperationError:
+    wallet_ids = [wallet_id for wallet_id in dict.fromkeys(operation.wallet_ids) if wallet_id not in state.wallets]
+    if error := _check_deposit_total(state, operation.initial_balance * len(wallet_ids)):
+        return error
+    for wallet_id in wallet_ids:
+        wallet = state.wallets[wallet_id] = state.changes.wallets[wallet_id] = Wallet(wallet_id)
+        if operation.initial_balance:
+            _add_deposit(state, wallet, INITIAL_DEPOSIT_ID, operation.initial_balance)
+    return CountResult(len(wallet_ids))
+
+
+def _deposit_credits(state: LedgerState, operation: Deposit) -> WalletInfo | OperationError:
+    wallet = state.wallets[operation.wallet_id]
+    earlier_amount = state.deposits.get((operation.wallet_id, operation.deposit_id))
+    if earlier_amount is None:
+        if error := _check_deposit_total(state, operation.amount):
+            return error
+        _add_deposit(state, wallet, operation.deposit_id, operation.amount)
+    elif earlier_amount != operation.amount:
+        return OperationError(
+            "conflict", f"deposit_id={operation.deposit_id!r} has amount={earlier_amount}, not {operation.amount}"
+        )
+    return _describe_wallet(wallet)
+
+
+def _check_deposit_total(state: LedgerState, amount: int) -> OperationError | None:
+    if state.totals.deposits + amount > MAX_CREDITS:
+        return OperationError("invalid", f"{amount=} would raise the sum of all deposits above {MAX_CREDITS}")
+    return None
+
+
+def _add_deposit(state: LedgerState, wallet: Wallet, deposit_id: str, amount: int) -> None:
+    wallet.deposited += amount
+    wallet.balance += amount
+    state.totals.deposits += amount
+    state.deposits[wallet.wallet_id, deposit_id] = amount
+    state.changes.wallets[wallet.wallet_id] = wallet
+    state.changes.deposits.append((wallet.wallet_id, deposit_id, amount))
+
+
+def _revoke_subject(state: LedgerState, subject: str) -> CountResult:
+    if subject in state.revocation_subjects:
+        return CountResult(0)
+    state.revocation_subjects.add(subject)
+    state.totals.revocation_count += 1
+    state.changes.revocations.append((state.totals.revocation_count, subject))
+    return CountResult(1)
+
+
+def _describe_wallet(wallet: Wallet) -> WalletInfo:
+    return WalletInfo(
+        wallet.wallet_id,
+        wallet.balance,
+        wallet.reserved,
+        wallet.balance - wallet.reserved,
+        wallet.deposited,
+        wallet.open_count,
+        wallet.concurrency_limit,
+    )
+
+
+def _compute_key_digest(idempotency_key: str) -> bytes:
+    """Return a fixed-size stand-in for the key, so that no text of a user reaches the database."""
+    return hashlib.blake2s(idempotency_key.encode(), digest_size=16).digest()
+
+
+def _format_key_subject(wallet_id: str, key_id: str) -> str:
+    return f"key:{wallet_id}:{key_id}"
+
+
+def _format_worker_subject(worker_id: str) -> str:
+    return f"worker:{worker_id}"
+
+
+def _format_segment_subject(segment_id_or_receipt: bytes) -> str:
+    return f"segment:{segment_id_or_receipt[:SEGMENT_ID_BYTES].hex()}"

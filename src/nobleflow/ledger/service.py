@@ -1,0 +1,235 @@
+"""The ledger service: merges the requests of all clients into one transaction at a time.
+
+Nothing is cached across transactions, so a second service on the same database is slower but safe.
+"""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from itertools import islice
+from typing import NamedTuple
+
+import msgspec
+
+from nobleflow.ledger.retention import (
+    CHECK_INTERVAL_SECONDS,
+    RetentionPolicy,
+    compute_expiry_time,
+    delete_expired_partitions,
+)
+from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.scans import run_scan
+from nobleflow.ledger.state import LedgerState
+from nobleflow.ledger.storage import ConstraintError, LedgerStorage, StorageUnavailableError
+from nobleflow.network.addresses import parse_address
+from nobleflow.network.link import Link, LinkOptions, serve_links
+from nobleflow.protocol.ledger import (
+    LedgerRequest,
+    LedgerResponse,
+    OperationError,
+    Result,
+    ScanOperation,
+    TransactionOperation,
+)
+
+TRANSACTION_INTERVAL_SECONDS = 0.02
+"""The least time between the starts of two transactions. An idle service commits at once."""
+MAX_TRANSACTION_BYTES = 256 * 1024
+"""A transaction takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
+OPEN_RETRY_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
+
+_decode_request = msgspec.msgpack.Decoder(LedgerRequest).decode
+_operation_decoder: msgspec.msgpack.Decoder[TransactionOperation | ScanOperation] = msgspec.msgpack.Decoder(
+    TransactionOperation | ScanOperation
+)
+_encode_response = msgspec.msgpack.Encoder().encode
+
+
+async def serve_ledger(
+    storage: LedgerStorage, address: str, link_options: LinkOptions, retention: RetentionPolicy | None = None
+) -> None:
+    """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
+    service = LedgerService(storage, retention)
+    server = await serve_links(*parse_address(address), link_options, service.accept_link)
+    logger.info("ledger service listening", extra={"address": address})
+    try:
+        await service.run()
+    finally:
+        server.close()
+        service.close_links()
+        storage.close()
+
+
+class _QueuedRequest(NamedTuple):
+    session: "_Session"
+    request_id: int
+    operations: list[TransactionOperation | OperationError]
+    byte_count: int
+
+
+class LedgerService:
+    def __init__(self, storage: LedgerStorage, retention: RetentionPolicy | None) -> None:
+        self._storage = storage
+        self._retention = retention
+        self._sessions: set[_Session] = set()
+        self._requests: deque[_QueuedRequest] = deque()
+        self._has_work = asyncio.Event()
+        self._is_active = False
+        self._revocation_sequence = 0
+        self._expired_before = 0
+
+    def accept_link(self, link: Link) -> "_Session":
+        session = _Session(self, link)
+        self._sessions.add(session)
+        return session
+
+    def close_links(self) -> None:
+        for session in self._sessions:
+            session.link.close()
+
+    def remove_session(self, session: "_Session") -> None:
+        self._sessions.remove(session)
+
+    def receive_request(self, session: "_Session", request: LedgerRequest, byte_count: int) -> None:
+        if not self._is_active:
+            session.send_response(request.request_id, None)
+            return
+        operations: list[TransactionOperation | OperationError] = []
+        for payload in request.operations:
+            try:
+                operation = _operation_decoder.decode(payload)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                operations.append(OperationError("invalid", f"invalid operation: {error}"))
+                continue
+            if not isinstance(operation, ScanOperation):
+                operations.append(operation)
+            elif len(request.operations) > 1:
+                operations.append(OperationError("invalid", f"{type(operation).__name__} must be sent alone"))
+            else:
+                task = asyncio.create_task(self._answer_scan(session, request.request_id, operation))
+                session.scan_tasks.add(task)
+                task.add_done_callback(session.scan_tasks.discard)
+                return
+        self._requests.append(_QueuedRequest(session, request.request_id, operations, byte_count))
+        self._has_work.set()
+
+    async def run(self) -> None:
+        """Commit requests while the database accepts writes, and answer "not active" otherwise."""
+        logged_reason = None
+        while True:
+            try:
+                await self._storage.open()
+                logged_reason = None
+                logger.info("ledger service active")
+                await self._run_while_active()
+            except StorageUnavailableError as error:
+                if str(error) != logged_reason:
+                    logged_reason = str(error)
+                    logger.warning("ledger service not active", extra={"reason": logged_reason})
+            await asyncio.sleep(OPEN_RETRY_SECONDS)
+
+    async def _run_while_active(self) -> None:
+        self._is_active = True
+        retention_task = asyncio.create_task(self._enforce_retention(self._retention)) if self._retention else None
+        try:
+            while True:
+                await self._has_work.wait()
+                start_time = time.monotonic()
+                await self._commit_requests()
+                if not self._requests:
+                    self._has_work.clear()
+                await asyncio.sleep(max(0.0, start_time + TRANSACTION_INTERVAL_SECONDS - time.monotonic()))
+        finally:
+            self._is_active = False
+            if retention_task:
+                retention_task.cancel()
+            while self._requests:
+                request = self._requests.popleft()
+                request.session.send_response(request.request_id, None)
+
+    async def _commit_requests(self) -> None:
+        """Commit and answer the oldest requests. They stay in the queue until then."""
+        requests: list[_QueuedRequest] = []
+        byte_count = 0
+        for request in self._requests:
+            requests.append(request)
+            byte_count += request.byte_count
+            if byte_count >= MAX_TRANSACTION_BYTES:
+                break
+        operations = [operation for request in requests for operation in request.operations]
+        results = iter(await self._commit_operations(operations))
+        for request in requests:
+            self._requests.popleft()
+            request_results = list(islice(results, len(request.operations)))
+            request.session.send_response(request.request_id, request_results, self._revocation_sequence)
+
+    async def _commit_operations(self, operations: list[TransactionOperation | OperationError]) -> list[Result]:
+        unix_time = time.time()
+
+        def apply_operations(state: LedgerState) -> tuple[list[Result], int]:
+            state.totals.expired_before = max(state.totals.expired_before, self._expired_before)
+            results = [
+                operation if isinstance(operation, OperationError) else apply_operation(state, operation, unix_time)
+                for operation in operations
+            ]
+            return results, state.totals.revocation_count
+
+        keys = collect_keys((item for item in operations if not isinstance(item, OperationError)), unix_time)
+        try:
+            results, self._revocation_sequence = await self._storage.run_transaction(keys, apply_operations)
+        except ConstraintError as error:
+            # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
+            if len(operations) > 1:
+                middle = len(operations) // 2
+                first_results = await self._commit_operations(operations[:middle])
+                return first_results + await self._commit_operations(operations[middle:])
+            logger.error("operation violates a constraint", extra={"reason": str(error)})
+            return [OperationError("conflict", f"the database refused the operation; run an audit: {error}")]
+        return results
+
+    async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
+        try:
+            session.send_response(request_id, [await run_scan(self._storage, operation)], self._revocation_sequence)
+        except StorageUnavailableError as error:
+            logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
+            session.send_response(request_id, None)
+
+    async def _enforce_retention(self, policy: RetentionPolicy) -> None:
+        while True:
+            try:
+                # The writer stores the new value with its next transaction, which a later pass then sees.
+                self._expired_before = await compute_expiry_time(self._storage, policy)
+                self._has_work.set()
+                await asyncio.sleep(10 * TRANSACTION_INTERVAL_SECONDS)
+                await delete_expired_partitions(self._storage, policy.export_directory)
+            except (StorageUnavailableError, OSError) as error:
+                logger.warning("retention pass failed", extra={"reason": str(error)})
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+class _Session:
+    """The handler of one client's link."""
+
+    def __init__(self, service: LedgerService, link: Link) -> None:
+        self._service = service
+        self.link = link
+        self.scan_tasks: set[asyncio.Task[None]] = set()
+
+    def receive_frame(self, payload: bytes) -> None:
+        try:
+            request = _decode_request(payload)
+        except (msgspec.DecodeError, RecursionError) as error:
+            self.link.abort(f"invalid request: {error}")
+        else:
+            self._service.receive_request(self, request, len(payload))
+
+    def handle_close(self) -> None:
+        self._service.remove_session(self)
+        for task in self.scan_tasks:
+            task.cancel()
+
+    def send_response(self, request_id: int, results: list[Result] | None, revocation_sequence: int = 0) -> None:
+        self.link.send_frame(_encode_response(LedgerResponse(request_id, results, revocation_sequence)))

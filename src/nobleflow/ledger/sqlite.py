@@ -1,0 +1,179 @@
+"""The embedded storage for one machine."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from msgspec.structs import astuple
+
+from nobleflow.ledger.state import (
+    LedgerState,
+    ReceiptRecord,
+    StateKeys,
+    Totals,
+    Wallet,
+    get_partition_range,
+    get_partition_time,
+    get_segment_range,
+    get_time_bound,
+)
+from nobleflow.ledger.storage import (
+    ARCHIVE_STATEMENTS,
+    RECEIPT_COLUMNS,
+    SELECT_OPEN_RECEIPTS,
+    TOTALS_COLUMNS,
+    UPDATE_EARNINGS,
+    UPDATE_RECEIPT,
+    UPDATE_WALLET,
+    WALLET_COLUMNS,
+    ConstraintError,
+    OutcomeT,
+    Query,
+    Row,
+    StorageUnavailableError,
+    read_migrations,
+)
+from nobleflow.protocol.identifiers import get_segment_time
+
+DATABASE_FILE_NAME = "ledger.sqlite3"
+DELETE_CHUNK_ROWS = 500
+DELETE_INTERVAL_SECONDS = 0.02
+_CACHE_KIBIBYTES = 256 * 1024
+
+
+class SqliteStorage:
+    """Writes run on the event loop: the service has nothing else to do while its one transaction is open."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / DATABASE_FILE_NAME
+        self._connection: sqlite3.Connection | None = None
+
+    async def open(self) -> None:
+        self.close()
+        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with _translate_errors():
+            connection = self._connection = sqlite3.connect(self._path, isolation_level=None)
+            connection.executescript(
+                f"PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -{_CACHE_KIBIBYTES}"
+            )
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            for next_version, script in read_migrations("sqlite", version):
+                connection.executescript(f"BEGIN IMMEDIATE; {script}; PRAGMA user_version = {next_version}; COMMIT")
+                version = next_version
+            # A killed process can leave a commit that was written but not synced. This write syncs it before any
+            # answer reveals it.
+            connection.execute(f"PRAGMA user_version = {version}")
+
+    async def run_transaction(self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT]) -> OutcomeT:
+        with self._open_transaction() as connection:
+            state = _load_state(connection, keys)
+            earlier_totals = astuple(state.totals)
+            outcome = apply(state)
+            if astuple(state.totals) != earlier_totals:
+                connection.execute(f"UPDATE totals SET ({TOTALS_COLUMNS}) = (?, ?, ?, ?)", astuple(state.totals))
+            _store_changes(connection, state)
+        return outcome
+
+    async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
+        def run_queries() -> list[Sequence[Row]]:
+            with _translate_errors(), closing(sqlite3.connect(self._path, isolation_level=None)) as connection:
+                connection.execute("BEGIN")
+                return [_execute_query(connection, *query).fetchall() for query in queries]
+
+        return await asyncio.to_thread(run_queries)
+
+    async def delete_partition(self, partition_time: int) -> None:
+        # SQLite has one writer, so the rows go in small transactions between those of the service.
+        while not self._delete_chunk(partition_time):
+            await asyncio.sleep(DELETE_INTERVAL_SECONDS)
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.close()
+            self._connection = None
+
+    def _delete_chunk(self, partition_time: int) -> bool:
+        """Return whether the partition is gone."""
+        start, end = get_partition_range(partition_time)
+        with self._open_transaction() as connection:
+            next_chunk = connection.execute(
+                "SELECT receipt FROM receipts WHERE receipt >= ? AND receipt < ? ORDER BY receipt LIMIT 1 OFFSET ?",
+                (start, end, DELETE_CHUNK_ROWS),
+            ).fetchone()
+            for sql in (*ARCHIVE_STATEMENTS, "DELETE FROM receipts WHERE receipt >= $1 AND receipt < $2"):
+                _execute_query(connection, sql, (start, next_chunk[0] if next_chunk else end))
+            action = "UPDATE partitions SET is_exported = 1" if next_chunk else "DELETE FROM partitions"
+            connection.execute(f"{action} WHERE partition_time = ?", (partition_time,))
+        return next_chunk is None
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        if self._connection is None:
+            raise StorageUnavailableError("the database is closed")
+        with _translate_errors(), self._connection as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            yield connection
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.IntegrityError as error:
+        raise ConstraintError(str(error)) from error
+    except sqlite3.Error as error:
+        raise StorageUnavailableError(str(error)) from error
+
+
+def _execute_query(connection: sqlite3.Connection, sql: str, parameters: tuple[object, ...]) -> sqlite3.Cursor:
+    return connection.execute(sql.replace("$", "?"), parameters)
+
+
+def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
+    def find_rows(sql: str, parameter_rows: Iterable[Row]) -> Iterator[Row]:
+        for parameters in parameter_rows:
+            yield from connection.execute(sql, parameters)
+
+    state = LedgerState(Totals(*connection.execute(f"SELECT {TOTALS_COLUMNS} FROM totals").fetchone()))
+    receipt_rows = list(find_rows(f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt = ?", zip(keys.receipts)))
+    for segment_id in keys.segment_ids:
+        receipt_rows += _execute_query(connection, SELECT_OPEN_RECEIPTS, get_segment_range(segment_id))
+    state.receipts = {row[0]: ReceiptRecord(*row) for row in receipt_rows}
+
+    wallet_ids = keys.wallet_ids.union(record.wallet_id for record in state.receipts.values())
+    for row in find_rows(f"SELECT {WALLET_COLUMNS} FROM wallets WHERE wallet_id = ?", zip(wallet_ids)):
+        state.wallets[row[0]] = Wallet(*row)
+    since = get_time_bound(keys.key_bindings_since)
+    for wallet_id, key_digest, receipt, request_hash in find_rows(
+        """SELECT wallet_id, key_digest, receipt, request_hash FROM receipts
+           WHERE wallet_id = ? AND key_digest = ? AND receipt >= ? ORDER BY wallet_sequence DESC LIMIT 1""",
+        ((*binding, since) for binding in keys.key_bindings),
+    ):
+        state.key_bindings[wallet_id, key_digest] = receipt, request_hash
+    for worker_id, earned in find_rows("SELECT * FROM earnings WHERE worker_id = ?", zip(keys.worker_ids)):
+        state.earnings[worker_id] = earned
+    for wallet_id, deposit_id, amount in find_rows(
+        "SELECT wallet_id, deposit_id, amount FROM deposits WHERE wallet_id = ? AND deposit_id = ?", keys.deposit_ids
+    ):
+        state.deposits[wallet_id, deposit_id] = amount
+    for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
+        state.revocation_subjects.add(subject)
+    return state
+
+
+def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
+    def insert_rows(target: str, rows: Sequence[Row], conflict_clause: str = "") -> None:
+        if rows:
+            placeholders = ", ".join("?" * len(rows[0]))
+            connection.executemany(f"INSERT INTO {target} VALUES ({placeholders}) {conflict_clause}", rows)
+
+    changes = state.changes
+    partition_times = {get_partition_time(get_segment_time(receipt)) for receipt in changes.receipts}
+    insert_rows("partitions (partition_time)", list(zip(partition_times)), "ON CONFLICT DO NOTHING")
+    insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
+    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.receipts.values())), UPDATE_RECEIPT)
+    insert_rows("earnings", list(changes.earnings.items()), UPDATE_EARNINGS)
+    insert_rows("deposits (wallet_id, deposit_id, amount)", changes.deposits)
+    insert_rows("revocations", changes.revocations)

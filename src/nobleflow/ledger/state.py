@@ -1,0 +1,111 @@
+"""The rows that the rules read and change. Each class lists the columns of its table, in order."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec import Struct
+
+from nobleflow.protocol.ledger import ReserveStatus
+
+PARTITION_SECONDS = 3600
+
+KeyBinding = tuple[str, bytes]
+"""A wallet id and the digest of an idempotency key."""
+
+
+class Totals(Struct, gc=False):
+    deposits: int = 0
+    operator_revenue: int = 0
+    revocation_count: int = 0
+    expired_before: int = 0
+    """Unix seconds. Older segments get no new reservations, so their partitions can be exported."""
+
+
+class Wallet(Struct, gc=False):
+    wallet_id: str
+    deposited: int = 0
+    balance: int = 0
+    reserved: int = 0
+    open_count: int = 0
+    reservation_count: int = 0
+    concurrency_limit: int | None = None
+
+
+class ReceiptRecord(Struct, gc=False):
+    receipt: bytes
+    wallet_id: str
+    state: ReserveStatus | Literal["settled"]
+    """`reserved`, `settled`, or the refusal that a repeat of the reservation gets."""
+    reserved: int = 0
+    charged: int = 0
+    worker_id: str | None = None
+    paid: int = 0
+    earlier_receipt: bytes | None = None
+    key_digest: bytes | None = None
+    request_hash: bytes | None = None
+    wallet_sequence: int = 0
+    """Orders a wallet's reservations. An idempotency key is bound to the last one that has its digest."""
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.state == "reserved" or self.state == "settled"
+
+
+@dataclass(slots=True)
+class StateKeys:
+    """The rows that a batch may read. A storage also loads the wallet of every receipt that it finds."""
+
+    wallet_ids: set[str] = field(default_factory=set)
+    receipts: set[bytes] = field(default_factory=set)
+    segment_ids: set[bytes] = field(default_factory=set)
+    """Segments whose open receipts are all needed."""
+    key_bindings: set[KeyBinding] = field(default_factory=set)
+    key_bindings_since: int = 2**32 - 1
+    """Unix seconds; the bindings of older receipts are not needed."""
+    worker_ids: set[str] = field(default_factory=set)
+    deposit_ids: set[tuple[str, str]] = field(default_factory=set)
+    revocation_subjects: set[str] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class StateChanges:
+    """The rows that a storage must write."""
+
+    wallets: dict[str, Wallet] = field(default_factory=dict)
+    receipts: dict[bytes, ReceiptRecord] = field(default_factory=dict)
+    earnings: dict[str, int] = field(default_factory=dict)
+    deposits: list[tuple[str, str, int]] = field(default_factory=list)
+    revocations: list[tuple[int, str]] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class LedgerState:
+    """The part of the ledger that one transaction loaded. Kept across batches, it is a complete in-memory ledger."""
+
+    totals: Totals = field(default_factory=Totals)
+    wallets: dict[str, Wallet] = field(default_factory=dict)
+    receipts: dict[bytes, ReceiptRecord] = field(default_factory=dict)
+    key_bindings: dict[KeyBinding, tuple[bytes, bytes]] = field(default_factory=dict)
+    """The bound receipt and its request hash."""
+    earnings: dict[str, int] = field(default_factory=dict)
+    deposits: dict[tuple[str, str], int] = field(default_factory=dict)
+    revocation_subjects: set[str] = field(default_factory=set)
+    changes: StateChanges = field(default_factory=StateChanges)
+
+
+def get_partition_time(unix_time: int) -> int:
+    """Return the start of the partition that holds the receipts of segments opened at `unix_time`."""
+    return unix_time - unix_time % PARTITION_SECONDS
+
+
+def get_time_bound(unix_time: int) -> bytes:
+    """Return a value above the receipts of segments opened before `unix_time`, and below all others."""
+    return b"\xff" * 36 if unix_time >= 2**32 else max(unix_time, 0).to_bytes(4)
+
+
+def get_partition_range(partition_time: int) -> tuple[bytes, bytes]:
+    return get_time_bound(partition_time), get_time_bound(partition_time + PARTITION_SECONDS)
+
+
+def get_segment_range(segment_id: bytes) -> tuple[bytes, bytes]:
+    return segment_id, segment_id + b"\xff" * 9

@@ -1,0 +1,78 @@
+"""The interface of a database, and the schema migrations of each adapter."""
+
+from collections.abc import Callable, Sequence
+from importlib import resources
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet
+from nobleflow.network.errors import ConfigError
+
+OutcomeT = TypeVar("OutcomeT")
+Row = Sequence[Any]
+
+TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
+WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
+RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
+
+UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
+    f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:]
+)
+UPDATE_RECEIPT = "ON CONFLICT (receipt) DO UPDATE SET " + ", ".join(
+    f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid")
+)
+UPDATE_EARNINGS = "ON CONFLICT (worker_id) DO UPDATE SET earned = excluded.earned"
+
+SELECT_OPEN_RECEIPTS = (
+    f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt >= $1 AND receipt < $2 AND state = 'reserved'"
+)
+ARCHIVE_STATEMENTS = (
+    """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts
+       WHERE receipt >= $1 AND receipt < $2 AND charged > 0 GROUP BY wallet_id
+       ON CONFLICT (wallet_id) DO UPDATE SET charged = archived_charges.charged + excluded.charged""",
+    """INSERT INTO archived_earnings SELECT worker_id, sum(paid) FROM receipts
+       WHERE receipt >= $1 AND receipt < $2 AND paid > 0 GROUP BY worker_id
+       ON CONFLICT (worker_id) DO UPDATE SET paid = archived_earnings.paid + excluded.paid""",
+)
+"""Carry the sums of a range of receipts forward. They run in the transaction that deletes the range."""
+
+
+class StorageUnavailableError(Exception):
+    """The database is down, not the primary, or too slow. The outcome of a commit is unknown."""
+
+
+class ConstraintError(Exception):
+    """The database refused a row that the rules wrote, and the transaction was rolled back."""
+
+
+class Query(NamedTuple):
+    sql: str
+    """Valid in both dialects, with parameters written `$1`."""
+    parameters: tuple[object, ...] = ()
+
+
+class LedgerStorage(Protocol):
+    """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
+
+    async def open(self) -> None:
+        """Connect and migrate. Call it again after an error of `run_transaction`."""
+
+    async def run_transaction(self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT]) -> OutcomeT:
+        """Under the ledger's lock, load the rows of `keys`, call `apply` once and commit its changes."""
+
+    async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
+        """Return the rows of each query, all from one snapshot, without blocking `run_transaction`."""
+
+    async def delete_partition(self, partition_time: int) -> None:
+        """Replace the exported receipts of a partition by their sums. A partial deletion sets `is_exported`."""
+
+    def close(self) -> None: ...
+
+
+def read_migrations(dialect: str, current_version: int) -> list[tuple[int, str]]:
+    """Return the version and the script of each migration after `current_version`, in order."""
+    paths = resources.files("nobleflow.ledger").joinpath("migrations", dialect).iterdir()
+    migrations = sorted((int(path.name.partition("_")[0]), path.read_text()) for path in paths)
+    latest_version = migrations[-1][0]
+    if current_version > latest_version:
+        raise ConfigError(f"the ledger has schema version {current_version}; this release supports {latest_version}")
+    return [migration for migration in migrations if migration[0] > current_version]
