@@ -1,0 +1,52 @@
+PYTHON ?= python3
+BIN := .venv/bin
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint requirements.lock
+# Tests with real processes mostly wait, so even two cores run three of them.
+TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
+
+.PHONY: demo dev test lint format install lock clean
+
+demo: .venv/installed
+	@$(BIN)/nobleflow demo
+
+dev: .venv/installed
+	@$(BIN)/nobleflow dev
+
+test: install lint
+	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal --durations 10 $(PYTEST_ARGUMENTS)
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+format: .venv/installed-dev
+	$(BIN)/ruff check --fix
+	$(BIN)/ruff format
+
+# Everything that the tests need.
+install: .venv/installed-dev
+	scripts/install-postgres
+	scripts/install-test-tools
+	npm ci --prefix clients/javascript --no-audit --no-fund
+
+# Keeps the locked versions that still fit pyproject.toml. `make lock LOCK_ARGUMENTS=--upgrade` takes the newest.
+lock: | $(BIN)/python
+	$(BIN)/python -m pip install --quiet --disable-pip-version-check uv
+	$(BIN)/uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 --no-annotate --quiet \
+		--custom-compile-command "make lock" --output-file requirements.lock $(LOCK_ARGUMENTS)
+
+clean:
+	rm -rf .venv .tools .mypy_cache .ruff_cache .pytest_cache .hypothesis clients/javascript/node_modules
+
+$(BIN)/python:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or newer is required: set PYTHON")'
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml requirements.lock | $(BIN)/python
+	$(PIP_INSTALL) --editable .
+	@touch $@
+
+.venv/installed-dev: pyproject.toml requirements.lock | $(BIN)/python
+	$(PIP_INSTALL) --editable '.[postgres,dev]'
+	@touch $@ .venv/installed

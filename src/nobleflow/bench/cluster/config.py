@@ -1,0 +1,45 @@
+"""What a local cluster consists of."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from nobleflow.network.errors import ConfigError
+
+LedgerKind = Literal["sqlite", "postgres"]
+Options = Mapping[str, object]
+"""Flags of a command: `{"log_level": "debug"}` is `--log-level debug`. True is a bare flag, a list repeats it."""
+
+MIN_ROUTER_COUNT = 3
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterConfig:
+    directory: Path
+    router_count: int = MIN_ROUTER_COUNT
+    processes_per_router: int = 1
+    worker_count: int = 0
+    ledger: LedgerKind = "sqlite"
+    base_port: int | None = None
+    """The routers' HTTP ports start here, and all other ports follow them. None selects free ports."""
+    router_options: Options = field(default_factory=dict)
+    worker_options: Options = field(default_factory=dict)
+    ledger_options: Options = field(default_factory=dict)
+    server_cpus: Sequence[int] = ()
+    """Pins the routers and the ledger to this set of CPUs."""
+    network_faults: bool = False
+    """Gives each router and ledger node a network namespace, which partitions and power loss need."""
+    disk_faults: bool = False
+    """Gives each router and ledger node a file system on a loop device, which power loss needs."""
+
+    def __post_init__(self) -> None:
+        if self.router_count < MIN_ROUTER_COUNT:
+            raise ConfigError(
+                f"router_count={self.router_count} must be at least {MIN_ROUTER_COUNT}:"
+                " each stream is journaled on three different routers"
+            )
+        if self.processes_per_router < 1:
+            raise ConfigError(f"processes_per_router={self.processes_per_router} must be at least 1")
+        if self.worker_count < 0:
+            raise ConfigError(f"worker_count={self.worker_count} must not be negative")

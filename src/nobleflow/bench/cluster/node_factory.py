@@ -1,0 +1,146 @@
+"""Gives each node its id, address, disk and command line."""
+
+import itertools
+import sys
+from collections.abc import Sequence
+
+from nobleflow.bench.cluster.config import ClusterConfig, Options
+from nobleflow.bench.cluster.directory import ClusterDirectory, write_private_file
+from nobleflow.bench.cluster.disk import Disk, LoopDisk
+from nobleflow.bench.cluster.guardian import Guardian
+from nobleflow.bench.cluster.network import Network
+from nobleflow.bench.cluster.node import LedgerNode, RouterNode, WorkerNode
+from nobleflow.bench.cluster.ports import PortAllocator
+from nobleflow.protocol.credentials import Secrets, sign_worker_credential
+
+_POSTGRES_NODE_COUNT = 3
+_PORTS_PER_POSTGRES_NODE = 6
+_SEED_COUNT = 3
+
+
+def build_command(*words: str, options: Options) -> list[str]:
+    """Return the argument list of a `nobleflow` command that runs from any directory, with this interpreter."""
+    command = [sys.executable, "-P", "-m", "nobleflow", *words]
+    for name, value in options.items():
+        flag = f"--{name.replace('_', '-')}"
+        for item in value if isinstance(value, list) else [value]:
+            command += [flag] if item is True else [flag, str(item)]
+    return command
+
+
+class NodeFactory:
+    def __init__(
+        self,
+        *,
+        config: ClusterConfig,
+        directory: ClusterDirectory,
+        secrets: Secrets,
+        ports: PortAllocator,
+        guardian: Guardian,
+        network: Network | None,
+    ) -> None:
+        self._config = config
+        self._directory = directory
+        self._secrets = secrets
+        self._ports = ports
+        self._guardian = guardian
+        self._network = network
+        self._router_indexes = itertools.count()
+        self._worker_indexes = itertools.count()
+
+    def create_servers(self) -> tuple[list[RouterNode], list[LedgerNode]]:
+        # The HTTP ports come first, so that they are base_port, base_port + 1 and so on.
+        http_ports = [self._ports.allocate_ports() for _ in range(self._config.router_count)]
+        ledger_nodes = self._create_ledger_nodes()
+        routers = [self._create_router(port) for port in http_ports]
+        for router in routers:
+            self._set_router_command(router, routers, ledger_nodes)
+        return routers, ledger_nodes
+
+    def create_joining_router(self, routers: Sequence[RouterNode], ledger_nodes: Sequence[LedgerNode]) -> RouterNode:
+        router = self._create_router(self._ports.allocate_ports())
+        self._set_router_command(router, routers, ledger_nodes)
+        return router
+
+    def create_worker(self, routers: Sequence[RouterNode], options: Options) -> WorkerNode:
+        worker_id = f"worker-{next(self._worker_indexes)}"
+        credential_file = self._directory.create_node_directory(worker_id) / "credential"
+        write_private_file(credential_file, sign_worker_credential(self._secrets, worker_id).encode())
+        defaults = {
+            "router": [router.worker_url for router in routers],
+            "credential_file": credential_file,
+            "json": True,
+        }
+        return WorkerNode(
+            node_id=worker_id,
+            command=build_command("worker", options={**defaults, **self._config.worker_options, **options}),
+            log_file=self._directory.get_log_file(worker_id),
+            guardian=self._guardian,
+        )
+
+    def _create_ledger_nodes(self) -> list[LedgerNode]:
+        is_postgres = self._config.ledger == "postgres"
+        nodes = [
+            LedgerNode(
+                node_id=node_id,
+                command=[],
+                log_file=self._directory.get_log_file(node_id),
+                guardian=self._guardian,
+                host=self._allocate_host(),
+                port=self._ports.allocate_ports(_PORTS_PER_POSTGRES_NODE if is_postgres else 1),
+                disk=self._create_disk(node_id),
+            )
+            for node_id in (f"ledger-{index}" for index in range(_POSTGRES_NODE_COUNT if is_postgres else 1))
+        ]
+        for node in nodes:
+            options: dict[str, object] = {"data_dir": node.data_directory, "secrets_file": self._directory.secrets_file}
+            if is_postgres:
+                options |= {"address": node.address, "members": ",".join(member.address for member in nodes)}
+            else:
+                options |= {"host": node.host, "port": node.port}
+            options |= self._config.ledger_options
+            node.command = build_command("ledger", "node" if is_postgres else "serve", options=options)
+        return nodes
+
+    def _create_router(self, port: int) -> RouterNode:
+        router_id = f"router-{next(self._router_indexes)}"
+        return RouterNode(
+            node_id=router_id,
+            command=[],
+            log_file=self._directory.get_log_file(router_id),
+            guardian=self._guardian,
+            host=self._allocate_host(),
+            port=port,
+            disk=self._create_disk(router_id),
+            worker_port=self._ports.allocate_ports(),
+            peer_port=self._ports.allocate_ports(self._config.processes_per_router),
+        )
+
+    def _set_router_command(
+        self, router: RouterNode, routers: Sequence[RouterNode], ledger_nodes: Sequence[LedgerNode]
+    ) -> None:
+        options = {
+            "router_id": router.node_id,
+            "data_dir": router.data_directory,
+            "secrets_file": self._directory.secrets_file,
+            "host": router.host,
+            "port": router.port,
+            "worker_port": router.worker_port,
+            "peer_port": router.peer_port,
+            "processes": self._config.processes_per_router,
+            "seeds": ",".join(seed.peer_address for seed in routers[:_SEED_COUNT]),
+            "ledger_addresses": ",".join(node.address for node in ledger_nodes),
+            **self._config.router_options,
+        }
+        router.command = build_command("router", options=options)
+
+    def _allocate_host(self) -> str:
+        return self._network.allocate_address() if self._network else "127.0.0.1"
+
+    def _create_disk(self, node_id: str) -> Disk:
+        node_directory = self._directory.create_node_directory(node_id)
+        if not self._config.disk_faults:
+            return Disk(node_directory)
+        disk = LoopDisk(node_directory)
+        self._guardian.add_mount_point(disk.root_directory)
+        return disk
