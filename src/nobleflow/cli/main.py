@@ -15,7 +15,9 @@ MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
     "demo": ("demo",),
     "dev": ("dev",),
     "worker": ("worker",),
-    "ledger": ("ledger",),
+    "check": ("check",),
+    "secrets": ("secrets",),
+    "ledger_node": ("ledger",),  # Adds its commands to the group of cli/ledger.py.
     "accounts": ("wallet", "key", "volunteer", "receipt"),
 }
 

@@ -1,0 +1,117 @@
+"""Promises 3 and 4 for one receipt: the charge, the pay and the answers to claims."""
+
+from array import array
+from http import HTTPStatus
+from typing import NamedTuple
+
+from nobleflow.bench.checker.stream import StreamHistory, count_tokens
+from nobleflow.bench.checker.timeline import Timeline
+from nobleflow.bench.history import EndMarker, ReceiptView
+
+DISCONNECT_DETECTION_SECONDS = 10.0
+"""For a half-open connection: a keepalive interval, the TCP timeout of 5 s, and the reader's lease."""
+
+
+class Settlement(NamedTuple):
+    """What the history says that a receipt must have moved."""
+
+    charge: int
+    worker_id: str | None
+    payment: int
+
+
+def check_billing(stream: StreamHistory, timeline: Timeline) -> Settlement:
+    view = stream.read.receipt_view if stream.read else None
+    if stream.read is None:
+        stream.report("incomplete_history", "the receipt was not read after the run")
+    elif view is None or view.state != "settled":
+        stream.report("unsettled_receipt", f"status={stream.read.receipt_status}, {view}")
+        view = None
+    if stream.end is None:
+        # Already reported. The ledger's own figures keep the sums from reporting it again.
+        return (
+            Settlement(view.charged or 0, view.paid_worker_id, view.paid_amount or 0)
+            if view
+            else Settlement(0, None, 0)
+        )
+    settlement = _compute_settlement(stream, stream.end, view)
+    if view is not None:
+        _check_receipt(stream, view, settlement)
+    _check_claims(stream, settlement)
+    _check_reader_presence(stream, stream.end, timeline)
+    return settlement
+
+
+def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView | None) -> Settlement:
+    if end.event == "interrupted" or not stream.epochs:
+        return Settlement(end.token_count, None, 0)
+    *replaced_epochs, last_epoch = stream.epochs
+    # Without the admin API's list, a last epoch that no worker received is visible only as a payment of 0.
+    has_epoch_list = stream.read is not None and stream.read.stream_view is not None
+    if not has_epoch_list and end.reason != "stop" and view and view.paid_worker_id != last_epoch.worker_id:
+        return Settlement(end.token_count, None, 0)
+    if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
+        return Settlement(end.token_count, None, 0)
+    return Settlement(end.token_count, last_epoch.worker_id, end.token_count - last_epoch.start_offset)
+
+
+def _check_receipt(stream: StreamHistory, view: ReceiptView, expected: Settlement) -> None:
+    max_tokens = stream.request.max_tokens
+    if view.reserved != max_tokens:
+        stream.report("wrong_reservation", f"reserved={view.reserved}, but {max_tokens=}")
+    if view.charged != expected.charge or expected.charge > max_tokens:
+        stream.report("wrong_charge", f"charged={view.charged} for token_count={expected.charge} with {max_tokens=}")
+    if (view.paid_amount or 0) != expected.payment or (expected.payment and view.paid_worker_id != expected.worker_id):
+        stream.report(
+            "wrong_payment",
+            f"paid {view.paid_amount} to {view.paid_worker_id}, expected {expected.payment} to {expected.worker_id}",
+        )
+
+
+def _check_claims(stream: StreamHistory, expected: Settlement) -> None:
+    for claim in stream.claims:
+        is_payee = claim.worker_id == expected.worker_id and claim.epoch == stream.epochs[-1].number
+        match claim.status:
+            case "paid":
+                is_correct = is_payee and claim.amount == expected.payment
+            case "fenced":
+                is_correct = not claim.amount and not (is_payee and expected.payment)
+            case "expired":
+                is_correct = not stream.is_retained(claim.answered_at)
+            case status:
+                is_correct = status == "pending"
+        if not is_correct:
+            stream.report("wrong_claim_result", f"{claim}, expected {expected.payment} to {expected.worker_id}")
+
+
+def _check_reader_presence(stream: StreamHistory, end: EndMarker, timeline: Timeline) -> None:
+    """The last charged token must have existed while a reader was attached, or its loss was still undetected."""
+    sent_at = _get_earliest_send_time(stream, end.token_count - 1)
+    if sent_at is None:
+        return
+    # The read after the drain attaches a reader too, unless a cancel has ended the stream before it.
+    is_cancelled = bool(stream.read and stream.read.cancel and stream.read.cancel.status // 100 == 2)
+    responses = stream.request.responses if is_cancelled else stream.responses
+    detached_at = max(response.closed_at for response in responses if response.status in (0, HTTPStatus.OK))
+    excess_seconds = sent_at - detached_at - DISCONNECT_DETECTION_SECONDS
+    if (
+        excess_seconds > 0
+        and excess_seconds > timeline.get_load_lag(detached_at, sent_at)
+        and not timeline.has_router_fault(detached_at, sent_at)
+    ):
+        message = f"the last charged token was written {sent_at - detached_at:.1f} s after the last reader left"
+        stream.report("charge_without_reader", message)
+
+
+def _get_earliest_send_time(stream: StreamHistory, offset: int) -> float | None:
+    """Return a time before which the token at `offset` cannot have reached a router."""
+    job = next((epoch.job for epoch in reversed(stream.epochs) if epoch.start_offset <= offset), None)
+    if job is None:
+        return None
+    if job.emit_times is not None:
+        offsets, times = array("I", job.emit_times.offsets), array("d", job.emit_times.times)
+        if offset in offsets:
+            return times[offsets.index(offset)]
+    if job.finished_at is not None and offset == count_tokens(job.prefix + job.output) - 1:
+        return job.finished_at
+    return job.assigns[0].received_at

@@ -1,0 +1,82 @@
+"""What the checker reports."""
+
+from msgspec import Struct
+
+MAX_VIOLATIONS_PER_RULE = 20
+
+PROMISES = {
+    0: "The history is complete enough to judge",
+    1: "Tokens are neither repeated nor skipped",
+    2: "Every stream ends, and is interrupted only after 10 s",
+    3: "Each receipt is charged once, for its delivered tokens",
+    4: "A replaced worker is not heard and not paid",
+}
+
+RULE_PROMISES = {
+    "incomplete_history": 0,
+    "malformed_response": 1,
+    "unexpected_status": 1,
+    "repeated_or_skipped_token": 1,
+    "wrong_token": 1,
+    "wrong_prefix": 1,
+    "wrong_request": 1,
+    "unreadable_stream": 1,
+    "silence": 2,
+    "no_end_marker": 2,
+    "conflicting_end_markers": 2,
+    "wrong_end_reason": 2,
+    "early_interruption": 2,
+    "late_interruption": 2,
+    "interruption_with_free_slot": 2,
+    "duplicate_stream": 3,
+    "unsettled_receipt": 3,
+    "wrong_reservation": 3,
+    "wrong_charge": 3,
+    "charge_without_reader": 3,
+    "wrong_wallet_balance": 3,
+    "overdrawn_wallet": 3,
+    "replaced_worker_output": 4,
+    "wrong_assignment": 4,
+    "wrong_payment": 4,
+    "wrong_claim_result": 4,
+    "wrong_earnings": 4,
+}
+
+
+class Violation(Struct):
+    promise: int
+    rule: str
+    subject: str
+    """A receipt, a request, a wallet or a worker."""
+    message: str
+
+
+class CheckResult(Struct):
+    violations: list[Violation] = []
+    """At most MAX_VIOLATIONS_PER_RULE of each rule."""
+    violation_count: int = 0
+    violation_counts_by_rule: dict[str, int] = {}
+    request_count: int = 0
+    stream_count: int = 0
+    interrupted_stream_count: int = 0
+    token_count: int = 0
+    handoff_count: int = 0
+    claim_count: int = 0
+    wallet_count: int = 0
+    worker_count: int = 0
+
+    def add_violation(self, rule: str, subject: str, message: str) -> None:
+        self.violation_count += 1
+        count = self.violation_counts_by_rule[rule] = self.violation_counts_by_rule.get(rule, 0) + 1
+        if count <= MAX_VIOLATIONS_PER_RULE:
+            self.violations.append(Violation(RULE_PROMISES[rule], rule, subject, message))
+
+    def merge(self, other: "CheckResult") -> None:
+        for rule, count in other.violation_counts_by_rule.items():
+            own_count = self.violation_counts_by_rule.get(rule, 0)
+            violations = [violation for violation in other.violations if violation.rule == rule]
+            self.violations += violations[: max(0, MAX_VIOLATIONS_PER_RULE - own_count)]
+            self.violation_counts_by_rule[rule] = own_count + count
+        for name in self.__struct_fields__:
+            if name.endswith("_count"):
+                setattr(self, name, getattr(self, name) + getattr(other, name))

@@ -1,0 +1,339 @@
+"""Each rule of the checker catches a history that breaks it, and accepts the legal history nearest to that one."""
+
+import ast
+import json
+import subprocess
+import sys
+from array import array
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.bench import checker
+from nobleflow.bench.checker import check_history
+from nobleflow.bench.checker.results import MAX_VIOLATIONS_PER_RULE, RULE_PROMISES
+from nobleflow.bench.history import (
+    ArrivalTimes,
+    AssignmentView,
+    AssignRecord,
+    CancelRecord,
+    ClaimRecord,
+    EndMarker,
+    FaultRecord,
+    HistoryWriter,
+    JobRecord,
+    LoadSample,
+    ReceiptView,
+    RequestRecord,
+    ResponseRecord,
+    RunRecord,
+    StreamRead,
+    StreamView,
+    TokenSpan,
+    WalletRead,
+    WorkerRecord,
+    WorkerSession,
+    compute_fingerprints,
+    write_run_record,
+)
+
+RECEIPT = "nf_1"
+OLD_TOKENS = list(range(100, 110))
+NEW_TOKENS = list(range(204, 210))
+ANSWER = OLD_TOKENS[:4] + NEW_TOKENS
+
+
+def build_span(offset, token_ids):
+    return TokenSpan(offset, compute_fingerprints(token_ids))
+
+
+def build_job(worker_id, epoch, time, prefix, output, **fields):
+    return JobRecord(
+        receipt=RECEIPT,
+        worker_id=worker_id,
+        prepared_at=time,
+        prompt_digest=7,
+        max_tokens=20,
+        accepted_at=time,
+        assigns=[AssignRecord(time + 0.1, epoch, len(prefix))] if epoch else [],
+        prefix=compute_fingerprints(prefix),
+        output=compute_fingerprints(output),
+        **fields,
+    )
+
+
+class History:
+    """A correct run: "old" writes 4 tokens, is replaced by "new", and sends 6 more. The client resumes at offset 6."""
+
+    def __init__(self):
+        self.create = ResponseRecord(
+            router_id="r0", method="create", sent_at=0, status=200, receipt=RECEIPT, accepted_at=0.1, closed_at=3
+        )
+        self.create.spans, self.create.last_token_at, self.create.outcome = [build_span(0, ANSWER[:6])], 3, "closed"
+        self.resume = ResponseRecord(
+            router_id="r1", method="resume", next_offset=6, sent_at=3, status=200, outcome="ended", closed_at=5
+        )
+        self.resume.spans, self.resume.end = [build_span(6, ANSWER[6:])], EndMarker("done", "stop", 10, 5)
+        self.request = RequestRecord(
+            request_index=0,
+            wallet_id="wallet",
+            behaviour="normal",
+            scheduled_at=0,
+            rtt_seconds=0,
+            prompt_digest=7,
+            prompt_token_count=5,
+            max_tokens=20,
+            responses=[self.create, self.resume],
+        )
+        self.old_job = build_job("old", 1, 0.2, [], OLD_TOKENS, finish_reason="stop", finished_at=30)
+        self.new_job = build_job("new", 2, 2, ANSWER[:4], NEW_TOKENS, finish_reason="stop", finished_at=4.9)
+        self.old_claim = ClaimRecord(RECEIPT, "old", 1, 31, "fenced", 0)
+        self.new_claim = ClaimRecord(RECEIPT, "new", 2, 6, "paid", 6)
+        self.receipt = ReceiptView("settled", 20, 10, "new", 6)
+        self.assignments = [AssignmentView(1, "old", 0), AssignmentView(2, "new", 4)]
+        self.read = StreamRead(
+            receipt=RECEIPT,
+            read_at=60,
+            receipt_status=200,
+            receipt_view=self.receipt,
+            stream_status=200,
+            stream_view=StreamView("r0", ["r0", "r1", "r2"], self.assignments),
+        )
+        self.wallet = WalletRead("wallet", 30, 60, True, 200, 20, 0, 20)
+        self.old_worker = WorkerRecord(worker_id="old", class_name="", slot_count=1, rtt_seconds=0, earnings=0)
+        self.new_worker = replace(self.old_worker, worker_id="new", earnings=6)
+        self.records = [self.request, self.old_job, self.new_job, self.old_claim, self.new_claim, self.read]
+        self.global_records = [self.wallet, self.old_worker, self.new_worker]
+
+    def settle(self, charge, worker_id=None, payment=0):
+        self.receipt.charged, self.receipt.paid_worker_id, self.receipt.paid_amount = charge, worker_id, payment
+        self.wallet.balance = self.wallet.available = 30 - charge
+        self.new_worker.earnings = self.new_claim.amount = payment
+        self.new_claim.status = "paid" if worker_id else "fenced"
+
+    def interrupt(self, time):
+        """Lose "new" at 4.5 s, after 10 tokens, and end the stream at `time`."""
+        self.new_job.finish_reason, self.new_job.finished_at, self.new_job.lost_at = None, None, 4.5
+        self.resume.end = EndMarker("interrupted", "no_replacement", 10, time)
+        self.resume.last_token_at, self.resume.closed_at = 4.5, time
+        self.settle(10)
+
+    def abandon(self, token_count, reason="cancelled", time=60):
+        """The client never resumes, and "new" finishes at 40 s. The stream is cancelled and read at `time`."""
+        self.request.behaviour, self.request.responses = "abandon", [self.create]
+        self.new_job.finished_at = 40
+        self.read.cancel = CancelRecord("r1", time - 1, time, 200)
+        self.read.readback = replace(self.resume, next_offset=0, sent_at=time, closed_at=time)
+        self.read.readback.spans = [build_span(0, ANSWER[:token_count])]
+        self.read.readback.end = EndMarker("done", reason, token_count, time)
+        self.settle(token_count, "new", token_count - 4)
+
+    def add_fault(self, kind, target_id, start_time):
+        self.global_records.append(FaultRecord("fault", kind, "", [target_id], start_time, start_time + 1))
+
+    def add_silence(self):
+        self.create.longest_silence_seconds, self.create.longest_silence_ended_at = 1.6, 2.5
+
+    def add_spare_worker(self):
+        worker = replace(self.old_worker, worker_id="spare", sessions=[WorkerSession("r2", -1)])
+        self.global_records.append(worker)
+
+    def add_duplicate(self, **fields):
+        duplicate = replace(self.create, spans=[build_span(0, ANSWER)], end=self.resume.end, outcome="ended")
+        self.request.responses.append(replace(duplicate, **{"sent_at": 0.5, **fields}))
+
+    def add_second_stream(self, time):
+        """Another stream of the wallet, accepted at `time`, with one token."""
+        response = replace(self.create, receipt="nf_2", sent_at=time, accepted_at=time, closed_at=time + 1)
+        response.spans, response.end = [build_span(0, [1])], EndMarker("done", "stop", 1, time + 1)
+        job = replace(build_job("other", 1, time, [], [1], finish_reason="stop", finished_at=time + 1), receipt="nf_2")
+        read = replace(self.read, receipt="nf_2", receipt_view=ReceiptView("settled", 20, 1, "other", 1))
+        read.stream_view = None
+        self.records += [replace(self.request, request_index=1, responses=[response]), job, read]
+        self.global_records.append(replace(self.old_worker, worker_id="other", earnings=1))
+        self.wallet.balance = self.wallet.available = 19
+
+    def add_request(self, status):
+        response = ResponseRecord(router_id="r0", method="create", sent_at=0, status=status, outcome="error")
+        self.records.append(replace(self.request, request_index=len(self.records), responses=[response]))
+
+    def write(self, directory):
+        run = RunRecord(
+            workload_name="test",
+            seed=1,
+            scale=1,
+            duration_seconds=10,
+            warmup_seconds=0,
+            idle_timeout_seconds=3,
+            router_ids=["r0", "r1", "r2"],
+            ledger_ids=[],
+        )
+        write_run_record(directory, run)
+        writer = HistoryWriter(directory, "test")
+        for record in self.records:
+            writer.write_stream_record(record)
+        for record in self.global_records:
+            writer.write_global_record(record)
+        writer.close()
+        return directory
+
+
+def update(record, **fields):
+    for name, value in fields.items():
+        setattr(record, name, value)
+
+
+EMIT_TIMES = ArrivalTimes(array("I", [7, 8]).tobytes(), array("d", [12, 20]).tobytes())
+
+LEGAL_CHANGES = {
+    "none": lambda h: None,
+    "rejections": lambda h: (h.add_request(402), h.add_request(429)),
+    "duplicate reader": lambda h: h.add_duplicate(),
+    "duplicate rejected before acceptance": lambda h: h.add_duplicate(
+        sent_at=0.0, status=429, receipt=None, accepted_at=None, spans=[], end=None
+    ),
+    "unused standby": lambda h: h.records.append(build_job("old", 0, 3, ANSWER[:5], [])),
+    "pending claim": lambda h: update(h.new_claim, status="pending", amount=0),
+    "claim after retention": lambda h: update(h.old_claim, status="expired", answered_at=700),
+    "admin view expired": lambda h: update(h.read, stream_status=410, stream_view=None),
+    "assignment that no worker received": lambda h: (
+        h.abandon(8),
+        h.assignments.append(AssignmentView(3, "lost", 8)),
+        h.settle(8),
+    ),
+    "silence of a paused router": lambda h: (h.add_silence(), h.add_fault("router_pause", "r0", 1)),
+    "silence of a lagging load process": lambda h: (
+        h.add_silence(),
+        h.global_records.append(LoadSample("test", 3, 0, 0.7, 0.7, 1)),
+    ),
+    "interruption after 10 s": lambda h: h.interrupt(14.6),
+    "interruption after 15 s": lambda h: h.interrupt(19.5),
+    "late interruption during a router fault": lambda h: (h.interrupt(25), h.add_fault("router_kill", "r2", 8)),
+    "acceptance held by an outage": lambda h: (
+        h.interrupt(15),
+        h.records.append(build_job("spare", 0, 8, ANSWER, [])),
+        h.add_fault("worker_outage", "spare", 8),
+    ),
+    "interruption beside a busy worker": lambda h: (
+        h.interrupt(15),
+        h.add_spare_worker(),
+        h.records.append(replace(build_job("spare", 1, 0, [], []), receipt="nf_other")),
+    ),
+    "abandoned stream": lambda h: h.abandon(8),
+    "token before the disconnect was detected": lambda h: (h.abandon(8), update(h.new_job, emit_times=EMIT_TIMES)),
+    "expired resume window": lambda h: h.abandon(8, "abandoned", 310),
+    "reservation after a settlement": lambda h: h.add_second_stream(6),
+}
+
+ILLEGAL_CHANGES = [
+    ("incomplete_history", lambda h: h.records.remove(h.read)),
+    ("incomplete_history", lambda h: h.global_records.remove(h.wallet)),
+    ("incomplete_history", lambda h: update(h.new_worker, earnings=None)),
+    ("malformed_response", lambda h: update(h.create, outcome="malformed")),
+    ("unexpected_status", lambda h: h.add_request(500)),
+    ("repeated_or_skipped_token", lambda h: update(h.resume, spans=[build_span(5, ANSWER[5:])])),
+    ("repeated_or_skipped_token", lambda h: update(h.resume, spans=[build_span(7, ANSWER[7:])])),
+    ("repeated_or_skipped_token", lambda h: h.resume.spans.append(build_span(9, ANSWER[9:]))),
+    ("repeated_or_skipped_token", lambda h: update(h.resume, spans=[build_span(6, ANSWER[6:9])])),
+    ("repeated_or_skipped_token", lambda h: h.abandon(5)),
+    ("wrong_token", lambda h: update(h.resume, spans=[build_span(6, [*ANSWER[6:9], 999])])),
+    ("wrong_token", lambda h: h.records.remove(h.old_job)),
+    ("wrong_prefix", lambda h: update(h.new_job, prefix=compute_fingerprints([100, 101, 102, 102]))),
+    ("wrong_prefix", lambda h: h.assignments.append(AssignmentView(3, "lost", 2))),
+    ("wrong_request", lambda h: update(h.new_job, prompt_digest=8)),
+    ("unreadable_stream", lambda h: h.add_duplicate(method="resume", status=404, spans=[], end=None)),
+    ("unreadable_stream", lambda h: update(h.read, readback=replace(h.resume, status=410, spans=[], end=None))),
+    ("silence", lambda h: h.add_silence()),
+    ("silence", lambda h: (h.add_silence(), h.add_fault("router_pause", "r2", 1))),
+    ("no_end_marker", lambda h: update(h.resume, end=None, outcome="unfinished")),
+    ("no_end_marker", lambda h: (h.abandon(8), update(h.request, behaviour="normal"))),
+    ("no_end_marker", lambda h: h.add_request(503)),
+    ("conflicting_end_markers", lambda h: h.add_duplicate(end=EndMarker("done", "cancelled", 10, 6))),
+    ("wrong_end_reason", lambda h: update(h.new_job, finish_reason=None)),
+    ("wrong_end_reason", lambda h: update(h.resume.end, reason="length")),
+    ("wrong_end_reason", lambda h: update(h.resume.end, reason="cancelled")),
+    ("wrong_end_reason", lambda h: h.abandon(8, "abandoned", 200)),
+    ("early_interruption", lambda h: h.interrupt(14)),
+    ("early_interruption", lambda h: (h.interrupt(11), h.add_fault("router_kill", "r2", 4))),
+    ("early_interruption", lambda h: (h.interrupt(15), h.records.append(build_job("spare", 0, 8, ANSWER, [])))),
+    ("late_interruption", lambda h: h.interrupt(20)),
+    ("interruption_with_free_slot", lambda h: (h.interrupt(15), h.add_spare_worker())),
+    ("duplicate_stream", lambda h: h.add_duplicate(receipt="nf_2")),
+    ("duplicate_stream", lambda h: h.add_duplicate(status=429, receipt=None, spans=[], end=None)),
+    ("duplicate_stream", lambda h: h.records.append(replace(h.request, request_index=1))),
+    ("unsettled_receipt", lambda h: update(h.receipt, state="reserved")),
+    ("unsettled_receipt", lambda h: update(h.wallet, reserved=20, available=0)),
+    ("wrong_reservation", lambda h: update(h.receipt, reserved=10)),
+    ("wrong_charge", lambda h: h.settle(16, "new", 6)),
+    ("charge_without_reader", lambda h: h.abandon(10, "stop")),
+    ("charge_without_reader", lambda h: (h.abandon(9), update(h.new_job, emit_times=EMIT_TIMES))),
+    ("wrong_wallet_balance", lambda h: update(h.wallet, balance=10, available=10)),
+    ("wrong_wallet_balance", lambda h: update(h.wallet, balance=30, available=30)),
+    ("overdrawn_wallet", lambda h: h.global_records.append(WalletRead("wallet", 30, 2, False, 200, 30, 40, -10))),
+    ("overdrawn_wallet", lambda h: h.add_second_stream(2)),
+    ("replaced_worker_output", lambda h: update(h.create, spans=[build_span(0, OLD_TOKENS[:5] + ANSWER[5:6])])),
+    ("wrong_assignment", lambda h: h.records.append(replace(h.new_job, worker_id="other"))),
+    ("wrong_assignment", lambda h: h.assignments.pop()),
+    ("wrong_payment", lambda h: update(h.receipt, paid_worker_id="old")),
+    ("wrong_payment", lambda h: h.settle(10, "new", 10)),
+    ("wrong_payment", lambda h: (h.interrupt(15), h.settle(10, "new", 6))),
+    ("wrong_claim_result", lambda h: update(h.old_claim, status="paid", amount=4)),
+    ("wrong_claim_result", lambda h: update(h.new_claim, status="fenced", amount=0)),
+    ("wrong_claim_result", lambda h: update(h.new_claim, status="expired", amount=0)),
+    ("wrong_claim_result", lambda h: h.records.append(replace(h.new_claim, receipt="nf_unknown"))),
+    ("wrong_earnings", lambda h: update(h.old_worker, earnings=4)),
+    ("wrong_earnings", lambda h: update(h.new_worker, earnings=12)),
+]
+
+
+@pytest.mark.parametrize("name", LEGAL_CHANGES)
+def test_legal_history_has_no_violation(name, tmp_path):
+    history = History()
+    LEGAL_CHANGES[name](history)
+    assert check_history(history.write(tmp_path)).violations == []
+
+
+@pytest.mark.parametrize(("rule", "change"), ILLEGAL_CHANGES, ids=[rule for rule, _ in ILLEGAL_CHANGES])
+def test_broken_history_is_caught(rule, change, tmp_path):
+    history = History()
+    change(history)
+    assert rule in check_history(history.write(tmp_path)).violation_counts_by_rule
+
+
+def test_every_rule_has_a_broken_history():
+    assert {rule for rule, _ in ILLEGAL_CHANGES} == RULE_PROMISES.keys()
+
+
+def test_parallel_check_gives_the_same_capped_result(tmp_path):
+    history = History()
+    for _ in range(100):
+        history.add_request(503)
+    result = check_history(history.write(tmp_path), process_count=2)
+    assert result == check_history(tmp_path, process_count=1)
+    assert (result.violation_count, len(result.violations)) == (100, MAX_VIOLATIONS_PER_RULE)
+    assert (result.request_count, result.stream_count, result.token_count, result.handoff_count) == (101, 1, 10, 1)
+
+
+def test_checker_imports_only_the_history_format():
+    modules = {
+        node.module
+        for path in Path(checker.__file__).parent.glob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.ImportFrom) and node.module.startswith("nobleflow")
+    }
+    assert {name for name in modules if not name.startswith("nobleflow.bench.checker")} == {"nobleflow.bench.history"}
+
+
+def test_command_exit_code_tells_correct_broken_and_unreadable_histories_apart(tmp_path):
+    def run_command(*arguments):
+        return subprocess.run([sys.executable, "-m", "nobleflow", "check", *arguments], capture_output=True, text=True)
+
+    history = History()
+    correct = run_command(history.write(tmp_path / "correct"), "--json")
+    history.old_worker.earnings = 4
+    broken = run_command(history.write(tmp_path / "broken"))
+    unreadable = run_command(tmp_path)
+    assert (correct.returncode, broken.returncode, unreadable.returncode) == (0, 1, 2)
+    assert json.loads(correct.stdout)["violations"] == []
+    assert "old: earnings=4, expected_earnings=0" in broken.stdout
