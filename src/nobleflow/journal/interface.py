@@ -14,6 +14,14 @@ class Member:
     boot_id: int
 
 
+@dataclass(frozen=True, slots=True, order=True)
+class LogPosition:
+    """The end of one member's copy of a log. The greatest position is the most complete copy."""
+
+    last_term: int
+    last_index: int
+
+
 class JournalObserver(Protocol):
     """The replicated state machine. Its methods may call `write_archive_item` and the journal's getters only."""
 
@@ -46,8 +54,21 @@ class JournalPort(Protocol):
     def transfer_leadership(self, segment_id: SegmentId) -> None:
         """Hand the segment to a caught-up follower, if there is one. Repeat the call until `stop_leading`."""
 
+    def force_leadership(self, segment_id: SegmentId) -> None:
+        """Lead with the local copy and commit without a quorum, which loses the entries that this copy lacks.
+
+        `start_leading` follows. The segment never holds an election again, so the call must be repeated if this
+        process restarts before the segment is closed. Raises ValueError if `get_log_position` returns None.
+        """
+
+    def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
+        """Return None unless this member holds a log of the segment with which it could lead."""
+
     def write_archive_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
-        """Store a result of `apply_entry`, the same on every member. It outlives the log by the retention period."""
+        """Store a result of `apply_entry`, the same on every member. It outlives the log by the retention period.
+
+        Each item is written once. Indexes should be dense, because each index up to the highest takes memory.
+        """
 
     def read_archive_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
         """Return the item, or None if this member does not hold an intact copy."""

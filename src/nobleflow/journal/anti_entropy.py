@@ -1,0 +1,110 @@
+"""Brings members up to date on segments that are no longer open, and repairs archives from peers."""
+
+from itertools import islice
+
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.context import Context
+from nobleflow.journal.messages import ItemReply, ItemRequest, SegmentDeleted
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+MARKER_INTERVAL_SECONDS = 2.0
+TOMBSTONE_INTERVAL_SECONDS = 60.0
+FETCH_TIMEOUT_SECONDS = 1.0
+SILENT_PEER_RETRY_SECONDS = 3.0
+MAX_REQUESTED_ITEMS = 512
+MAX_REPLY_BYTES = 1 << 20
+
+
+class AntiEntropy:
+    """A member with an empty disk does not know whom to ask, so its peers repeat what they know, unasked."""
+
+    def __init__(self, context: Context, store: ArchiveStore) -> None:
+        self.recent_peer_ids: set[ProcessId] = set()
+        """The senders of messages since tombstones were last sent. Machines that have left get none."""
+        self._context = context
+        self._store = store
+        self._marker_time = 0.0
+        self._tombstone_time = TOMBSTONE_INTERVAL_SECONDS
+        self._request_deadline = 0.0
+        self._requested_peer_id: ProcessId | None = None
+        self._retry_times: dict[ProcessId | tuple[SegmentId, ProcessId], float] = {}
+        """When to ask again a peer that did not answer, or one that had no items of a segment."""
+
+    def check_timeouts(self) -> None:
+        now = self._context.clock.now
+        if now >= self._marker_time:
+            self._marker_time = now + MARKER_INTERVAL_SECONDS
+            self._send_markers()
+        if now >= self._tombstone_time:
+            self._tombstone_time = now + TOMBSTONE_INTERVAL_SECONDS
+            self._send_tombstones()
+        if self._store.damaged_segment_ids and now >= self._request_deadline and not self._store.is_congested():
+            self._request_items()
+
+    def receive_request(self, sender: ProcessId, request: ItemRequest) -> None:
+        segment_id = request.segment_id
+        is_complete = self._store.get_phase(segment_id) == "closed"
+        items: list[tuple[int, bytes | None]] = []
+        size_bytes = 0
+        for item_index in request.item_indexes[:MAX_REQUESTED_ITEMS]:
+            if (data := self._store.read_item(segment_id, item_index)) is not None:
+                items.append((item_index, data))
+                size_bytes += len(data)
+            elif is_complete and not self._store.archives[segment_id].has_item(item_index):
+                items.append((item_index, None))
+            if size_bytes >= MAX_REPLY_BYTES:
+                break
+        self._context.send_message(sender, ItemReply(segment_id, items))
+
+    def receive_reply(self, sender: ProcessId, reply: ItemReply) -> None:
+        segment_id = reply.segment_id
+        if sender == self._requested_peer_id:
+            self._request_deadline, self._requested_peer_id = 0.0, None
+        if segment_id not in self._store.damaged_segment_ids:
+            return
+        missing_indexes = self._store.archives[segment_id].missing_indexes
+        for item_index, data in reply.items:
+            if item_index in missing_indexes:
+                del missing_indexes[item_index]
+                self._retry_times.pop((segment_id, sender), None)
+                if data is not None:
+                    self._store.write_item(segment_id, item_index, data)
+        if not missing_indexes:
+            self._store.finish_fetch(segment_id)
+
+    def _request_items(self) -> None:
+        """Keep one request in flight, for the newest segment that has a peer worth asking."""
+        now = self._context.clock.now
+        if self._requested_peer_id is not None:
+            self._retry_times[self._requested_peer_id] = now + SILENT_PEER_RETRY_SECONDS
+            self._requested_peer_id = None
+        self._retry_times = {key: retry_time for key, retry_time in self._retry_times.items() if now < retry_time}
+        for segment_id in sorted(self._store.damaged_segment_ids, reverse=True):
+            peer_ids = [
+                peer_id
+                for peer_id in self._context.list_peers(segment_id)
+                if (segment_id, peer_id) not in self._retry_times and peer_id not in self._retry_times
+            ]
+            if peer_ids:
+                self._send_request(segment_id, self._context.random.choice(peer_ids))
+                return
+
+    def _send_request(self, segment_id: SegmentId, peer_id: ProcessId) -> None:
+        now = self._context.clock.now
+        self._request_deadline, self._requested_peer_id = now + FETCH_TIMEOUT_SECONDS, peer_id
+        self._retry_times[segment_id, peer_id] = now + FETCH_TIMEOUT_SECONDS
+        item_indexes = list(islice(self._store.archives[segment_id].missing_indexes, MAX_REQUESTED_ITEMS))
+        self._context.send_message(peer_id, ItemRequest(segment_id, item_indexes))
+
+    def _send_markers(self) -> None:
+        for segment_id in self._store.catalog.markers:
+            if (notice := self._store.build_notice(segment_id)) is not None:
+                for peer_id in self._context.list_peers(segment_id):
+                    self._context.send_message(peer_id, notice)
+
+    def _send_tombstones(self) -> None:
+        for segment_id in self._store.catalog.tombstones:
+            for peer_id in self._context.list_peers(segment_id):
+                if peer_id in self.recent_peer_ids:
+                    self._context.send_message(peer_id, SegmentDeleted(segment_id, has_tombstone=True))
+        self.recent_peer_ids.clear()

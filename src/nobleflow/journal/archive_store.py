@@ -1,0 +1,197 @@
+"""Everything that outlives a segment's log: archives, close markers, retention and tombstones."""
+
+from dataclasses import dataclass, field
+
+from nobleflow.journal.archive import ARCHIVE_SUFFIX, Archive
+from nobleflow.journal.catalog import CATALOG_NAME, Catalog, CloseMarker, decode_catalog, encode_catalog
+from nobleflow.journal.context import Context
+from nobleflow.journal.interface import LogPosition, SegmentPhase
+from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
+from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
+from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import SegmentId
+
+WRITE_INTERVAL_SECONDS = 1.0
+WRITE_THRESHOLD_BYTES = 2 << 20
+MAX_BUFFERED_BYTES = 16 << 20
+
+
+@dataclass(slots=True)
+class _Batch:
+    """The work of the archive queue. Nothing is marked as done until the whole batch has succeeded."""
+
+    deleted_names: list[str] = field(default_factory=list)
+    finished_segment_ids: list[SegmentId] = field(default_factory=list)
+    """Segments whose logs can go once the catalog is durable."""
+    has_catalog: bool = False
+    writes: list[tuple[Archive, int]] = field(default_factory=list)
+
+
+class ArchiveStore:
+    def __init__(self, context: Context, files: dict[str, int], write_ahead_log: WriteAheadLog, clock: Clock) -> None:
+        self.archives: dict[SegmentId, Archive] = {}
+        self.damaged_segment_ids: dict[SegmentId, None] = {}
+        """The segments whose archives have missing items."""
+        self._context = context
+        self._write_ahead_log = write_ahead_log
+        self._clock = clock
+        self._countdown_time = clock.monotonic()
+        self._buffered_bytes = 0
+        self._write_time = 0.0
+        self._pending = _Batch()
+        self._submitted = _Batch()
+        self.catalog = self._load_catalog(files)
+        for segment_id, marker in self.catalog.markers.items():
+            archive = self._get_archive(segment_id)
+            if marker.index_location is None or not archive.load_index(marker.index_location):
+                self._start_fetch(segment_id, marker)
+        # The archive of an open segment is rebuilt when its log is applied again.
+        kept_names = {archive.name for archive in self.archives.values() if archive.written_bytes}
+        self._pending.deleted_names = sorted({name for name in files if name.endswith(ARCHIVE_SUFFIX)} - kept_names)
+
+    def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
+        """Return the phase of a segment that is not open on this member."""
+        if (marker := self.catalog.markers.get(segment_id)) is not None:
+            return "recovering" if marker.index_location is None else "closed"
+        is_deleted = segment_id in self.catalog.tombstones or self.catalog.is_behind_horizon(segment_id)
+        return "deleted" if is_deleted else "unknown"
+
+    def build_notice(self, segment_id: SegmentId) -> SegmentClosed | SegmentDeleted | None:
+        """Return what to tell a peer about a segment that is not open on this member, or None if it is unknown."""
+        if (marker := self.catalog.markers.get(segment_id)) is not None:
+            return SegmentClosed(
+                segment_id, marker.close_term, marker.close_index, marker.item_count, marker.remaining_seconds
+            )
+        if self.get_phase(segment_id) == "deleted":
+            return SegmentDeleted(segment_id, segment_id in self.catalog.tombstones)
+        return None
+
+    def is_congested(self) -> bool:
+        """Return whether work that produces items and can wait should wait."""
+        return self._buffered_bytes > MAX_BUFFERED_BYTES
+
+    def write_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
+        self._get_archive(segment_id).write_item(item_index, data)
+        self._buffered_bytes += len(data)
+
+    def read_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
+        if (archive := self.archives.get(segment_id)) is None:
+            return None
+        data = archive.read_item(item_index)
+        if archive.missing_indexes:
+            self.damaged_segment_ids[segment_id] = None
+        return data
+
+    def close_segment(self, segment_id: SegmentId, position: LogPosition) -> None:
+        """Close a segment whose entries have all been applied here."""
+        archive = self._get_archive(segment_id)
+        self._count_down_retention()
+        marker = CloseMarker(
+            position.last_term,
+            position.last_index,
+            archive.get_item_count(),
+            self._context.config.retention_seconds,
+            archive.write_index(),
+        )
+        self.catalog.markers[segment_id] = marker
+        self._finish_segment(segment_id)
+
+    def adopt_closed_segment(self, notice: SegmentClosed, *, keeps_items: bool) -> None:
+        """Close a segment without its log. The items that are not here yet come from a peer."""
+        if not keeps_items:
+            self._get_archive(notice.segment_id).discard_items()
+        self._count_down_retention()
+        marker = CloseMarker(notice.close_term, notice.close_index, notice.item_count, notice.remaining_seconds, None)
+        self.catalog.markers[notice.segment_id] = marker
+        self._start_fetch(notice.segment_id, marker)
+        self._finish_segment(notice.segment_id)
+
+    def finish_fetch(self, segment_id: SegmentId) -> None:
+        self.damaged_segment_ids.pop(segment_id, None)
+        if (marker := self.catalog.markers.get(segment_id)) is not None:
+            marker.index_location = self.archives[segment_id].write_index()
+            self._pending.has_catalog = True
+
+    def delete_segment(self, segment_id: SegmentId) -> None:
+        self.catalog.markers.pop(segment_id, None)
+        self.damaged_segment_ids.pop(segment_id, None)
+        if (archive := self.archives.pop(segment_id, None)) is not None:
+            self._pending.deleted_names.append(archive.name)
+        self.catalog.add_tombstone(segment_id, self._context.config.journal_tombstone_count)
+        self._finish_segment(segment_id)
+
+    def check_timeouts(self) -> None:
+        is_due = self._context.clock.now >= self._write_time
+        if is_due:
+            self._write_time = self._context.clock.now + WRITE_INTERVAL_SECONDS
+            self._count_down_retention()
+            for segment_id in [key for key, marker in self.catalog.markers.items() if not marker.remaining_seconds]:
+                self.delete_segment(segment_id)
+            self._pending.deleted_names += self._write_ahead_log.remove_unused_files()
+        if is_due or self._pending.has_catalog or self._buffered_bytes >= WRITE_THRESHOLD_BYTES:
+            self._start_write()
+
+    def finish_write(self, *, is_successful: bool) -> None:
+        batch = self._submitted
+        if not is_successful:
+            self._pending.deleted_names += batch.deleted_names
+            self._pending.finished_segment_ids += batch.finished_segment_ids
+            self._pending.has_catalog |= batch.has_catalog
+            return
+        for archive, size_bytes in batch.writes:
+            archive.finish_write(size_bytes)
+        for segment_id in batch.finished_segment_ids:
+            self._write_ahead_log.release_segment(segment_id)
+        self._buffered_bytes = sum(len(archive.buffer) for archive in self.archives.values())
+
+    def get_disk_bytes(self) -> int:
+        return sum(archive.written_bytes for archive in self.archives.values())
+
+    def _start_write(self) -> None:
+        """Deletions go first, so that they work on a full disk. The catalog goes last, after what it refers to."""
+        if not self._context.storage.can_submit("archive"):
+            return
+        batch = self._pending
+        operations: list[StorageOperation] = [DeleteFile(name) for name in batch.deleted_names]
+        for archive in self.archives.values():
+            if archive.buffer:
+                operations.append(archive.build_write())
+                batch.writes.append((archive, len(archive.buffer)))
+        if batch.has_catalog:
+            operations.append(ReplaceFile(CATALOG_NAME, encode_catalog(self.catalog)))
+        if operations:
+            self._submitted, self._pending = batch, _Batch()
+            self._context.storage.submit_operations("archive", operations)
+
+    def _load_catalog(self, files: dict[str, int]) -> Catalog:
+        if CATALOG_NAME not in files:
+            return Catalog()
+        catalog = decode_catalog(self._context.storage.read_file(CATALOG_NAME, 0, files[CATALOG_NAME]))
+        if catalog is None:
+            self._context.storage.record_corruption(CATALOG_NAME, 0)
+            return Catalog()
+        return catalog
+
+    def _get_archive(self, segment_id: SegmentId) -> Archive:
+        if segment_id not in self.archives:
+            self.archives[segment_id] = Archive(segment_id, self._context.storage)
+        return self.archives[segment_id]
+
+    def _start_fetch(self, segment_id: SegmentId, marker: CloseMarker) -> None:
+        marker.index_location = None
+        archive = self._get_archive(segment_id)
+        archive.missing_indexes |= {index: None for index in range(marker.item_count) if not archive.has_item(index)}
+        self.damaged_segment_ids[segment_id] = None
+        if not archive.missing_indexes:
+            self.finish_fetch(segment_id)
+
+    def _finish_segment(self, segment_id: SegmentId) -> None:
+        self._pending.finished_segment_ids.append(segment_id)
+        self._pending.has_catalog = True
+
+    def _count_down_retention(self) -> None:
+        now = self._clock.monotonic()
+        for marker in self.catalog.markers.values():
+            marker.remaining_seconds = max(marker.remaining_seconds - (now - self._countdown_time), 0.0)
+        self._countdown_time = now

@@ -1,0 +1,132 @@
+"""Raft elections with PreVote, under restart rule 3."""
+
+from typing import TYPE_CHECKING
+from zlib import crc32
+
+from nobleflow.journal.interface import LogPosition
+from nobleflow.journal.messages import VoteReply, VoteRequest
+from nobleflow.journal.recovery import Votes, has_election_quorum
+from nobleflow.protocol.identifiers import ProcessId
+
+if TYPE_CHECKING:
+    from nobleflow.journal.replica import Replica
+
+
+class Election:
+    """One member's part in the election of one term, and in the pre-vote for the next.
+
+    Both followers notice the loss of a leader at about the same time, and both start a pre-vote at once. For one
+    election timeout, a fixed ranking decides which of them yields, so the vote neither splits nor waits for a
+    random delay. After that, the usual randomized retries take over.
+    """
+
+    def __init__(self, replica: "Replica") -> None:
+        self.voted_for: ProcessId | None = None
+        self._replica = replica
+        self._clock = replica.context.clock
+        self._timeout_seconds = replica.context.config.election_timeout_seconds
+        self._votes: Votes | None = None
+        self.reset_timer()
+
+    def reset_timer(self) -> None:
+        self._deadline = self._clock.now + self._timeout_seconds
+        self._pre_votes: Votes | None = None
+        self._ranking_deadline: float | None = None
+
+    def check_timeout(self) -> None:
+        if self._clock.now < self._deadline:
+            return
+        replica = self._replica
+        if replica.leader_id is not None:
+            replica.context.peers.record_failure(replica.leader_id)
+        self.start_pre_vote()
+
+    def start_pre_vote(self) -> None:
+        replica = self._replica
+        replica.leader_id = None
+        self._deadline = self._clock.now + self._timeout_seconds * replica.context.random.uniform(0.3, 0.7)
+        if not replica.has_adopted_term():
+            return
+        if self._ranking_deadline is None:
+            self._ranking_deadline = self._clock.now + self._timeout_seconds
+        self._pre_votes = {replica.process_id: replica.is_recovering()}
+        for peer_id in replica.peer_ids:
+            self._request_vote(peer_id, is_pre_vote=True)
+
+    def start_campaign(self) -> None:
+        """Raise the term, which replaces this object, and ask for votes."""
+        replica = self._replica
+        if not replica.has_adopted_term():
+            return
+        replica.raise_term(replica.log.term + 1)
+        election = replica.election
+        election.voted_for = replica.process_id
+        election._votes = {replica.process_id: replica.is_recovering()}
+        for peer_id in replica.peer_ids:
+            election._request_vote(peer_id, is_pre_vote=False)
+
+    def abandon_campaign(self) -> None:
+        """Another member leads this term."""
+        self._votes = None
+        self.reset_timer()
+
+    def receive_request(self, sender: ProcessId, request: VoteRequest) -> None:
+        replica = self._replica
+        can_vote = (
+            request.term == replica.log.term
+            and replica.leader_id is None
+            and replica.has_adopted_term()
+            and not replica.is_forced()
+        )
+        is_better_candidate = can_vote and self._is_better_candidate(sender, request)
+        is_granted = can_vote and not is_better_candidate and (request.is_pre_vote or self.voted_for in (None, sender))
+        if is_granted and not request.is_pre_vote:
+            self.voted_for = sender
+            self.reset_timer()
+        elif is_granted and self._is_ranking():
+            self._pre_votes = None
+        reply = VoteReply(
+            *replica.get_envelope(), request.is_pre_vote, request.boot_id, is_granted, replica.is_recovering()
+        )
+        replica.send_message(sender, reply)
+        # The sender has no leader now, so it may grant a pre-vote that it refused a moment ago.
+        if is_better_candidate and self._pre_votes is not None:
+            self._request_vote(sender, is_pre_vote=True)
+        elif is_better_candidate and self._votes is None:
+            self.start_pre_vote()
+
+    def receive_reply(self, sender: ProcessId, reply: VoteReply) -> None:
+        replica = self._replica
+        votes = self._pre_votes if reply.is_pre_vote else self._votes
+        is_current = reply.term == replica.log.term and reply.candidate_boot_id == replica.boot_id
+        if votes is None or not is_current or not reply.is_granted:
+            return
+        votes[sender] = reply.is_recovering
+        if not has_election_quorum(votes):
+            return
+        if reply.is_pre_vote:
+            self.start_campaign()
+        else:
+            self.abandon_campaign()
+            replica.become_leader()
+
+    def _is_better_candidate(self, sender: ProcessId, request: VoteRequest) -> bool:
+        own_position = self._replica.log.get_position()
+        position = LogPosition(request.last_term, request.last_index)
+        if position != own_position:
+            return own_position > position
+        is_competing = request.is_pre_vote and self._pre_votes is not None and self._is_ranking()
+        return is_competing and self._get_rank(self._replica.process_id) > self._get_rank(sender)
+
+    def _is_ranking(self) -> bool:
+        return self._ranking_deadline is not None and self._clock.now < self._ranking_deadline
+
+    def _get_rank(self, process_id: ProcessId) -> tuple[int, ProcessId]:
+        """The ranking differs between segments, so that both followers share the segments of a failed leader."""
+        return crc32(self._replica.segment_id + process_id.to_bytes(5)), process_id
+
+    def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool) -> None:
+        replica = self._replica
+        position = replica.log.get_position()
+        request = VoteRequest(*replica.get_envelope(), is_pre_vote, position.last_term, position.last_index)
+        replica.send_message(peer_id, request)

@@ -1,0 +1,349 @@
+"""The journal of one router process: routes calls, messages and timeouts to the segments that it is a member of."""
+
+import logging
+from collections import Counter
+from collections.abc import Callable
+from random import Random
+from typing import get_args
+
+from nobleflow.journal.anti_entropy import AntiEntropy
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.context import Context
+from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
+from nobleflow.journal.interface import JournalObserver, LogPosition, Member, SegmentPhase
+from nobleflow.journal.leadership import Leadership
+from nobleflow.journal.messages import (
+    EntryKind,
+    HeaderBootIds,
+    ItemReply,
+    ItemRequest,
+    JournalMessage,
+    ReplicaMessage,
+    SegmentClosed,
+    SegmentDeleted,
+    TermQuery,
+)
+from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
+from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.statistics import CommitDurations, JournalStatistics
+from nobleflow.journal.storage import Storage, StorageCompletion
+from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id, get_segment_members
+
+logger = logging.getLogger(__name__)
+
+HEARTBEATS_PER_ELECTION_TIMEOUT = 5
+
+MAX_EAGER_APPLY_COUNT = 16
+"""A longer backlog is replayed by `flush`, a slice at a time."""
+REPLAY_SLICE_SECONDS = 0.004
+REPLAY_SLICE_COUNT = 256
+
+
+class Journal:
+    """Implements `JournalPort`. Apart from reads through `storage`, it does no I/O and keeps no timers."""
+
+    def __init__(
+        self,
+        *,
+        member: Member,
+        config: JournalConfig,
+        clock: Clock,
+        random: Random,
+        storage: Storage,
+        observer: JournalObserver,
+        send_message: Callable[[ProcessId, JournalMessage], None],
+        request_flush: Callable[[], None],
+    ) -> None:
+        """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release."""
+        running_clock = RunningClock(clock)
+        self._clock = clock
+        self._context = context = Context(
+            member=member,
+            config=config,
+            clock=running_clock,
+            random=random,
+            storage=MonitoredStorage(storage, config, running_clock),
+            peers=PeerHealth(running_clock),
+            observer=observer,
+            commit_durations=CommitDurations(),
+            send_message=send_message,
+            request_flush=request_flush,
+        )
+        files = storage.list_files()
+        self._write_ahead_log = WriteAheadLog(context.storage, files, config.journal_file_bytes, running_clock)
+        self._store = ArchiveStore(context, files, self._write_ahead_log, clock)
+        self._anti_entropy = AntiEntropy(context, self._store)
+        self._replicas: dict[SegmentId, Replica] = {}
+        """The open segments, newest first."""
+        self._heartbeat_time = 0.0
+        self._restore_replicas()
+
+    def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
+        self._context.clock.advance_time()
+        opener, (first, second) = self._context.member, followers
+        member_ids = opener.process_id, first.process_id, second.process_id
+        assert len(set(member_ids)) == 3, f"{member_ids=} must be distinct"
+        segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random)
+        replica = self._create_replica(segment_id, (opener.boot_id, first.boot_id, second.boot_id))
+        replica.lead_first_term()
+        replica.send_periodic_messages()
+        return segment_id
+
+    def propose_entry(self, segment_id: SegmentId, payload: bytes) -> None:
+        self._context.clock.advance_time()
+        leadership = self._get_leadership(segment_id)
+        assert not leadership.is_closing, f"segment_id={segment_id.hex()}: propose_entry after close_segment"
+        leadership.append_entry(EntryKind.DATA, payload)
+
+    def close_segment(self, segment_id: SegmentId) -> None:
+        leadership = self._get_leadership(segment_id)
+        if not leadership.is_closing:
+            leadership.is_closing = True
+            leadership.append_entry(EntryKind.CLOSE)
+
+    def transfer_leadership(self, segment_id: SegmentId) -> None:
+        self._get_leadership(segment_id).is_transfer_requested = True
+        self._context.request_flush()
+
+    def force_leadership(self, segment_id: SegmentId) -> None:
+        if self.get_log_position(segment_id) is None:
+            phase = self.get_phase(segment_id)
+            raise ValueError(f"this process holds no usable log of segment_id={segment_id.hex()} ({phase=})")
+        self._replicas[segment_id].is_force_requested = True
+        self._context.request_flush()
+
+    def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
+        replica = self._replicas.get(segment_id)
+        if replica is None or replica.is_diverged or replica.applied_index > replica.log.last_index:
+            return None
+        return replica.log.get_position()
+
+    def write_archive_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
+        assert segment_id in self._replicas, f"segment_id={segment_id.hex()} is not open"
+        self._store.write_item(segment_id, item_index, data)
+
+    def read_archive_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
+        return self._store.read_item(segment_id, item_index)
+
+    def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
+        if (replica := self._replicas.get(segment_id)) is None:
+            return self._store.get_phase(segment_id)
+        return "active" if replica.is_serving() else "recovering"
+
+    def get_leader(self, segment_id: SegmentId) -> ProcessId | None:
+        replica = self._replicas.get(segment_id)
+        if replica is None or (replica.leadership is not None and not replica.leadership.is_announced):
+            return None
+        return replica.leader_id
+
+    def list_open_segments(self) -> list[SegmentId]:
+        return list(self._replicas)
+
+    def is_peer_failing(self, process_id: ProcessId) -> bool:
+        return self._context.peers.is_failing(process_id)
+
+    def is_storage_healthy(self) -> bool:
+        return self._context.storage.is_healthy()
+
+    def is_recovered(self) -> bool:
+        return all(replica.is_serving() for replica in self._replicas.values())
+
+    def get_statistics(self) -> JournalStatistics:
+        counts = Counter(map(self.get_phase, [*self._replicas, *self._store.catalog.markers]))
+        counts["deleted"] = len(self._store.catalog.tombstones)
+        return JournalStatistics(
+            segment_counts={phase: counts[phase] for phase in get_args(SegmentPhase) if phase != "unknown"},
+            led_segment_count=sum(replica.leadership is not None for replica in self._replicas.values()),
+            leaderless_segment_count=sum(replica.leader_id is None for replica in self._replicas.values()),
+            commit_durations=self._context.commit_durations,
+            log_bytes=self._write_ahead_log.get_disk_bytes(),
+            archive_bytes=self._store.get_disk_bytes(),
+            storage_error_count=self._context.storage.error_count,
+            corruption_count=self._context.storage.corruption_count,
+        )
+
+    def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
+        self._context.clock.advance_time()
+        self._anti_entropy.recent_peer_ids.add(sender)
+        replica = self._replicas.get(message.segment_id)
+        if sender not in (replica.peer_ids if replica else self._list_peers_if_member(message.segment_id)):
+            logger.warning("journal message from a non-member", extra={"sender": sender})
+            return
+        match message:
+            case ReplicaMessage():
+                self._receive_replica_message(sender, message, replica)
+            case SegmentClosed():
+                self._receive_close_notice(message, replica)
+            case SegmentDeleted():
+                self._receive_delete_notice(sender, message, replica)
+            case ItemRequest():
+                self._anti_entropy.receive_request(sender, message)
+            case ItemReply():
+                self._anti_entropy.receive_reply(sender, message)
+
+    def handle_link_reset(self, process_id: ProcessId) -> None:
+        self._context.clock.advance_time()
+        self._context.peers.record_failure(process_id)
+        for replica in self._replicas.values():
+            if process_id in replica.peer_ids:
+                replica.handle_link_reset(process_id)
+
+    def handle_storage_completion(self, completion: StorageCompletion) -> None:
+        self._context.clock.advance_time()
+        self._context.storage.record_completion(completion)
+        if completion.queue == "archive":
+            self._store.finish_write(is_successful=completion.error is None)
+        elif completion.error is None:
+            for segment_id in self._write_ahead_log.finish_write():
+                if (replica := self._replicas.get(segment_id)) is not None:
+                    replica.handle_sync()
+                    self._apply_eagerly(replica)
+            if self._write_ahead_log.can_start_write():
+                self._context.request_flush()
+
+    def flush(self) -> None:
+        """Send new entries, start one write for all segments, and replay a slice of any backlog."""
+        self._context.clock.advance_time()
+        unacknowledged_bytes: dict[ProcessId, int] = {}
+        lagging_replicas = []
+        for replica in self._replicas.values():
+            if replica.is_force_requested:
+                replica.force_leadership()
+            if replica.leadership is not None and replica.log.is_term_durable():
+                replica.leadership.send_entries(unacknowledged_bytes)
+            if replica.applied_index < replica.commit_index:
+                lagging_replicas.append(replica)
+        self._write_ahead_log.start_write()
+        if lagging_replicas:
+            self._replay_entries(lagging_replicas)
+
+    def check_timeouts(self) -> None:
+        context = self._context
+        context.clock.advance_time()
+        context.storage.check_health()
+        # All segments share one heartbeat timer, so that their messages share one frame per peer.
+        if context.clock.now >= self._heartbeat_time:
+            interval_seconds = context.config.election_timeout_seconds / HEARTBEATS_PER_ELECTION_TIMEOUT
+            self._heartbeat_time = context.clock.now + interval_seconds
+            for replica in self._replicas.values():
+                replica.send_periodic_messages()
+        for replica in self._replicas.values():
+            if replica.leadership is None:
+                replica.election.check_timeout()
+        self._store.check_timeouts()
+        self._anti_entropy.check_timeouts()
+        if self._write_ahead_log.can_start_write():
+            context.request_flush()
+
+    def _restore_replicas(self) -> None:
+        logs: dict[SegmentId, SegmentLog] = {}
+        for position, record in self._write_ahead_log.scan_records():
+            if record.segment_id not in logs:
+                logs[record.segment_id] = SegmentLog(record.segment_id, UNKNOWN_BOOT_IDS, self._write_ahead_log)
+            logs[record.segment_id].restore_record(position, record)
+        catalog = self._store.catalog
+        for segment_id in [*logs, *catalog.markers]:
+            if not self._list_peers_if_member(segment_id):
+                raise ValueError(
+                    f"the data directory holds segment_id={segment_id.hex()}, which does not have "
+                    f"process_id={self._context.member.process_id} as a member; was the router id changed?"
+                )
+        for segment_id in sorted(logs, reverse=True):
+            if segment_id in catalog.markers or segment_id in catalog.tombstones:
+                self._write_ahead_log.release_segment(segment_id)
+            else:
+                self._replicas[segment_id] = Replica(self._context, logs[segment_id])
+
+    def _list_peers_if_member(self, segment_id: SegmentId) -> list[ProcessId]:
+        member_ids = set(get_segment_members(segment_id))
+        is_member = len(member_ids) == 3 and self._context.member.process_id in member_ids
+        return self._context.list_peers(segment_id) if is_member else []
+
+    def _get_leadership(self, segment_id: SegmentId) -> Leadership:
+        leadership = self._replicas[segment_id].leadership
+        assert leadership is not None and leadership.is_announced, f"segment_id={segment_id.hex()} is not led here"
+        return leadership
+
+    def _create_replica(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds) -> Replica:
+        log = SegmentLog(segment_id, header_boot_ids, self._write_ahead_log)
+        log.write_header()
+        replica = self._replicas[segment_id] = Replica(self._context, log)
+        self._replicas = {key: self._replicas[key] for key in sorted(self._replicas, reverse=True)}
+        replica.query_terms()
+        return replica
+
+    def _remove_replica(self, replica: Replica) -> None:
+        """Call this after the store knows the segment's fate, because the observer may ask for its phase."""
+        del self._replicas[replica.segment_id]
+        replica.step_down("closed")
+        self._context.observer.release_segment(replica.segment_id)
+
+    def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
+        if isinstance(message, TermQuery):
+            self._context.peers.record_success(sender)  # The peer has restarted.
+        if replica is None:
+            if (notice := self._store.build_notice(message.segment_id)) is not None:
+                self._context.send_message(sender, notice)
+                return
+            replica = self._create_replica(message.segment_id, message.header_boot_ids)
+        replica.receive_message(sender, message)
+        self._apply_eagerly(replica)
+
+    def _receive_close_notice(self, notice: SegmentClosed, replica: Replica | None) -> None:
+        if replica is None:
+            if self._store.get_phase(notice.segment_id) == "unknown":
+                self._store.adopt_closed_segment(notice, keeps_items=False)
+        elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
+            replica.commit_index = max(replica.commit_index, notice.close_index)
+            self._apply_eagerly(replica)
+        else:
+            is_forced = replica.is_forced() or notice.close_term >= FORCED_TERM_STEP
+            self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
+            self._remove_replica(replica)
+
+    def _receive_delete_notice(self, sender: ProcessId, notice: SegmentDeleted, replica: Replica | None) -> None:
+        if replica is None:
+            if notice.has_tombstone and self._store.get_phase(notice.segment_id) == "unknown":
+                self._store.delete_segment(notice.segment_id)
+            return
+        # Without a tombstone, one peer may simply never have heard of a segment that the other two still serve.
+        replica.disowning_peer_ids.add(sender)
+        if notice.has_tombstone or len(replica.disowning_peer_ids) == 2:
+            self._store.delete_segment(notice.segment_id)
+            self._remove_replica(replica)
+
+    def _can_apply(self, replica: Replica) -> bool:
+        """Only a leader must go on while the archive queue is behind."""
+        return replica.get_unapplied_count() > 0 and (replica.leadership is not None or not self._store.is_congested())
+
+    def _apply_eagerly(self, replica: Replica) -> None:
+        if replica.get_unapplied_count() <= MAX_EAGER_APPLY_COUNT:
+            while self._can_apply(replica):
+                replica.apply_next_entry()
+        elif self._can_apply(replica):
+            self._context.request_flush()
+        self._finish_applying(replica)
+
+    def _replay_entries(self, replicas: list[Replica]) -> None:
+        """Apply entries for a bounded time: led segments first, then the newest."""
+        deadline = self._clock.monotonic() + REPLAY_SLICE_SECONDS
+        remaining_count = REPLAY_SLICE_COUNT
+        for replica in sorted(replicas, key=lambda replica: replica.leadership is None):
+            while remaining_count and self._can_apply(replica):
+                replica.apply_next_entry()
+                remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0
+            self._finish_applying(replica)
+        if not remaining_count:
+            self._context.request_flush()
+
+    def _finish_applying(self, replica: Replica) -> None:
+        replica.log.evict_entries(replica.applied_index)
+        if replica.close_position is None:
+            return
+        if replica.leadership is not None:
+            replica.leadership.send_heartbeats()  # They carry the commit index that closes the followers.
+        self._store.close_segment(replica.segment_id, replica.close_position)
+        self._remove_replica(replica)

@@ -1,0 +1,136 @@
+"""Messages between the members of a segment. Any of them may be lost, duplicated or reordered."""
+
+from enum import IntEnum
+from typing import Annotated
+
+import msgspec
+
+from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
+
+SegmentIdField = Annotated[bytes, msgspec.Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
+Term = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+ItemIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_STREAMS_PER_SEGMENT)]
+ItemCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_STREAMS_PER_SEGMENT)]
+
+HeaderBootIds = tuple[int, int, int]
+"""The boot id of each member when the segment was opened, in the order of the segment id."""
+
+
+class EntryKind(IntEnum):
+    DATA = 1
+    NO_OP = 2
+    CLOSE = 3
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False):
+    term: Term
+    kind: EntryKind
+    payload: bytes = b""
+
+
+class JournalMessageBase(msgspec.Struct, array_like=True, gc=False):
+    segment_id: SegmentIdField
+
+
+class ReplicaMessage(JournalMessageBase):
+    """A message about an open segment. It carries the header, so any of them introduces the segment to a member."""
+
+    header_boot_ids: HeaderBootIds
+    boot_id: int
+    term: Term
+
+
+class Append(ReplicaMessage, tag="ja"):
+    """Without entries, this is a heartbeat and a probe for the end of the follower's log."""
+
+    previous_index: Index
+    previous_term: Term
+    entries: list[Entry]
+    commit_index: Index
+    catch_up_boot_id: int | None
+    catch_up_index: Index
+    """An entry that the leader appended after it heard from `catch_up_boot_id` (restart rule 4)."""
+
+
+class AppendReply(ReplicaMessage):
+    is_recovering: bool
+    has_adopted_term: bool
+    is_storage_healthy: bool
+
+
+class AppendAccepted(AppendReply, tag="jk"):
+    matched_index: Index
+    durable_index: Index
+    is_serving: bool
+
+
+class AppendRejected(AppendReply, tag="jn"):
+    rejected_index: Index
+    hint_index: Index
+    hint_term: Term
+
+
+class VoteRequest(ReplicaMessage, tag="jv"):
+    is_pre_vote: bool
+    """A pre-vote asks about `term + 1` and binds nobody."""
+    last_term: Term
+    last_index: Index
+
+
+class VoteReply(ReplicaMessage, tag="jw"):
+    is_pre_vote: bool
+    candidate_boot_id: int
+    is_granted: bool
+    is_recovering: bool
+
+
+class TransferLeadership(ReplicaMessage, tag="jt"):
+    """The leader has stepped down. The receiver campaigns without a pre-vote."""
+
+
+class TermQuery(ReplicaMessage, tag="jq"):
+    pass
+
+
+class TermReport(ReplicaMessage, tag="jr"):
+    querier_boot_id: int
+
+
+class SegmentClosed(JournalMessageBase, tag="jc"):
+    """The closing entry is committed. Sent in answer to a `ReplicaMessage`, and periodically."""
+
+    close_term: Term
+    close_index: Index
+    item_count: ItemCount
+    remaining_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
+class SegmentDeleted(JournalMessageBase, tag="jd"):
+    has_tombstone: bool
+    """False if the sender only knows that the segment is older than the tombstones that it has dropped."""
+
+
+class ItemRequest(JournalMessageBase, tag="jf"):
+    item_indexes: list[ItemIndex]
+
+
+class ItemReply(JournalMessageBase, tag="ji"):
+    items: list[tuple[ItemIndex, bytes | None]]
+    """None means that the item was never written. Items that the sender cannot supply are left out."""
+
+
+JournalMessage = (
+    Append
+    | AppendAccepted
+    | AppendRejected
+    | VoteRequest
+    | VoteReply
+    | TransferLeadership
+    | TermQuery
+    | TermReport
+    | SegmentClosed
+    | SegmentDeleted
+    | ItemRequest
+    | ItemReply
+)

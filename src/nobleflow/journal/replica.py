@@ -1,0 +1,279 @@
+"""One member of one open segment: terms, the follower's side of replication, recovery, and applying entries."""
+
+import logging
+
+from nobleflow.journal.context import Context
+from nobleflow.journal.election import Election
+from nobleflow.journal.interface import LogPosition
+from nobleflow.journal.leadership import Leadership
+from nobleflow.journal.messages import (
+    Append,
+    AppendAccepted,
+    AppendRejected,
+    Entry,
+    EntryKind,
+    HeaderBootIds,
+    JournalMessage,
+    ReplicaMessage,
+    TermQuery,
+    TermReport,
+    TransferLeadership,
+    VoteReply,
+    VoteRequest,
+)
+from nobleflow.journal.recovery import Recovery
+from nobleflow.journal.segment_log import SegmentLog
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+
+logger = logging.getLogger(__name__)
+
+FORCED_TERM_STEP = 1 << 32
+"""Elections never reach this term. Each `force_leadership` moves to the next multiple, plus the member's index."""
+
+
+class Replica:
+    def __init__(self, context: Context, log: SegmentLog) -> None:
+        self.context = context
+        self.log = log
+        self.segment_id = log.segment_id
+        self.process_id = context.member.process_id
+        self.boot_id = context.member.boot_id
+        self.peer_ids = context.list_peers(self.segment_id)
+        self.leader_id: ProcessId | None = None
+        self.leadership: Leadership | None = None
+        self.election = Election(self)
+        self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
+        self.commit_index = 0
+        self.applied_index = 0
+        self.close_position: LogPosition | None = None
+        """Set once the closing entry has been applied."""
+        self.is_diverged = False
+        """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
+        self.is_force_requested = False
+        self.disowning_peer_ids: set[ProcessId] = set()
+        """The peers that consider this segment older than their tombstones."""
+        self._member_index = get_segment_members(self.segment_id).index(self.process_id)
+        self._recovery = None if log.header_boot_ids[self._member_index] == self.boot_id else Recovery()
+        self._matched_index = 0
+        """The log is known to equal that of the current term's leader up to here."""
+        self._serving_index = 0
+        """After a recovery, reads wait until this entry has been applied."""
+        self._deferred_messages: dict[tuple[ProcessId, type], JournalMessage] = {}
+
+    def is_recovering(self) -> bool:
+        return self._recovery is not None
+
+    def has_adopted_term(self) -> bool:
+        return self._recovery is None or self._recovery.has_adopted_term()
+
+    def is_serving(self) -> bool:
+        return self._recovery is None and self.applied_index >= self._serving_index and not self.is_diverged
+
+    def is_forced(self) -> bool:
+        return self.log.term >= FORCED_TERM_STEP
+
+    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, int, int]:
+        """Return the fields of `ReplicaMessage`."""
+        return self.segment_id, self.log.header_boot_ids, self.boot_id, self.log.term
+
+    def send_message(self, peer_id: ProcessId, message: JournalMessage) -> None:
+        """No message leaves before its term is durable. Until then, the newest of each type waits."""
+        if self.log.is_term_durable():
+            self.context.send_message(peer_id, message)
+        else:
+            self._deferred_messages[peer_id, type(message)] = message
+
+    def receive_message(self, sender: ProcessId, message: ReplicaMessage) -> None:
+        if message.term > self.log.term:
+            self.raise_term(message.term)
+        match message:
+            case Append():
+                self._receive_append(sender, message)
+            case AppendAccepted() | AppendRejected():
+                if self.leadership is not None and message.term == self.log.term:
+                    self.leadership.receive_reply(sender, message)
+            case VoteRequest():
+                self.election.receive_request(sender, message)
+            case VoteReply():
+                self.election.receive_reply(sender, message)
+            case TransferLeadership():
+                if message.term == self.log.term and not self.is_forced():
+                    self.election.start_campaign()
+            case TermQuery():
+                self.send_message(sender, TermReport(*self.get_envelope(), message.boot_id))
+                if sender == self.leader_id and message.term == self.log.term:
+                    self.election.start_pre_vote()  # The leader has restarted.
+            case TermReport():
+                self._receive_term_report(sender, message)
+
+    def handle_sync(self) -> None:
+        """Act on records of this segment that have become durable."""
+        if not self.log.is_term_durable():
+            return
+        for (peer_id, _), message in self._deferred_messages.items():
+            self.context.send_message(peer_id, message)
+        self._deferred_messages.clear()
+        if self.leadership is not None:
+            self.leadership.advance_commit()
+        elif self.leader_id is not None:
+            self._acknowledge_entries(self.leader_id)
+
+    def handle_link_reset(self, peer_id: ProcessId) -> None:
+        if self.leadership is not None:
+            self.leadership.suspect_follower(peer_id)
+        elif peer_id == self.leader_id:
+            self.election.start_pre_vote()
+
+    def send_periodic_messages(self) -> None:
+        if self.leadership is not None:
+            self.leadership.check_followers()
+        if self.leadership is not None:
+            self.leadership.send_heartbeats()
+        self.query_terms()
+
+    def query_terms(self) -> None:
+        if self._recovery is not None:
+            for peer_id in self.peer_ids:
+                if peer_id not in self._recovery.reporter_ids:
+                    self.send_message(peer_id, TermQuery(*self.get_envelope()))
+
+    def raise_term(self, term: int) -> None:
+        self.step_down("higher term")
+        self.log.write_term(term)
+        self.election = Election(self)
+        self._matched_index = 0
+        if self._recovery is not None:
+            self._recovery.catch_up_index = None
+        self.context.request_flush()
+
+    def lead_first_term(self) -> None:
+        self.leader_id = self.process_id
+        self.leadership = Leadership(self)
+        self.leadership.is_announced = True
+
+    def become_leader(self) -> None:
+        # Vote requests wait for the term record, which follows every entry in the write-ahead log.
+        assert self.is_forced() or self.log.get_durable_index() == self.log.last_index, (
+            f"segment_id={self.segment_id.hex()}: the winner of term={self.log.term} has unsynced entries"
+        )
+        self.leader_id = self.process_id
+        self.leadership = Leadership(self)
+        self.leadership.append_entry(EntryKind.NO_OP)
+        if self._recovery is not None:
+            self._finish_recovery(self.leadership.first_index)
+        self._log_event("segment leadership acquired")
+
+    def force_leadership(self) -> None:
+        self.is_force_requested = False
+        self.raise_term((self.log.term // FORCED_TERM_STEP + 1) * FORCED_TERM_STEP + self._member_index)
+        self.become_leader()
+
+    def step_down(self, reason: str) -> None:
+        leadership, self.leadership, self.leader_id = self.leadership, None, None
+        if leadership is None:
+            return
+        self.election.reset_timer()
+        self._log_event("segment leadership ended", reason=reason)
+        if leadership.is_announced:
+            self.context.observer.stop_leading(self.segment_id)
+
+    def read_entry(self, index: int) -> Entry | None:
+        """Return the entry. If it is corrupt, return None and rejoin the segment as if restarted with an old disk."""
+        entry = self.log.read_entry(index)
+        if entry is None:
+            self.step_down("corrupt entry")
+            self.log.truncate_entries(index)
+            self.boot_id = self.context.random.getrandbits(63)
+            self.commit_index = min(self.commit_index, index - 1)
+            self.election = Election(self)
+            self._recovery = Recovery()
+            self._matched_index = 0
+        return entry
+
+    def get_unapplied_count(self) -> int:
+        if self.is_diverged or self.close_position is not None:
+            return 0
+        return max(self.commit_index - self.applied_index, 0)
+
+    def apply_next_entry(self) -> None:
+        entry = self.read_entry(self.applied_index + 1)
+        if entry is None:
+            return
+        self.applied_index += 1
+        if entry.kind is EntryKind.DATA:
+            self.context.observer.apply_entry(self.segment_id, entry.payload)
+        elif entry.kind is EntryKind.CLOSE:
+            self.close_position = LogPosition(entry.term, self.applied_index)
+        elif self.leadership is not None and self.applied_index == self.leadership.first_index:
+            self.leadership.is_announced = True
+            self.context.observer.start_leading(self.segment_id)
+
+    def _receive_append(self, sender: ProcessId, message: Append) -> None:
+        log = self.log
+        if message.term == log.term:
+            assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
+            self.leader_id = sender
+            self.election.abandon_campaign()
+        if message.term < log.term or not log.has_entry(message.previous_index, message.previous_term):
+            hint_index = log.find_last_index(message.previous_index, message.previous_term)
+            hint = hint_index, log.get_entry_term(hint_index)
+            rejection = AppendRejected(*self.get_envelope(), *self._get_status(), message.previous_index, *hint)
+            self.send_message(sender, rejection)
+            return
+        for index, entry in enumerate(message.entries, message.previous_index + 1):
+            if not log.has_entry(index, entry.term):
+                self._discard_conflicting_entries(index)
+                log.append_entry(entry)
+        self._matched_index = max(self._matched_index, message.previous_index + len(message.entries))
+        self.commit_index = max(self.commit_index, min(message.commit_index, self._matched_index))
+        if self._recovery is not None and message.catch_up_boot_id == self.boot_id:
+            self._recovery.catch_up_index = message.catch_up_index
+        if message.entries and log.get_durable_index() < self._matched_index:
+            self.context.request_flush()
+        else:
+            self._acknowledge_entries(sender)
+
+    def _discard_conflicting_entries(self, first_index: int) -> None:
+        if first_index <= self.applied_index and self.is_forced():
+            self.is_diverged = True
+        if first_index > self.log.last_index:
+            return
+        assert first_index > self.commit_index or self.is_forced(), (
+            f"segment_id={self.segment_id.hex()}: conflict at index={first_index}, commit_index={self.commit_index}"
+        )
+        self.log.truncate_entries(first_index)
+        self.commit_index = min(self.commit_index, first_index - 1)
+        self._serving_index = min(self._serving_index, first_index)
+
+    def _acknowledge_entries(self, leader_id: ProcessId) -> None:
+        durable_index = min(self._matched_index, self.log.get_durable_index())
+        if self._recovery is not None and self._recovery.is_complete(durable_index) and self.log.is_term_durable():
+            self._finish_recovery(durable_index)
+        progress = self._matched_index, durable_index, self.is_serving()
+        self.send_message(leader_id, AppendAccepted(*self.get_envelope(), *self._get_status(), *progress))
+
+    def _get_status(self) -> tuple[bool, bool, bool]:
+        """Return the fields of `AppendReply`."""
+        return self.is_recovering(), self.has_adopted_term(), self.context.storage.is_healthy()
+
+    def _receive_term_report(self, sender: ProcessId, report: TermReport) -> None:
+        recovery = self._recovery
+        if recovery is None or recovery.has_adopted_term() or report.querier_boot_id != self.boot_id:
+            return
+        recovery.reporter_ids.add(sender)
+        if not recovery.has_adopted_term():
+            return
+        # An earlier boot may have voted in this term, and in none above it.
+        self.election.voted_for = self.process_id
+        if self.leader_id is None:
+            self.election.start_pre_vote()
+        else:
+            self._acknowledge_entries(self.leader_id)
+
+    def _finish_recovery(self, serving_index: int) -> None:
+        self._recovery = None
+        self._serving_index = serving_index
+        self._log_event("segment recovered")
+
+    def _log_event(self, message: str, **fields: str) -> None:
+        logger.info(message, extra={"segment_id": self.segment_id.hex(), "term": self.log.term, **fields})

@@ -1,0 +1,149 @@
+"""One sequence of files that holds the records of all segments of a process, so that they share each sync."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from nobleflow.journal.health import MonitoredStorage, RunningClock
+from nobleflow.journal.records import (
+    FILE_HEADER_BYTES,
+    RECORD_HEADER_BYTES,
+    Record,
+    check_format_version,
+    decode_records,
+    encode_file_header,
+    encode_record_header,
+)
+from nobleflow.journal.storage import AllocateFile, StorageOperation, WriteFile
+from nobleflow.protocol.identifiers import SegmentId
+
+MAX_FILE_AGE_SECONDS = 30.0
+
+Position = int
+"""The file number in the high bits and the offset in the low bits. Later records have greater positions."""
+
+_OFFSET_BITS = 32
+_OFFSET_MASK = (1 << _OFFSET_BITS) - 1
+_FILE_NAME_PATTERN = re.compile(r"(\d{10})\.log")
+
+
+def _get_file_name(file_number: int) -> str:
+    return f"{file_number:010}.log"
+
+
+@dataclass(slots=True)
+class _LogFile:
+    size_bytes: int
+    segment_ids: set[SegmentId] = field(default_factory=set)
+    """The segments that still need this file."""
+
+
+class WriteAheadLog:
+    def __init__(self, storage: MonitoredStorage, files: dict[str, int], file_bytes: int, clock: RunningClock) -> None:
+        self._storage = storage
+        self._file_bytes = file_bytes
+        self._clock = clock
+        self._files = {
+            int(match[1]): _LogFile(size_bytes)
+            for name, size_bytes in sorted(files.items())
+            if (match := _FILE_NAME_PATTERN.fullmatch(name))
+        }
+        self._old_file_numbers = list(self._files)
+        self._chunks: list[bytes] = []
+        self._operations: list[StorageOperation] = []
+        self._submitted_operation_count = 0
+        self._dirty_segment_ids: dict[SegmentId, None] = {}
+        self._submitted_segment_ids: dict[SegmentId, None] = {}
+        # Each boot starts a new file, so a torn tail is never appended to.
+        self._file_number = max(self._files, default=0)
+        self._start_file()
+        self._submitted_position = self.durable_position = self._file_number << _OFFSET_BITS
+        """Every record at a lower position is durable."""
+
+    def scan_records(self) -> Iterator[tuple[Position, Record]]:
+        """Yield the intact records of earlier boots, in order."""
+        for file_number in self._old_file_numbers:
+            name, log_file = _get_file_name(file_number), self._files[file_number]
+            data = self._storage.read_file(name, 0, log_file.size_bytes)
+            check_format_version(name, data)
+            for offset, record in decode_records(data, FILE_HEADER_BYTES):
+                if record is None:
+                    self._storage.record_corruption(name, offset)
+                else:
+                    log_file.segment_ids.add(record.segment_id)
+                    yield file_number << _OFFSET_BITS | offset, record
+
+    def append_record(self, record: Record) -> Position:
+        size_bytes = RECORD_HEADER_BYTES + len(record.payload)
+        if self._end_offset + size_bytes > self._file_bytes and self._end_offset > FILE_HEADER_BYTES:
+            self._start_file()
+        position = self._file_number << _OFFSET_BITS | self._end_offset
+        self._chunks += encode_record_header(record), record.payload
+        self._end_offset += size_bytes
+        self._files[self._file_number].segment_ids.add(record.segment_id)
+        self._dirty_segment_ids[record.segment_id] = None
+        return position
+
+    def read_record(self, position: Position, size_bytes: int) -> Record | None:
+        """Return a durable record, or None if it is corrupt. `size_bytes` includes the header."""
+        name, offset = _get_file_name(position >> _OFFSET_BITS), position & _OFFSET_MASK
+        _, record = next(decode_records(self._storage.read_file(name, offset, size_bytes)), (0, None))
+        if record is None:
+            self._storage.record_corruption(name, offset)
+        return record
+
+    def can_start_write(self) -> bool:
+        return bool(self._chunks or self._operations) and self._storage.can_submit("log")
+
+    def start_write(self) -> None:
+        if not self.can_start_write():
+            return
+        self._collect_chunks()
+        self._submitted_operation_count = len(self._operations)
+        self._submitted_position = self._file_number << _OFFSET_BITS | self._end_offset
+        self._submitted_segment_ids |= self._dirty_segment_ids
+        self._dirty_segment_ids = {}
+        self._storage.submit_operations("log", self._operations.copy())
+
+    def finish_write(self) -> list[SegmentId]:
+        """Record a successful write and return its segments. A failed write is simply submitted again."""
+        del self._operations[: self._submitted_operation_count]
+        self.durable_position = self._submitted_position
+        segment_ids, self._submitted_segment_ids = self._submitted_segment_ids, {}
+        return list(segment_ids)
+
+    def release_segment(self, segment_id: SegmentId) -> None:
+        for log_file in self._files.values():
+            log_file.segment_ids.discard(segment_id)
+
+    def remove_unused_files(self) -> list[str]:
+        """Forget the files that no segment needs, and return their names for deletion."""
+        # At low load a file would take hours to fill, and prompts must leave the disk sooner.
+        is_old = self._clock.now - self._file_start_time >= MAX_FILE_AGE_SECONDS
+        if self._end_offset > FILE_HEADER_BYTES and (is_old or not self._files[self._file_number].segment_ids):
+            self._start_file()
+        durable_file_number = self.durable_position >> _OFFSET_BITS
+        unused = [
+            number for number, file in self._files.items() if not file.segment_ids and number < durable_file_number
+        ]
+        for file_number in unused:
+            del self._files[file_number]
+        return [_get_file_name(file_number) for file_number in unused]
+
+    def get_disk_bytes(self) -> int:
+        return sum(log_file.size_bytes for log_file in self._files.values())
+
+    def _start_file(self) -> None:
+        self._collect_chunks()
+        self._file_number += 1
+        self._file_start_time = self._clock.now
+        self._files[self._file_number] = _LogFile(self._file_bytes)
+        self._operations.append(AllocateFile(_get_file_name(self._file_number), self._file_bytes))
+        self._chunks.append(encode_file_header())
+        self._end_offset: int = FILE_HEADER_BYTES
+
+    def _collect_chunks(self) -> None:
+        if self._chunks:
+            data = b"".join(self._chunks)
+            self._operations.append(WriteFile(_get_file_name(self._file_number), self._end_offset - len(data), data))
+            self._chunks.clear()

@@ -1,0 +1,91 @@
+"""An in-memory disk under the production record format, with the faults that the journal must survive."""
+
+from collections.abc import Callable
+from random import Random
+
+from nobleflow.journal.storage import (
+    AllocateFile,
+    DeleteFile,
+    ReplaceFile,
+    StorageCompletion,
+    StorageOperation,
+    StorageQueue,
+    WriteFile,
+)
+
+
+class MemoryDisk:
+    """The durable files of one process. It survives crashes; a new instance is an empty disk."""
+
+    def __init__(self) -> None:
+        self.files: dict[str, bytearray] = {}
+        self.free_bytes = 1 << 40
+        """While this is 0, every operation except a deletion fails."""
+
+    def copy(self) -> "MemoryDisk":
+        """Return a snapshot, to be restored later as an old disk."""
+        snapshot = MemoryDisk()
+        snapshot.files = {name: data.copy() for name, data in self.files.items()}
+        return snapshot
+
+    def flip_bit(self, random: Random, suffix: str = "") -> None:
+        """Corrupt one file whose name ends with `suffix`, if there is one."""
+        names = [name for name, data in self.files.items() if data and name.endswith(suffix)]
+        if names:
+            data = self.files[random.choice(names)]
+            data[random.randrange(len(data))] ^= 1 << random.randrange(8)
+
+    def run_operation(self, operation: StorageOperation) -> None:
+        match operation:
+            case AllocateFile(name):
+                self.files.setdefault(name, bytearray())  # The zeros are left out to save memory.
+            case WriteFile(name, offset, data):
+                content = self.files.setdefault(name, bytearray())
+                content += bytes(max(offset - len(content), 0))
+                content[offset : offset + len(data)] = data
+            case ReplaceFile(name, data):
+                self.files[name] = bytearray(data)
+            case DeleteFile(name):
+                self.files.pop(name, None)
+
+
+class MemoryStorage:
+    """One boot's access to a `MemoryDisk`. A batch has no effect until the test completes it."""
+
+    def __init__(self, disk: MemoryDisk, on_submit: Callable[[StorageQueue], None] = lambda queue: None) -> None:
+        self.disk = disk
+        self.batches: dict[StorageQueue, list[StorageOperation]] = {}
+        self._on_submit = on_submit
+
+    def list_files(self) -> dict[str, int]:
+        return {name: len(data) for name, data in self.disk.files.items()}
+
+    def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
+        return bytes(self.disk.files.get(name, b"")[offset : offset + size_bytes])
+
+    def get_free_bytes(self) -> int:
+        return self.disk.free_bytes
+
+    def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
+        assert queue not in self.batches, f"{queue=} already has a batch in flight"
+        self.batches[queue] = operations
+        self._on_submit(queue)
+
+    def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
+        for operation in self.batches.pop(queue):
+            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile):
+                return StorageCompletion(queue, "[Errno 28] No space left on device")
+            self.disk.run_operation(operation)
+        return StorageCompletion(queue)
+
+    def crash(self, random: Random) -> None:
+        """Lose power: each batch stops at a random operation, and a write in progress keeps a random range."""
+        for operations in self.batches.values():
+            completed_count = random.randint(0, len(operations))
+            for operation in operations[:completed_count]:
+                self.disk.run_operation(operation)
+            if completed_count < len(operations) and isinstance(write := operations[completed_count], WriteFile):
+                end = random.randint(0, len(write.data))
+                start = random.choice([0, random.randint(0, end)])
+                self.disk.run_operation(WriteFile(write.name, write.offset + start, write.data[start:end]))
+        self.batches.clear()
