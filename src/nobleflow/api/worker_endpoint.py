@@ -147,9 +147,11 @@ class _WorkerSocket(WSListener):
             return
         try:
             self._receive_frame(worker_frame)
-        except Exception as error:
-            # picows would swallow the exception; the loop's handler decides whether the process must stop.
-            self._loop.call_exception_handler({"message": "worker frame failed", "exception": error})
+        except AssertionError as error:
+            # picows would swallow the exception, but a broken invariant must stop the process.
+            self._loop.call_exception_handler({"message": "invariant broken by a worker frame", "exception": error})
+        except Exception:
+            logger.exception("worker frame failed", extra={"worker_id": self._worker_id})
             self.close()
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:

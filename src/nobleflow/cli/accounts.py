@@ -21,6 +21,7 @@ from nobleflow.cli.common import (
     resolve_secrets,
 )
 from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.receipt_history import show_receipt
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN, sign_api_key, sign_worker_credential
 from nobleflow.protocol.identifiers import decode_receipt
@@ -49,6 +50,7 @@ app.add_typer(wallet_app, name="wallet")
 app.add_typer(key_app, name="key")
 app.add_typer(volunteer_app, name="volunteer")
 app.add_typer(receipt_app, name="receipt")
+receipt_app.command("show")(show_receipt)
 
 
 def _validate_identifier(value: str | None) -> str | None:

@@ -16,6 +16,7 @@ MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
     "dev": ("dev",),
     "worker": ("worker",),
     "check": ("check",),
+    "operations": ("status", "drain", "segment"),
     "secrets": ("secrets",),
     "ledger_node": ("ledger",),  # Adds its commands to the group of cli/ledger.py.
     "accounts": ("wallet", "key", "volunteer", "receipt"),

@@ -1,7 +1,7 @@
 """Sans-I/O gossip of who is in the cluster, who is alive and how loaded. See journal/gossip-topology.md.
 
-The live processes form a ring in the order of their ids. In each round a process sends every heartbeat that it
-knows to one process, 1, 2, 4, ... positions ahead in turn, so it keeps log2(N) links and news needs log2(N) hops.
+The N live processes form a ring in the order of their ids. In each round a process sends every heartbeat that it
+knows to one of its four neighbors, which are 1, N^(1/4), N^(2/4) and N^(3/4) positions ahead.
 """
 
 import logging
@@ -17,13 +17,14 @@ from nobleflow.cluster.messages import Gossip, Heartbeat, MemberQuery, MemberRec
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, is_same_router
 
+NEIGHBOR_COUNT = 4
 MIN_CYCLE_SECONDS = 0.25
 """The shortest time between two messages to the same neighbor."""
 SECONDS_PER_HEARTBEAT = 0.0003
 HEARTBEATS_PER_MESSAGE_COST = 100
 """A message costs as much CPU as this many heartbeats. Rounds slow down so that the cost per second is constant."""
 MIN_FAILURE_TIMEOUT_SECONDS = 2.0
-FAILURE_TIMEOUT_CYCLES = 4
+FAILURE_TIMEOUT_CYCLES = 8
 PROBE_INTERVAL_SECONDS = 0.25
 """How often one seed or dead peer is contacted, which is how a cluster forms and a partition heals."""
 REPLICA_COUNT = 3
@@ -115,6 +116,9 @@ class Membership:
     def publish_load(self, load: ProcessLoad) -> None:
         self._own.encoded_load = _encode_load(load)
 
+    def get_own_load(self) -> ProcessLoad:
+        return self._own.load
+
     def get_own_record(self) -> MemberRecord:
         now = self._clock.monotonic()
         self._renew_heartbeat(now)
@@ -181,7 +185,8 @@ class Membership:
         own_id = self._own.info.process_id
         alive_ids = [member.info.process_id for member in self._peers if member.is_alive]
         ring = sorted(alive_ids, key=lambda process_id: (process_id < own_id, process_id))
-        self._neighbor_ids = [ring[(1 << exponent) - 1] for exponent in range(len(ring).bit_length())]
+        distances = {round(len(ring) ** (index / NEIGHBOR_COUNT)) for index in range(NEIGHBOR_COUNT)} if ring else ()
+        self._neighbor_ids = [ring[distance - 1] for distance in sorted(distances)]
         neighbor_count = max(len(self._neighbor_ids), 1)
         message_cost_seconds = (HEARTBEATS_PER_MESSAGE_COST + len(self._peers)) * SECONDS_PER_HEARTBEAT
         self._round_seconds = max(message_cost_seconds, MIN_CYCLE_SECONDS / neighbor_count)

@@ -2,13 +2,12 @@
 
 import asyncio
 import logging
-import os
-import tempfile
 from pathlib import Path
 
 import msgspec
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import replace_file
 from nobleflow.protocol.credentials import Secrets
 
 RELOAD_INTERVAL_SECONDS = 1.0
@@ -28,19 +27,7 @@ def read_secrets(path: Path) -> Secrets:
 
 
 def write_secrets(path: Path, secrets: Secrets) -> None:
-    """Replace `path` atomically and durably, with mode 0600 and the owner of the replaced file."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
-        if path.exists():
-            os.fchown(file.fileno(), path.stat().st_uid, -1)
-        file.write(msgspec.json.format(msgspec.json.encode(secrets)) + b"\n")
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    replace_file(path, msgspec.json.format(msgspec.json.encode(secrets)) + b"\n")
 
 
 async def watch_secrets(path: Path, secrets: Secrets) -> None:

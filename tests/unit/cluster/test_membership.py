@@ -14,7 +14,7 @@ def start_converged_cluster(router_count: int, processes_per_router: int = 1) ->
 
 @pytest.mark.parametrize(
     ("router_count", "processes_per_router", "max_staleness_seconds", "max_link_count"),
-    [(3, 1, 0.3, 2), (3, 4, 0.5, 4), (16, 4, 1.0, 6), (64, 2, 1.5, 7)],
+    [(3, 1, 0.3, 2), (3, 4, 0.5, 4), (16, 4, 0.6, 4), (64, 2, 1.0, 4)],
 )
 def test_loads_stay_fresh_over_few_links(
     router_count: int, processes_per_router: int, max_staleness_seconds: float, max_link_count: int

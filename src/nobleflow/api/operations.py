@@ -1,0 +1,74 @@
+"""The JSON documents of the operator's routes, which the routers write and the command line reads."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RouterState = Literal["serving", "unready", "draining", "down"]
+
+
+class RouterStatus(Struct):
+    router_id: str
+    zone: str
+    url: str
+    state: RouterState
+    process_count: int
+    alive_process_count: int
+    worker_count: int
+    free_slot_count: int
+    stream_count: int
+    cpu_utilization: float
+    """The busy share of the busiest process."""
+    failed_checks: list[str]
+
+
+class ClusterTotals(Struct):
+    """Sums over the live processes. A counter covers the time since its process started."""
+
+    worker_count: int
+    free_slot_count: int
+    stream_count: int
+    delivered_token_count: int
+    handoff_count: int
+    pending_settlement_count: int
+    ledger_outage_seconds: float
+    """The longest time for which the ledger has failed to answer a process; 0 while it answers all."""
+
+
+class Percentiles(Struct):
+    """Interpolated within histogram buckets. None while `count` is 0."""
+
+    count: int
+    p50: float | None
+    p99: float | None
+
+
+class ClusterStatus(Struct):
+    answering_router_id: str
+    routers: list[RouterStatus]
+    totals: ClusterTotals
+    stall_seconds: Percentiles
+
+
+class DrainResult(Struct):
+    router_id: str
+    state: RouterState
+
+
+class SegmentMember(Struct):
+    router_id: str | None
+    """None for a router that the cluster has forgotten."""
+    phase: str
+    is_leader: bool
+    has_log: bool
+
+
+class SegmentReport(Struct):
+    segment_id: str
+    members: list[SegmentMember]
+
+
+class ForceCloseResult(Struct):
+    segment_id: str
+    outcome: Literal["closing", "released", "already_closed"]
+    released_reservation_count: int = 0

@@ -1,0 +1,57 @@
+"""How a command reaches the routers' admin routes."""
+
+import http.client
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from nobleflow.cli.common import CommandError, ExitCode, resolve_admin_token, resolve_router_urls
+from nobleflow.network.tls import create_client_context
+
+REQUEST_TIMEOUT_SECONDS = 8.0
+
+Document = TypeVar("Document")
+
+
+class AdminClient:
+    def __init__(
+        self,
+        data_dir: Path,
+        router_url: str | None,
+        admin_token: str | None,
+        secrets_file: Path | None,
+        tls_ca_file: Path | None,
+    ) -> None:
+        self.router_urls = resolve_router_urls(router_url, data_dir)
+        self._headers = {"Authorization": f"Bearer {resolve_admin_token(admin_token, secrets_file, data_dir)}"}
+        self._opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=create_client_context(tls_ca_file))
+        )
+
+    def send_request(self, method: str, path: str, document_type: type[Document]) -> Document:
+        """Return the answer of the first router that is reachable and does not answer 5xx."""
+        failures = []
+        for url in self.router_urls:
+            request = urllib.request.Request(url + path, method=method, headers=self._headers)
+            try:
+                with self._opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                    return msgspec.json.decode(response.read(), type=document_type)
+            except urllib.error.HTTPError as error:
+                message = _read_error_message(error)
+                if error.code < 500:
+                    exit_code = ExitCode.INVALID if error.code in (400, 401) else ExitCode.FAILURE
+                    raise CommandError(message, exit_code) from None
+                failures.append(f"{url}: {message}")
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                failures.append(f"{url}: {error}")
+        raise CommandError(f"no router answered ({'; '.join(failures)})", ExitCode.UNREACHABLE)
+
+
+def _read_error_message(error: urllib.error.HTTPError) -> str:
+    try:
+        return str(msgspec.json.decode(error.read())["error"]["message"])
+    except (OSError, ValueError, KeyError, TypeError):
+        return str(error)

@@ -1,0 +1,156 @@
+"""`nobleflow status`, `drain` and `segment`."""
+
+import time
+from typing import Annotated
+from urllib.parse import quote
+
+import typer
+from msgspec.structs import asdict, astuple
+
+from nobleflow.api.operations import ClusterStatus, DrainResult, ForceCloseResult, SegmentMember, SegmentReport
+from nobleflow.cli.admin_client import AdminClient
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    AdminTokenOption,
+    CommandError,
+    DataDirOption,
+    ExitCode,
+    ForceOption,
+    JsonOption,
+    RouterUrlOption,
+    SecretsFileOption,
+    TlsCaFileOption,
+    print_json,
+    print_record,
+    print_table,
+)
+from nobleflow.network.errors import ConfigError
+
+app = typer.Typer()
+segment_app = typer.Typer(no_args_is_help=True, help="Inspect a journal segment, or close one that lost its quorum.")
+app.add_typer(segment_app, name="segment")
+
+SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, or the segment_id of a log line.")]
+
+
+@app.command("status")
+def show_status(
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    router_url: RouterUrlOption = None,
+    admin_token: AdminTokenOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show every router and the cluster's totals. Exit with 4 unless all routers serve and the ledger answers."""
+    status = _get_status(AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file))
+    if as_json:
+        print_json(status)
+    else:
+        print_table(
+            ["router", "zone", "url", "state", "processes", "workers", "free slots", "streams", "cpu", "failed checks"],
+            [
+                [
+                    router.router_id,
+                    router.zone or None,
+                    router.url,
+                    router.state,
+                    f"{router.alive_process_count}/{router.process_count}",
+                    router.worker_count,
+                    router.free_slot_count,
+                    router.stream_count,
+                    f"{router.cpu_utilization:.0%}",
+                    ",".join(router.failed_checks) or None,
+                ]
+                for router in status.routers
+            ],
+        )
+        print()
+        stalls = {"stall_p50_seconds": status.stall_seconds.p50, "stall_p99_seconds": status.stall_seconds.p99}
+        print_record(asdict(status.totals) | stalls, as_json=False)
+    if status.totals.ledger_outage_seconds or any(router.state != "serving" for router in status.routers):
+        raise typer.Exit(ExitCode.UNHEALTHY)
+
+
+@app.command("drain")
+def drain_router(
+    router_id: Annotated[str | None, typer.Argument(help="Default: the router at --router-url.")] = None,
+    timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the router to exit.")] = 60,
+    force: ForceOption = False,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    router_url: RouterUrlOption = None,
+    admin_token: AdminTokenOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a router's streams and workers to the others and stop it, as SIGTERM does."""
+    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    if router_id is None and len(client.router_urls) > 1:
+        raise ConfigError("name the router to drain, or give exactly one --router-url")
+    status = _get_status(client)
+    router_id = router_id or status.answering_router_id
+    others = [router for router in status.routers if router.router_id != router_id]
+    if not force:
+        serving_count = sum(router.state == "serving" for router in others)
+        prompt = f"{serving_count} of the {len(others)} other routers are serving. Drain and stop {router_id!r}?"
+        typer.confirm(prompt, abort=True, err=True)
+    client.send_request("POST", f"/admin/routers/{quote(router_id, safe='')}/drain", DrainResult)
+    client.router_urls += [router.url for router in others]
+    deadline = time.monotonic() + timeout_seconds
+    while any(router.router_id == router_id and router.state != "down" for router in _get_status(client).routers):
+        if time.monotonic() > deadline:
+            raise CommandError(f"{router_id=} is still running after {timeout_seconds=}")
+        time.sleep(0.2)
+    print_record(DrainResult(router_id, "down"), as_json=as_json)
+
+
+@segment_app.command("show")
+def show_segment(
+    segment: SegmentArgument,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    router_url: RouterUrlOption = None,
+    admin_token: AdminTokenOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what each of the segment's three members holds."""
+    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    report = client.send_request("GET", _build_segment_path(segment), SegmentReport)
+    if as_json:
+        print_json(report)
+    else:
+        print_table(SegmentMember.__struct_fields__, map(astuple, report.members))
+
+
+@segment_app.command("force-close")
+def force_close_segment(
+    segment: SegmentArgument,
+    force: ForceOption = False,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    router_url: RouterUrlOption = None,
+    admin_token: AdminTokenOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """End the streams of a segment whose unreachable members are lost for good.
+
+    The best remaining copy interrupts its open streams and settles them. With no copy, the reservations are released.
+    """
+    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    path = _build_segment_path(segment)
+    if not force:
+        members = client.send_request("GET", path, SegmentReport).members
+        phases = ", ".join(f"{member.router_id!r} is {member.phase}" for member in members)
+        typer.confirm(f"{phases}. Will the unreachable members never return with their disks?", abort=True, err=True)
+    print_record(client.send_request("POST", f"{path}/force-close", ForceCloseResult), as_json=as_json)
+
+
+def _get_status(client: AdminClient) -> ClusterStatus:
+    return client.send_request("GET", "/admin/status", ClusterStatus)
+
+
+def _build_segment_path(segment: str) -> str:
+    return f"/admin/segments/{quote(segment, safe='')}"

@@ -1,0 +1,85 @@
+"""`nobleflow secrets`: create the secrets file, and rotate its entries in three steps without downtime."""
+
+import re
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.secrets_file import read_secrets, write_secrets
+from nobleflow.protocol.credentials import Secrets, generate_secret, generate_secrets
+
+app = typer.Typer()
+secrets_app = typer.Typer(no_args_is_help=True, help="Create and rotate the cluster's secrets.")
+app.add_typer(secrets_app, name="secrets")
+
+
+class SecretKind(StrEnum):
+    CLUSTER = "cluster"
+    SIGNING = "signing"
+    ADMIN = "admin"
+
+
+class RotationStep(StrEnum):
+    ADD = "add"
+    PROMOTE = "promote"
+    RETIRE = "retire"
+
+
+@secrets_app.command("generate")
+def generate_secrets_file(secrets_file: Path) -> None:
+    """Write a new file with mode 0600. Copy it to every router and ledger node."""
+    if secrets_file.exists():
+        raise ConfigError(f"secrets_file={secrets_file} exists; replacing it would invalidate every API key")
+    _save_secrets(secrets_file, generate_secrets())
+    typer.echo(f"wrote {secrets_file}", err=True)
+
+
+@secrets_app.command("rotate")
+def rotate_secret(
+    secrets_file: Path,
+    kind: Annotated[SecretKind, typer.Option(help="The list to change.")],
+    step: Annotated[
+        RotationStep,
+        typer.Option(help="add: accept a new secret. promote: use the new secret. retire: accept only that one."),
+    ],
+    force: ForceOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Apply one step of a rotation. Copy the file to every node before the next step; nodes reload it by themselves."""
+    secrets = read_secrets(secrets_file)
+    entries = {
+        SecretKind.CLUSTER: secrets.cluster_secrets,
+        SecretKind.SIGNING: secrets.signing_secrets,
+        SecretKind.ADMIN: secrets.admin_tokens,
+    }[kind]
+    is_promoted = _get_generation(entries[0]) == max(map(_get_generation, entries))
+    next_step = RotationStep.ADD if len(entries) == 1 else RotationStep.RETIRE if is_promoted else RotationStep.PROMOTE
+    if step != next_step:
+        raise ConfigError(f"--step {step} is out of order: the next step for --kind {kind} is {next_step}")
+    if step == RotationStep.ADD:
+        entries.append(f"g{_get_generation(entries[0]) + 1}-{generate_secret()}")
+    elif step == RotationStep.PROMOTE:
+        entries.sort(key=_get_generation, reverse=True)
+    else:
+        if not force:
+            typer.confirm(f"Whatever relies on the old {kind} secret will be refused. Continue?", abort=True, err=True)
+        del entries[1:]
+    _save_secrets(secrets_file, secrets)
+    print_record({"kind": kind, "step": step, "accepted_secret_count": len(entries)}, as_json=as_json)
+
+
+def _get_generation(secret: str) -> int:
+    """A rotated secret starts with `g<number>-`, so the file itself shows which step comes next."""
+    match = re.match(r"g([0-9]+)-", secret)
+    return int(match[1]) if match else 0
+
+
+def _save_secrets(secrets_file: Path, secrets: Secrets) -> None:
+    try:
+        write_secrets(secrets_file, secrets)
+    except OSError as error:
+        raise CommandError(f"cannot write secrets_file={secrets_file}: {error}") from error
