@@ -10,8 +10,12 @@ from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamS
 class StreamSink(Protocol):
     """One client response. The calls are: `start`, any tokens and keepalives, then `end`; or `fail` at any point.
 
-    They may come inside the call that created the reader. A sink may pause or close its reader inside them.
+    Only `fail` may come inside the call that created the reader. A sink may pause or close its reader in any call.
     """
+
+    @property
+    def is_resumable(self) -> bool:
+        """Whether the client resumes elsewhere after `unavailable`. A draining router waits for the others."""
 
     def start(self, info: StreamInfo) -> None: ...
 

@@ -1,0 +1,287 @@
+"""Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
+
+from collections.abc import Iterable, Sequence
+from random import Random
+from typing import Protocol, cast
+
+from msgspec import Struct
+
+from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
+from nobleflow.journal.interface import Member
+from nobleflow.journal.journal import Journal
+from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.storage import Storage, StorageCompletion
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.ledger import LedgerPort, ReserveResult
+from nobleflow.relay.outbox import Outbox
+from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core_drain import Drain
+from nobleflow.router.core_load import LoadShedder, compute_batching_share
+from nobleflow.scheduling.handoff import HandoffContext
+from nobleflow.scheduling.home import WorkerHome
+from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
+from nobleflow.scheduling.messages import HomeMessage, LeaderMessage
+from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
+from nobleflow.scheduling.search import SlotSearch
+from nobleflow.scheduling.session import SessionContext
+from nobleflow.streams.edge import Edge
+from nobleflow.streams.gateway import Gateway
+from nobleflow.streams.leader import LeaderContext, StreamLeader
+from nobleflow.streams.messages import EdgeMessage, SourceMessage
+from nobleflow.streams.metrics import StreamMetrics
+from nobleflow.streams.opener import SegmentOpener
+from nobleflow.streams.reader import START_TIMEOUT_SECONDS
+from nobleflow.streams.segments import SegmentTable
+from nobleflow.streams.source import StreamSource
+
+PeerMessage = JournalMessage | HomeMessage | LeaderMessage | SourceMessage | EdgeMessage
+
+TIMER_INTERVAL_SECONDS = 0.02
+_STREAM_CHECK_SECONDS = 0.25
+_STALL_SECONDS = 0.5
+
+
+class CoreHost(Protocol):
+    def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
+        """Send one frame. It may be lost."""
+
+    def request_flush(self) -> None:
+        """Call `flush` soon, but at most once per `get_flush_interval` seconds."""
+
+
+class RouterCore:
+    def __init__(
+        self,
+        *,
+        config: CoreConfig,
+        info: ProcessInfo,
+        clock: Clock,
+        random: Random,
+        storage: Storage,
+        membership: MembershipView,
+        ledger: LedgerPort,
+        host: CoreHost,
+    ) -> None:
+        self._config = config
+        self._info = info
+        self._clock = clock
+        self._random = random
+        self._membership = membership
+        self._ledger = ledger
+        self._host = host
+        self.metrics = StreamMetrics()
+        self._streams: dict[str, StreamLeader] = {}
+        self._outbox = outbox = Outbox(info.process_id, self.request_flush)
+        self._edge = Edge(clock, outbox, random)
+        self._sessions = SessionContext(config, clock, outbox, {})
+        self._home = WorkerHome(self._sessions, info, membership, random)
+        self._search = SlotSearch(self._home, membership, outbox, random)
+        self._handoffs = HandoffContext(config, outbox, self._search, {})
+        context = LeaderContext(
+            config,
+            clock,
+            outbox,
+            ledger,
+            self._handoffs,
+            self.metrics,
+            self._streams,
+            self._edge.deliver_run,
+            self._handle_reserve_result,
+        )
+        self._table = SegmentTable(context, self)
+        self._source = StreamSource(self._table)
+        self._opener = SegmentOpener(self._table, info, membership)
+        self.gateway = Gateway(context, self._edge, self._source, self._opener, self._check_admission)
+        self._sessions.receive_local_run = self._source.receive_run
+        self._sessions.answer_claim = self.gateway.answer_claim
+        self.journal = self._table.journal = Journal(
+            member=Member(info.process_id, info.boot_id),
+            config=config.build_journal_config(),
+            clock=clock,
+            random=random,
+            storage=storage,
+            observer=self._table,
+            send_message=outbox.send,
+            request_flush=self.request_flush,
+        )
+        self._shedder = LoadShedder()
+        self._drain: Drain | None = None
+        self._batching_share = 0.0
+        self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
+
+    # Events from the host.
+
+    def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
+        return self._home.attach_worker(worker_id, connection)
+
+    def revoke_workers(self, worker_ids: Iterable[str]) -> None:
+        self._home.revoke_workers(worker_ids)
+
+    def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
+        self._dispatch_messages(sender_id, messages)
+        self._send_messages()
+
+    def handle_link_reset(self, process_id: ProcessId) -> None:
+        now = self._clock.monotonic()
+        self.journal.handle_link_reset(process_id)
+        self._opener.handle_link_reset(process_id)
+        self._home.handle_link_reset(process_id, now)
+        self._edge.handle_link_reset(process_id, now)
+        for stream in list(self._streams.values()):
+            stream.handoff.handle_link_reset(process_id, now)
+
+    def handle_storage_completion(self, completion: StorageCompletion) -> None:
+        self.journal.handle_storage_completion(completion)
+        self._send_messages()
+
+    def flush(self) -> None:
+        """One tick: a single batch of records per segment, a single disk write and a single frame per peer."""
+        self._deliver_local_messages()
+        self._table.propose_entries()
+        self.journal.flush()
+        self._send_messages()
+
+    def check_timeouts(self) -> None:
+        """Call it every TIMER_INTERVAL_SECONDS.
+
+        Timers can run before pending input is read, so a peer is judged by the time of the previous call.
+        """
+        read_at, now = self._checked_at, self._clock.monotonic()
+        self._checked_at = now
+        self._shedder.record_timer_lag(now - read_at - TIMER_INTERVAL_SECONDS)
+        if now - read_at > _STALL_SECONDS:
+            self._home.handle_stall(now)
+            for stream in self._streams.values():
+                stream.handoff.handle_stall(now)
+        self.journal.check_timeouts()
+        self._opener.review_followers(now)
+        self._home.check_timeouts(read_at, now)
+        self._edge.check_timeouts(now)
+        for handoff in list(self._handoffs.watched):
+            handoff.decide(now)
+        self._search.check_timeouts(now)
+        if now >= self._next_stream_check_at:
+            self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
+            self._check_streams(read_at, now)
+        if self._drain:
+            self._drain.advance(now)
+        self._send_messages()
+
+    def report_cpu_utilization(self, ratio: float) -> None:
+        self._shedder.record_utilization(ratio, len(self._edge.readers))
+
+    def get_flush_interval(self) -> float:
+        return self._batching_share * self._config.max_flush_interval_seconds
+
+    # Operations.
+
+    def start_drain(self) -> None:
+        if self._drain is None:
+            self._drain = Drain(self._table, self._home, self._edge, self._clock.monotonic())
+            self._opener.seal_segment()
+            self._publish_load()
+
+    def is_drained(self) -> bool:
+        return self._drain is not None and self._drain.is_complete()
+
+    def force_close_segment(self, segment_id: SegmentId) -> None:
+        self._table.force_close(segment_id)
+
+    def list_failed_checks(self) -> list[str]:
+        checks = {
+            "not_draining": self._drain is None,
+            "quorum": self._opener.has_quorum,
+            "disk": self.journal.is_storage_healthy(),
+            "recovery": self.journal.is_recovered(),
+        }
+        return [name for name, has_passed in checks.items() if not has_passed]
+
+    def get_load(self) -> ProcessLoad:
+        now = self._clock.monotonic()
+        is_draining = self._drain is not None
+        return ProcessLoad(
+            is_serving=self._opener.has_quorum and not is_draining,
+            accepts_segments=self.journal.is_storage_healthy() and not is_draining,
+            stream_count=len(self._streams) - self.metrics.pending_settlement_count,
+            pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._home.pools.items()},
+        )
+
+    # Callbacks of the parts.
+
+    def request_flush(self) -> None:
+        self._host.request_flush()
+
+    def handle_opened_stream(self, leader: StreamLeader) -> None:
+        self.gateway.handle_opened_stream(leader)
+
+    def handle_lost_segment(self, segment_id: SegmentId) -> None:
+        self.gateway.handle_lost_segment(segment_id)
+
+    def _handle_reserve_result(self, receipt: str, result: ReserveResult) -> None:
+        self.gateway.handle_reserve_result(receipt, result)
+
+    def _check_admission(self, model: str, now: float) -> RequestError | None:
+        """Refuse before anything is journaled or reserved."""
+        if self._drain:
+            return RequestError("unavailable", "this router is draining")
+        if not self._opener.has_quorum:
+            return RequestError("unavailable", "this router cannot reach a journal quorum")
+        if not self.journal.is_storage_healthy():
+            return RequestError("unavailable", "this router's disk is slow or full")
+        if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
+            return RequestError("unavailable", "the ledger is unreachable")
+        if len(self._edge.readers) > self._shedder.stream_limit:
+            return RequestError("overloaded", "this router is at its CPU limit")
+        if not self._search.has_capacity(model, now):
+            return RequestError("overloaded", f"no worker of {model=} has a free slot")
+        return None
+
+    # Internals.
+
+    def _check_streams(self, read_at: float, now: float) -> None:
+        for stream in list(self._streams.values()):
+            stream.check_timeouts(read_at, now)
+        for segment in self._table.list_led_segments():
+            segment.close_if_settled()
+        self._batching_share = compute_batching_share(len(self._edge.readers))
+        self._sessions.token_hold_seconds = self._batching_share * self._config.max_token_hold_seconds
+        self._publish_load()
+        if now >= self._next_rebalance_at:
+            self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
+            self._home.refresh_pools()
+            if self._home.accepts_workers:
+                rebalance_workers(self._home, self._info, self._membership, self._random, now)
+
+    def _publish_load(self) -> None:
+        load = self.get_load()
+        self._home.accepts_workers = load.is_serving
+        self._membership.publish_load(load)
+
+    def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Struct]) -> None:
+        now = self._clock.monotonic()
+        for message in messages:
+            if isinstance(message, LeaderMessage):
+                self._source.receive_worker_message(sender_id, message, now)
+            elif isinstance(message, EdgeMessage):
+                self._edge.receive_message(sender_id, message, now)
+            elif isinstance(message, HomeMessage):
+                self._home.receive_message(sender_id, message, now)
+            elif isinstance(message, SourceMessage):
+                self._source.receive_reader_message(sender_id, message, now)
+            else:
+                self.journal.receive_message(sender_id, cast(JournalMessage, message))
+
+    def _deliver_local_messages(self) -> None:
+        while True:
+            self._search.place_new_searches(self._clock.monotonic())
+            messages = self._outbox.take_local_messages()
+            if messages is None:
+                return
+            self._dispatch_messages(self._info.process_id, messages)
+
+    def _send_messages(self) -> None:
+        self._deliver_local_messages()
+        for process_id, messages in self._outbox.take_batches().items():
+            self._host.send_messages(process_id, cast(list[PeerMessage], messages))

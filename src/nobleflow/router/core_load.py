@@ -1,0 +1,41 @@
+"""How a process adapts to its load: it batches more as streams increase, and sheds new ones when its CPU is full."""
+
+from math import inf
+
+_IDLE_STREAM_COUNT = 16
+_BUSY_STREAM_COUNT = 64
+_SATURATED_UTILIZATION = 0.92
+_SATURATED_LAG_SECONDS = 0.015
+
+
+def compute_batching_share(stream_count: int) -> float:
+    """Return 0 for an idle process, which sends each token at once, up to 1 for a busy one.
+
+    CPU time would be a poor input, because batching lowers it and the loop would oscillate.
+    """
+    return min(max((stream_count - _IDLE_STREAM_COUNT) / (_BUSY_STREAM_COUNT - _IDLE_STREAM_COUNT), 0.0), 1.0)
+
+
+class LoadShedder:
+    """Limits the open streams to about the number at which the event loop saturated.
+
+    A stream's cost arrives over many seconds after its admission, so the limit is on streams and not on their rate.
+    """
+
+    def __init__(self) -> None:
+        self.stream_limit = inf
+        self._utilization = 0.0
+        self._lag_seconds = 0.0
+
+    def record_timer_lag(self, seconds: float) -> None:
+        self._lag_seconds += (min(seconds, 0.2) - self._lag_seconds) / 16
+
+    def record_utilization(self, ratio: float, stream_count: int) -> None:
+        """Called four times a second."""
+        self._utilization += (ratio - self._utilization) / 3
+        if self._utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS:
+            self.stream_limit = max(_BUSY_STREAM_COUNT, 0.99 * min(self.stream_limit, stream_count))
+        elif self.stream_limit > 1.5 * stream_count:
+            self.stream_limit = inf
+        else:
+            self.stream_limit *= 1.01

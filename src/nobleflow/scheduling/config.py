@@ -1,0 +1,54 @@
+"""The switches and limits of the scheduler. journal/handoff-policies.md has the gain of each."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
+
+PositiveSeconds = Annotated[float, Meta(gt=0)]
+Share = Annotated[float, Meta(ge=0, le=0.5)]
+
+REPLACEMENT_TIMEOUT_SECONDS = 10.0
+"""Promise 2: a stream is interrupted only after a search of this length."""
+REATTACHMENT_TIMEOUT_SECONDS = 3.0
+"""How long a worker may take to reach the stream's leader after a router fault."""
+
+DetectionSeconds = Annotated[float, Meta(gt=0, le=4)]
+"""Detection and the search together must end within 15 s of a loss."""
+
+
+class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
+    models: tuple[ModelConfig, ...] = (SIMULATED_MODEL,)
+    """The models that workers may serve."""
+    predictive_handoff: bool = False
+    """Choose a replacement by predicted time to first token instead of at random."""
+    speculative_standby: bool = False
+    """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
+    interference_limit: bool = False
+    """Place new streams within max_interference_seconds and max_first_token_seconds."""
+    slow_worker_replacement: bool = False
+    """Replace a live worker that has become far slower than its pool."""
+    reserve_share: Share = 0.0
+    """The share of workers, fastest prefill first, that new streams use last."""
+    headroom_share: Share = 0.03
+    """The share of slots that admission leaves free for handoffs."""
+    fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.85
+    """The shortest stall at which a late worker is replaced. Less cuts stalls and costs more volunteers their pay."""
+    handoff_target_seconds: PositiveSeconds = 0.3
+    """A handoff takes the slowest worker that is predicted to respond within this time."""
+    max_interference_seconds: PositiveSeconds = 0.45
+    """The longest prefill chunk that a new stream should impose on a worker's other streams."""
+    max_first_token_seconds: PositiveSeconds = 2.8
+    """The longest predicted time to first token that a new stream should get."""
+    silence_timeout_seconds: DetectionSeconds = 1.0
+    """The silence after which a worker is replaced if speculative_standby is off."""
+    progress_timeout_seconds: DetectionSeconds = 3.0
+    """The time without progress, beyond a predicted prefill chunk, after which a job has failed."""
+    max_token_hold_seconds: Annotated[float, Meta(ge=0, le=1)] = 0.06
+    """The longest time that a worker holds a token to share a frame, when the router is busy."""
+
+    def __post_init__(self) -> None:
+        names = [model.name for model in self.models]
+        if not names or len(set(names)) != len(names):
+            raise ValueError(f"models must have at least one entry and distinct names, not {names}")

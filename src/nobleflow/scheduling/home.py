@@ -1,0 +1,248 @@
+"""The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
+
+from collections.abc import Iterable
+from random import Random
+
+from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.protocol.identifiers import ProcessId, get_segment_members, is_same_router, parse_receipt
+from nobleflow.protocol.worker import (
+    PING_INTERVAL_SECONDS,
+    PROTOCOL_VERSION,
+    Claim,
+    ClaimResult,
+    Hello,
+    Move,
+    Rejected,
+    Welcome,
+)
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
+from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.listener import SessionListener
+from nobleflow.scheduling.messages import (
+    AssignJob,
+    HomeMessage,
+    OfferSlot,
+    PrepareJob,
+    Priority,
+    ReleaseJob,
+    RequestSlot,
+    StopJob,
+)
+from nobleflow.scheduling.placement import select_worker
+from nobleflow.scheduling.pool import WorkerPool
+from nobleflow.scheduling.session import SessionContext, WorkerSession
+from nobleflow.scheduling.worker_state import WorkerState
+
+_DISCONNECT_SILENCE_SECONDS = 10.0
+_STARVATION_SECONDS = 1.0
+_MOVE_AFTER_SEARCH_SECONDS = 0.8
+"""Longer than an election, so a leader that stays unreachable from here is beyond a partition."""
+_MOVE_INTERVAL_SECONDS = 1.0
+_ABANDON_AFTER_SEARCH_SECONDS = 900.0
+_MAX_ADVERTISED_ROUTERS = 16
+
+
+class WorkerHome:
+    def __init__(
+        self,
+        context: SessionContext,
+        info: ProcessInfo,
+        membership: MembershipView,
+        random: Random,
+    ) -> None:
+        self._context = context
+        self._config = context.config
+        self._info = info
+        self._membership = membership
+        self._random = random
+        self._revoked_worker_ids: set[str] = set()
+        self._router_urls: list[str] = []
+        self.pools = {model.name: WorkerPool(self._config) for model in self._config.models}
+        self.sessions: dict[str, WorkerSession] = {}
+        self.accepts_workers = False
+        self.is_draining = False
+
+    # Connections.
+
+    def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
+        return SessionListener(self, self._context.clock, worker_id, connection)
+
+    def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
+        if rejection := self._check_hello(worker_id, hello):
+            return rejection
+        if previous_session := self.sessions.get(worker_id):
+            self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
+        now = self._context.clock.monotonic()
+        pool = self.pools[hello.model]
+        worker = WorkerState(worker_id, hello, self._config, now)
+        session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker, connection, now)
+        pool.add_worker(worker)
+        router_urls = self._random.sample(self._router_urls, min(len(self._router_urls), _MAX_ADVERTISED_ROUTERS))
+        connection.send_frame(Welcome(worker_id, self._info.router_id, router_urls))
+        session.review_worker(now)
+        # Workers that reconnect together must not be reviewed together ever after.
+        session.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
+        worker.detector.expect_report(2 * PING_INTERVAL_SECONDS)
+        for status in hello.jobs:
+            session.restore_job(status, now)
+        return session
+
+    def close_session(self, session: WorkerSession, *, keeps_jobs: bool) -> None:
+        if session.is_closed:
+            return
+        session.is_closed = True
+        session.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
+        session.pool.remove_worker(session.worker)
+        del self.sessions[session.worker.worker_id]
+        session.connection.close()
+
+    def answer_claim(self, session: WorkerSession, claim: Claim) -> None:
+        def send_result(result: ClaimResult) -> None:
+            if not session.is_closed:
+                session.connection.send_frame(result)
+
+        self._context.answer_claim(session.worker.worker_id, claim, send_result)
+
+    def revoke_workers(self, worker_ids: Iterable[str]) -> None:
+        for worker_id in worker_ids:
+            self._revoked_worker_ids.add(worker_id)
+            if session := self.sessions.get(worker_id):
+                session.connection.send_frame(_build_revocation(worker_id))
+                self.close_session(session, keeps_jobs=False)
+
+    def move_worker(self, session: WorkerSession, router_url: str | None, now: float) -> None:
+        if now >= session.next_move_at:
+            session.next_move_at = now + _MOVE_INTERVAL_SECONDS
+            session.suspend_offers(now + _MOVE_INTERVAL_SECONDS)
+            session.connection.send_frame(Move(router_url))
+
+    def move_all_workers(self, now: float) -> None:
+        """Send every worker to another router. Close the connections of those that have no job to carry along."""
+        self.is_draining = True
+        urls = [url for url in self._router_urls if url != self._info.worker_url]
+        for session in list(self.sessions.values()):
+            if not session.worker.jobs:
+                self.close_session(session, keeps_jobs=False)
+            elif now >= session.next_move_at:
+                self.move_worker(session, self._random.choice(urls) if urls else None, now)
+
+    def _check_hello(self, worker_id: str, hello: Hello) -> Rejected | None:
+        if worker_id in self._revoked_worker_ids:
+            return _build_revocation(worker_id)
+        if hello.protocol_version != PROTOCOL_VERSION:
+            return Rejected(f"protocol_version={hello.protocol_version} must be {PROTOCOL_VERSION}", is_permanent=True)
+        served = [(model.name, model.fingerprint) for model in self._config.models]
+        if (hello.model, hello.model_fingerprint) not in served:
+            message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"
+            return Rejected(message, is_permanent=True)
+        if not self.accepts_workers:
+            return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
+        return None
+
+    # Slots and jobs.
+
+    def hold_slot(self, request: RequestSlot, leader_id: ProcessId, now: float) -> str | None:
+        """Hold a slot for the stream and return its worker's id, or None if the pool has no suitable slot."""
+        pool = self.pools.get(request.model)
+        if pool is None or self.is_draining:
+            return None
+        is_remote = leader_id != self._info.process_id
+        if not pool.free_slot_count:
+            if is_remote and request.priority == Priority.HANDOFF:
+                pool.starved_until = now + _STARVATION_SECONDS
+            return None
+        if request.priority == Priority.OPTIONAL and pool.count_spare_slots(now) <= 0:
+            return None
+        worker = select_worker(pool.workers, request, self._config, self._random, now)
+        if worker is None:
+            return None
+        self.sessions[worker.worker_id].hold_slot(request, leader_id, now)
+        return worker.worker_id
+
+    def receive_message(self, sender_id: ProcessId, message: HomeMessage, now: float) -> None:
+        if isinstance(message, RequestSlot):
+            self._context.outbox.send(sender_id, OfferSlot(message.receipt, self.hold_slot(message, sender_id, now)))
+            return
+        session = self.sessions.get(message.worker_id)
+        job = session.worker.jobs.get(message.receipt) if session else None
+        if session is None or job is None:
+            return
+        if isinstance(message, StopJob):
+            if job.epoch <= message.max_epoch:
+                if job.lease.source_id not in (sender_id, None):
+                    session.send_report(job, now, "lost")
+                session.stop_job(job, now, is_faulty=message.is_faulty)
+        elif isinstance(message, ReleaseJob):
+            if job.lease.source_id == sender_id:
+                self._search_leader(session, job, now)
+        elif job.lease.source_id in (sender_id, None):
+            job.lease.confirm(sender_id, now)
+            if job.lease.is_local:
+                self._context.leased_jobs.pop(job, None)
+            if isinstance(message, PrepareJob):
+                session.prepare_job(job, message, now)
+            elif isinstance(message, AssignJob):
+                session.assign_job(job, message, now)
+
+    def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
+        for job, session in list(self._context.leased_jobs.items()):
+            if job.lease.source_id == process_id:
+                self._search_leader(session, job, now)
+
+    def _search_leader(self, session: WorkerSession, job: Job, now: float) -> None:
+        job.lease.start_search(now)
+        self._context.leased_jobs[job] = session
+        session.send_report(job, now)
+
+    # Timers.
+
+    def check_timeouts(self, read_at: float, now: float) -> None:
+        """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
+        silent_sessions = []
+        for session in self.sessions.values():
+            detector = session.worker.detector
+            if read_at > detector.report_deadline or read_at > detector.step_deadline:
+                session.expire_deadlines(read_at, now)
+            if read_at > session.next_review_at:
+                session.review_worker(now)
+                if detector.is_silent and read_at - detector.heard_at > _DISCONNECT_SILENCE_SECONDS:
+                    silent_sessions.append(session)
+        for session in silent_sessions:
+            self.close_session(session, keeps_jobs=False)
+        for job, session in list(self._context.leased_jobs.items()):
+            if job.lease.is_renewal_due(now):
+                self._renew_lease(session, job, now)
+
+    def handle_stall(self, now: float) -> None:
+        """This process did not run for a while, so its workers' silence proves nothing."""
+        for session in self.sessions.values():
+            session.worker.detector.postpone_deadlines(now + REATTACHMENT_TIMEOUT_SECONDS)
+            session.restart_reviews(now)
+
+    def refresh_pools(self) -> None:
+        for pool in self.pools.values():
+            pool.rank_workers()
+        urls = (
+            peer.info.worker_url for peer in self._membership.list_peers() if peer.is_alive and peer.load.is_serving
+        )
+        self._router_urls = list(dict.fromkeys((self._info.worker_url, *urls)))
+
+    def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
+        search_seconds = job.lease.get_search_seconds(now)
+        if search_seconds > _ABANDON_AFTER_SEARCH_SECONDS or (search_seconds and not job.is_prepared):
+            session.stop_job(job, now)
+            return
+        session.send_report(job, now)
+        if search_seconds > _MOVE_AFTER_SEARCH_SECONDS:
+            self.move_worker(session, self._select_member_url(job.receipt), now)
+
+    def _select_member_url(self, receipt: str) -> str | None:
+        member_ids = get_segment_members(parse_receipt(receipt).segment_id)
+        peers = (self._membership.get_peer(id_) for id_ in member_ids if not is_same_router(id_, self._info.process_id))
+        urls = [peer.info.worker_url for peer in peers if peer is not None]
+        return self._random.choice(urls) if urls else None
+
+
+def _build_revocation(worker_id: str) -> Rejected:
+    return Rejected(f"the credential of {worker_id=} was revoked", is_permanent=True)

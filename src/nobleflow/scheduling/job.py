@@ -1,0 +1,49 @@
+"""One stream on one worker, as the worker's home sees it."""
+
+from dataclasses import dataclass
+
+from nobleflow.relay.lease import SourceLease
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    receipt: str
+    lease: SourceLease
+    """With the stream's leader."""
+    context_token_count: int
+    """The prompt and the prefix. An estimate until the worker accepts."""
+    progress_at: float
+    """When the job last advanced, or began to wait for the worker."""
+    epoch: int = 0
+    prompt_token_count: int = 0
+    prefix_token_count: int = 0
+    prefill_position: int = 0
+    next_offset: int = 0
+    is_prepared: bool = False
+    is_accepted: bool = False
+    awaits_assign: bool = True
+    """No `Assign` has been sent on this connection."""
+    holds_slot: bool = True
+    has_sent_last_token: bool = False
+    is_stalled: bool = False
+    is_restored: bool = False
+    """The job began on an earlier connection, so its prefill position was unknown."""
+    prefill_deadline: float = float("inf")
+    """A prefill that lasts beyond this time makes the job slow, even if it advances."""
+    reviewed_offset: int = -1
+    """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
+
+    @property
+    def is_prefilling(self) -> bool:
+        return self.prefill_position < self.context_token_count
+
+    @property
+    def needs_steps(self) -> bool:
+        """Whether the worker's generator must be running. A standby that has finished its prefill only waits."""
+        return self.is_accepted and self.holds_slot and (self.is_prefilling or not self.awaits_assign)
+
+    @property
+    def expects_progress(self) -> bool:
+        if self.awaits_assign:
+            return self.is_prepared and (not self.is_accepted or self.is_prefilling)
+        return not self.has_sent_last_token

@@ -1,0 +1,118 @@
+"""Checks the order and rate of an untrusted worker's frames, and routes them to its session."""
+
+from typing import Protocol
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import decode_receipt
+from nobleflow.protocol.worker import (
+    MAX_JOBS,
+    Accepted,
+    Claim,
+    Hello,
+    Moved,
+    Notice,
+    Refused,
+    Rejected,
+    Report,
+    WorkerFrame,
+)
+from nobleflow.scheduling.interface import WorkerConnection
+from nobleflow.scheduling.session import ProtocolError, WorkerSession
+
+CLAIMS_PER_SECOND = 20
+CLAIM_BURST = MAX_JOBS
+
+
+class SessionOwner(Protocol):
+    def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected: ...
+
+    def close_session(self, session: WorkerSession, *, keeps_jobs: bool) -> None: ...
+
+    def answer_claim(self, session: WorkerSession, claim: Claim) -> None: ...
+
+
+class SessionListener:
+    def __init__(self, owner: SessionOwner, clock: Clock, worker_id: str, connection: WorkerConnection) -> None:
+        self._owner = owner
+        self._clock = clock
+        self._worker_id = worker_id
+        self._connection = connection
+        self._session: WorkerSession | None = None
+        self._is_rejected = False
+        self._claim_allowance = float(CLAIM_BURST)
+        self._claimed_at = clock.monotonic()
+
+    def receive_frame(self, frame: WorkerFrame) -> None:
+        session = self._session
+        try:
+            if session is None:
+                self._receive_hello(frame)
+            elif session.is_closed:
+                return
+            elif type(frame) is Report:
+                session.receive_report(frame)
+            else:
+                self._receive_control_frame(session, frame)
+        except ProtocolError as error:
+            self._reject(Rejected(str(error), is_permanent=False))
+
+    def handle_disconnect(self) -> None:
+        if self._session is not None:
+            self._owner.close_session(self._session, keeps_jobs=False)
+
+    def _receive_hello(self, frame: WorkerFrame) -> None:
+        if self._is_rejected:
+            return
+        if not isinstance(frame, Hello):
+            raise ProtocolError(f"the first frame must be Hello, not {type(frame).__name__}")
+        for status in frame.jobs:
+            _check_receipt(status.receipt)
+        if len({status.receipt for status in frame.jobs}) != len(frame.jobs):
+            raise ProtocolError("Hello.jobs lists a receipt twice")
+        result = self._owner.open_session(self._worker_id, frame, self._connection)
+        if isinstance(result, Rejected):
+            self._reject(result)
+        else:
+            self._session = result
+
+    def _receive_control_frame(self, session: WorkerSession, frame: WorkerFrame) -> None:
+        now = self._clock.monotonic()
+        match frame:
+            case Accepted():
+                session.receive_accepted(frame, now)
+            case Refused():
+                session.receive_refused(frame, now)
+            case Claim():
+                _check_receipt(frame.receipt)
+                if self._admit_claim(now):
+                    self._owner.answer_claim(session, frame)
+            case Notice():
+                if not session.worker.has_given_notice:
+                    session.worker.has_given_notice = True
+                    session.publish_condition(now)
+            case Moved():
+                self._owner.close_session(session, keeps_jobs=True)
+            case _:
+                raise ProtocolError("Hello is allowed only as the first frame")
+
+    def _admit_claim(self, now: float) -> bool:
+        """A claim beyond the rate gets no answer. It moves no money, so the worker loses nothing by asking again."""
+        self._claim_allowance = min(self._claim_allowance + (now - self._claimed_at) * CLAIMS_PER_SECOND, CLAIM_BURST)
+        self._claimed_at = now
+        if self._claim_allowance < 1:
+            return False
+        self._claim_allowance -= 1
+        return True
+
+    def _reject(self, rejection: Rejected) -> None:
+        self._is_rejected = True
+        self._connection.send_frame(rejection)
+        self._connection.close()
+        self.handle_disconnect()
+
+
+def _check_receipt(receipt: str) -> None:
+    try:
+        decode_receipt(receipt)
+    except ValueError as error:
+        raise ProtocolError(str(error)) from error

@@ -1,0 +1,108 @@
+"""Messages between a stream's leader and a worker's home, the process to which the worker is connected."""
+
+from enum import IntEnum
+from typing import Literal
+
+from nobleflow.protocol.worker import JobRun
+from nobleflow.relay.outbox import RelayMessage
+
+Condition = Literal["healthy", "slow", "notice", "silent", "overdue", "stalled", "detached", "lost", "invalid"]
+"""Why a job may need a replacement.
+
+slow      The worker is far slower than its pool.
+notice    The worker announced its departure.
+silent    Its reports are late.
+overdue   It reports, but its step is late.
+stalled   It makes steps, but none for this job.
+detached  It left its home with the job, or the home is unreachable. It is expected to re-attach.
+lost      Its connection closed, or it has no such job.
+invalid   It sent tokens that break a limit.
+"""
+
+
+class Priority(IntEnum):
+    HANDOFF = 0
+    FIRST_WORKER = 1
+    OPTIONAL = 2
+    """The current worker is slow but alive, so only a spare slot is worth taking."""
+
+
+class RequestSlot(RelayMessage, tag="s_request"):
+    receipt: str
+    model: str
+    context_token_count: int
+    priority: Priority
+    excluded_worker_ids: tuple[str, ...]
+
+
+class OfferSlot(RelayMessage, tag="s_offer"):
+    """The home holds a slot for the stream, or has none if `worker_id` is None."""
+
+    receipt: str
+    worker_id: str | None
+
+
+class PrepareJob(RelayMessage, tag="s_prepare"):
+    receipt: str
+    worker_id: str
+    generation_request: bytes
+    max_tokens: int
+    prefix_token_ids: list[int]
+
+
+class AssignJob(RelayMessage, tag="s_assign"):
+    """Sent only for a committed epoch."""
+
+    receipt: str
+    worker_id: str
+    epoch: int
+    prefix_offset: int
+    prefix_token_ids: list[int]
+    next_offset: int
+
+
+class RenewJob(RelayMessage, tag="s_renew"):
+    receipt: str
+    worker_id: str
+
+
+class StopJob(RelayMessage, tag="s_stop"):
+    receipt: str
+    worker_id: str
+    max_epoch: int
+    """The home ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
+    is_faulty: bool = False
+
+
+class ReleaseJob(RelayMessage, tag="s_release"):
+    """The sender no longer leads the stream."""
+
+    receipt: str
+    worker_id: str
+
+
+class JobReport(RelayMessage, tag="s_report"):
+    """Sent on each change, and as the renewal of the job's lease."""
+
+    receipt: str
+    worker_id: str
+    connection_number: int
+    epoch: int
+    condition: Condition
+    is_accepted: bool
+    awaits_assign: bool
+    prefix_token_count: int
+    prompt_token_count: int
+    assign_in_seconds: float
+    """When an `AssignJob` should leave the leader to arrive as the prefill ends."""
+    next_offset: int
+    has_sent_last_token: bool
+
+
+class RelayRun(RelayMessage, tag="s_run"):
+    worker_id: str
+    run: JobRun
+
+
+HomeMessage = RequestSlot | PrepareJob | AssignJob | RenewJob | StopJob | ReleaseJob
+LeaderMessage = OfferSlot | JobReport | RelayRun

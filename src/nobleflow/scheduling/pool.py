@@ -1,0 +1,60 @@
+"""The workers of one model that are connected to this process, and their free slots."""
+
+from math import inf
+
+from nobleflow.cluster.interface import PoolLoad
+from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.worker_state import WorkerState
+
+_SLOW_STEP_FACTOR = 5
+_MIN_SLOW_STEP_SECONDS = 0.125
+"""A worker that writes faster than this keeps up with a reader, so replacing it gains the user little."""
+
+
+class WorkerPool:
+    def __init__(self, config: SchedulingConfig) -> None:
+        self._config = config
+        self.workers: list[WorkerState] = []
+        self.slot_count = 0
+        self.free_slot_count = 0
+        self.demand_count = 0
+        """Streams led by this process that were admitted or lost their worker, and hold no slot yet."""
+        self.starved_until = -inf
+        """A handoff of another process found no slot here, so admission pauses to let one become free."""
+        self.slow_step_seconds = inf
+
+    def add_worker(self, worker: WorkerState) -> None:
+        self.workers.append(worker)
+        self.slot_count += worker.slot_count
+        self.update_free_slots(worker)
+
+    def remove_worker(self, worker: WorkerState) -> None:
+        self.workers.remove(worker)
+        self.slot_count -= worker.slot_count
+        self.free_slot_count -= worker.free_slot_count
+
+    def update_free_slots(self, worker: WorkerState) -> None:
+        free_slot_count = worker.count_usable_slots()
+        self.free_slot_count += free_slot_count - worker.free_slot_count
+        worker.free_slot_count = free_slot_count
+
+    def count_spare_slots(self, now: float) -> int:
+        """Return the free slots beyond the handoff headroom and the demand; negative if those exceed them."""
+        spare_count = self.free_slot_count - self.demand_count - int(self.slot_count * self._config.headroom_share)
+        return min(spare_count, 0) if now < self.starved_until else spare_count
+
+    def get_load(self, now: float) -> PoolLoad:
+        return PoolLoad(len(self.workers), self.free_slot_count, max(0, self.count_spare_slots(now)))
+
+    def rank_workers(self) -> None:
+        """Choose the reserve, and the step time that counts as slow, from the speeds measured so far."""
+        if not self.workers:
+            return
+        reserve_count = int(len(self.workers) * self._config.reserve_share)
+        for worker in sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work):
+            worker.is_in_reserve = reserve_count > 0 and worker.estimates.is_prefill_measured
+            reserve_count -= worker.is_in_reserve
+        if self._config.slow_worker_replacement:
+            step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
+            median_seconds = step_times[(len(step_times) - 1) // 2]
+            self.slow_step_seconds = max(_MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)

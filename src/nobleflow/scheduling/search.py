@@ -1,0 +1,157 @@
+"""Finds slots for the streams that this process leads: in its own pools first, then in every other pool."""
+
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+from typing import Protocol
+
+from nobleflow.cluster.interface import MembershipView
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.relay.outbox import Outbox
+from nobleflow.scheduling.home import WorkerHome
+from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
+
+_OFFER_TIMEOUT_SECONDS = 0.15
+_DENIAL_MEMORY_SECONDS = 0.25
+_SWEEP_SECONDS = 4.0
+"""A search that finds no advertised slot asks every pool within this time, because gossip can be stale."""
+_MAX_SWEEP_INTERVAL_SECONDS = 0.2
+_OPTIONAL_INTERVAL_SECONDS = 0.5
+_CONGESTION_SECONDS = 0.25
+
+
+class SlotSeeker(Protocol):
+    def build_slot_request(self) -> RequestSlot: ...
+
+    def use_slot(self, home_id: ProcessId, worker_id: str, now: float) -> None: ...
+
+
+@dataclass(slots=True)
+class _Search:
+    seeker: SlotSeeker
+    request: RequestSlot
+    started_at: float
+    sweep_index: int
+    next_request_at: float = -inf
+    awaits_advertised_offer: bool = False
+
+
+@dataclass(slots=True)
+class _RemotePools:
+    """The live pools of one model in other processes."""
+
+    process_ids: list[ProcessId] = field(default_factory=list)
+    free_slot_counts: dict[ProcessId, int] = field(default_factory=dict)
+    spare_slot_count: int = 0
+
+
+class SlotSearch:
+    def __init__(self, home: WorkerHome, membership: MembershipView, outbox: Outbox, random: Random) -> None:
+        self._home = home
+        self._membership = membership
+        self._outbox = outbox
+        self._random = random
+        self._searches: dict[str, _Search] = {}
+        self._remote_pools: dict[str, _RemotePools] = {}
+        self._denied_until: dict[ProcessId, float] = {}
+        self._has_new_searches = False
+
+    def has_capacity(self, model: str, now: float) -> bool:
+        """Return whether a new stream can expect a slot at once, without taking one that a handoff needs."""
+        local_spare_count = self._home.pools[model].count_spare_slots(now)
+        if local_spare_count > 0:
+            return True
+        is_congested = any(
+            search.request.model == model
+            and search.request.priority != Priority.OPTIONAL
+            and now - search.started_at > _CONGESTION_SECONDS
+            for search in self._searches.values()
+        )
+        return not is_congested and local_spare_count + self._get_remote_pools(model).spare_slot_count > 0
+
+    def add_demand(self, model: str, count: int) -> None:
+        if pool := self._home.pools.get(model):
+            pool.demand_count += count
+
+    def start_search(self, seeker: SlotSeeker, now: float) -> None:
+        """Queue the stream. Streams that queue together are placed together, handoffs and long contexts first."""
+        request = seeker.build_slot_request()
+        self.cancel_search(request.receipt)
+        self._searches[request.receipt] = _Search(seeker, request, now, self._random.getrandbits(30))
+        self.add_demand(request.model, 1)
+        self._has_new_searches = True
+        self._outbox.request_flush()
+
+    def cancel_search(self, receipt: str) -> None:
+        if search := self._searches.pop(receipt, None):
+            self.add_demand(search.request.model, -1)
+
+    def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:
+        """Return False if the offer holds a slot that no search needs."""
+        search = self._searches.get(offer.receipt)
+        if offer.worker_id is None:
+            self._denied_until[sender_id] = now + _DENIAL_MEMORY_SECONDS
+            if search and search.awaits_advertised_offer:
+                self._request_remote_slot(search, now)
+            return True
+        if search is None or offer.worker_id in search.request.excluded_worker_ids:
+            return False
+        self.cancel_search(offer.receipt)
+        search.seeker.use_slot(sender_id, offer.worker_id, now)
+        return True
+
+    def place_new_searches(self, now: float) -> None:
+        if self._has_new_searches:
+            self._place_searches(now)
+
+    def check_timeouts(self, now: float) -> None:
+        self._remote_pools.clear()
+        if self._searches:
+            self._place_searches(now)
+
+    def _place_searches(self, now: float) -> None:
+        self._has_new_searches = False
+        for search in sorted(self._searches.values(), key=_rank_search):
+            if search.request.priority == Priority.OPTIONAL and now < search.next_request_at:
+                continue
+            worker_id = self._home.hold_slot(search.request, self._outbox.local_id, now)
+            if worker_id is not None:
+                self.cancel_search(search.request.receipt)
+                search.seeker.use_slot(self._outbox.local_id, worker_id, now)
+            elif now >= search.next_request_at:
+                self._request_remote_slot(search, now)
+
+    def _request_remote_slot(self, search: _Search, now: float) -> None:
+        pools = self._get_remote_pools(search.request.model)
+        advertised_ids = [id_ for id_ in pools.free_slot_counts if now >= self._denied_until.get(id_, -inf)]
+        is_optional = search.request.priority == Priority.OPTIONAL
+        search.awaits_advertised_offer = bool(advertised_ids) and not is_optional
+        if advertised_ids:
+            [process_id] = self._random.choices(advertised_ids, [pools.free_slot_counts[id_] for id_ in advertised_ids])
+            interval_seconds = _OFFER_TIMEOUT_SECONDS
+        elif pools.process_ids:
+            search.sweep_index += 1
+            process_id = pools.process_ids[search.sweep_index % len(pools.process_ids)]
+            interval_seconds = min(_SWEEP_SECONDS / len(pools.process_ids), _MAX_SWEEP_INTERVAL_SECONDS)
+        else:
+            return
+        search.next_request_at = now + (_OPTIONAL_INTERVAL_SECONDS if is_optional else interval_seconds)
+        self._outbox.send(process_id, search.request)
+
+    def _get_remote_pools(self, model: str) -> _RemotePools:
+        pools = self._remote_pools.get(model)
+        if pools is None:
+            pools = self._remote_pools[model] = _RemotePools()
+            for peer in self._membership.list_peers():
+                load = peer.load.pools.get(model)
+                if peer.is_alive and load and load.worker_count:
+                    pools.process_ids.append(peer.info.process_id)
+                    pools.spare_slot_count += load.spare_slot_count
+                    if load.free_slot_count:
+                        pools.free_slot_counts[peer.info.process_id] = load.free_slot_count
+        return pools
+
+
+def _rank_search(search: _Search) -> tuple[int, float, int]:
+    """Older searches come first, but those of about the same age go by length."""
+    return search.request.priority, search.started_at // _CONGESTION_SECONDS, -search.request.context_token_count

@@ -1,0 +1,115 @@
+"""A connected worker as placement sees it: its jobs, its condition and its predicted response time."""
+
+from math import inf
+
+from nobleflow.protocol.worker import Hello
+from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.detector import FailureDetector
+from nobleflow.scheduling.estimates import WorkerEstimates
+from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.messages import Condition
+
+_UNMEASURED_PREFILL_FACTOR = 1.5
+_COMMIT_SECONDS = 0.03
+
+
+class WorkerState:
+    __slots__ = (
+        "backoff_until",
+        "connection_number",
+        "detector",
+        "estimates",
+        "free_slot_count",
+        "has_given_notice",
+        "is_in_reserve",
+        "jobs",
+        "prefill_progress_at",
+        "prefilling_jobs",
+        "slot_count",
+        "slow_until",
+        "used_slot_count",
+        "worker_id",
+    )
+
+    def __init__(self, worker_id: str, hello: Hello, config: SchedulingConfig, now: float) -> None:
+        self.worker_id = worker_id
+        self.connection_number = hello.connection_number
+        self.slot_count = hello.slot_count
+        self.estimates = WorkerEstimates(hello)
+        self.detector = FailureDetector(config, self.estimates, now)
+        self.jobs: dict[str, Job] = {}
+        self.prefilling_jobs: list[Job] = []
+        """Oldest first, which is the order in which a worker prefills."""
+        self.prefill_progress_at = now
+        """When the running prefill chunk began, as seen from here."""
+        self.used_slot_count = 0
+        self.free_slot_count = 0
+        """Slots that may be offered now. The pool maintains it."""
+        self.backoff_until = self.slow_until = -inf
+        """Reset to -inf once they have passed."""
+        self.has_given_notice = self.is_in_reserve = False
+
+    @property
+    def is_slow(self) -> bool:
+        return self.slow_until > -inf
+
+    def count_usable_slots(self) -> int:
+        detector = self.detector
+        if detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf:
+            return 0
+        return max(0, self.slot_count - self.used_slot_count)
+
+    def get_condition(self, job: Job, now: float) -> Condition:
+        if job.has_sent_last_token and not self.detector.is_silent:
+            return "healthy"
+        if self.detector.is_silent:
+            return "silent"
+        if job.is_stalled:
+            return "stalled"
+        if self.detector.is_overdue:
+            return "overdue"
+        if self.has_given_notice:
+            return "notice"
+        is_prefill_late = job.is_prefilling and now > job.prefill_deadline
+        return "slow" if job.epoch and (self.is_slow or is_prefill_late) else "healthy"
+
+    def predict_chunk_seconds(self) -> float:
+        """Return the duration of the running prefill chunk, or 0."""
+        if not self.prefilling_jobs:
+            return 0.0
+        job = self.prefilling_jobs[0]
+        end_position = min(job.context_token_count, job.prefill_position + self.estimates.chunk_tokens)
+        return self.estimates.predict_prefill_seconds(job.prefill_position, end_position)
+
+    def predict_longest_step_seconds(self) -> float:
+        """Return how long the oldest prefill can block the worker's other jobs."""
+        if not self.prefilling_jobs:
+            return 0.0
+        return self.estimates.predict_longest_chunk_seconds(self.prefilling_jobs[0].context_token_count)
+
+    def predict_queue_seconds(self, now: float, last_job: Job | None = None) -> float:
+        """Return the time until the queued prefills, up to `last_job`, are reported complete."""
+        seconds = 0.0
+        for job in self.prefilling_jobs:
+            seconds += self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
+            if job is last_job:
+                break
+        if self.prefilling_jobs and self.prefilling_jobs[0].is_accepted:
+            seconds -= min(now - self.prefill_progress_at, self.predict_chunk_seconds())
+        return seconds
+
+    def predict_first_token_seconds(self, context_token_count: int, now: float) -> float:
+        estimates = self.estimates
+        wait_seconds = estimates.round_trip_seconds
+        prefill_seconds = estimates.predict_prefill_seconds(0, context_token_count)
+        if not estimates.is_prefill_measured:
+            prefill_seconds *= _UNMEASURED_PREFILL_FACTOR
+        if self.prefilling_jobs:
+            wait_seconds = max(wait_seconds, self.predict_queue_seconds(now))
+        # The epoch is granted after the worker accepts, so a short prefill waits for a second round trip.
+        return max(wait_seconds + prefill_seconds, 2 * estimates.round_trip_seconds + _COMMIT_SECONDS)
+
+    def predict_assign_seconds(self, job: Job, now: float) -> float:
+        if not job.is_prefilling:
+            return 0.0
+        return self.predict_queue_seconds(now, job) - self.estimates.round_trip_seconds - _COMMIT_SECONDS

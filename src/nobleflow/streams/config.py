@@ -1,0 +1,14 @@
+"""Settings of the stream layer."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from nobleflow.scheduling.config import PositiveSeconds, SchedulingConfig
+
+
+class StreamConfig(SchedulingConfig, kw_only=True, frozen=True):
+    resume_window_seconds: PositiveSeconds = 300.0
+    """How long a stream without a reader waits before it ends as abandoned."""
+    segment_duration_seconds: Annotated[PositiveSeconds, Meta(le=60)] = 30.0
+    """How long a journal segment receives new streams."""

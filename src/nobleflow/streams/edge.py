@@ -1,0 +1,102 @@
+"""The readers and queries of the clients that are connected to this process."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import count
+from random import Random
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.protocol.streams import StreamSummary, TokenRun
+from nobleflow.relay.outbox import Outbox
+from nobleflow.streams.interface import StreamSink
+from nobleflow.streams.messages import EdgeMessage, LiveTokens, Query, QueryResult, ReaderUpdate, Refusal
+from nobleflow.streams.reader import KEEPALIVE_CHECK_SECONDS, SEARCH_TIMEOUT_SECONDS, Reader, ReaderContext
+
+QueryCallback = Callable[[StreamSummary | RequestError, int], None]
+
+_QUERY_RETRY_SECONDS = 0.15
+
+
+@dataclass(slots=True)
+class _PendingQuery:
+    message: Query
+    callback: QueryCallback
+    deadline: float
+    retry_at: float
+
+
+class Edge:
+    def __init__(self, clock: Clock, outbox: Outbox, random: Random) -> None:
+        self._clock = clock
+        self._outbox = outbox
+        self.readers: dict[int, Reader] = {}
+        self._context = ReaderContext(clock, outbox, self.readers, {})
+        self._queries: dict[int, _PendingQuery] = {}
+        # A random start keeps ids apart across processes and boots, so a late message never reaches another reader.
+        self._request_ids = count(random.getrandbits(62))
+        self._next_silence_check_at = 0.0
+
+    def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
+        return Reader(self._context, next(self._request_ids), wallet_id, next_offset, sink)
+
+    def start_query(
+        self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool, is_local: bool
+    ) -> None:
+        now = self._clock.monotonic()
+        message = Query(receipt, next(self._request_ids), wallet_id, cancels)
+        query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
+        self._queries[message.request_id] = query
+        if is_local:
+            self._outbox.send(self._outbox.local_id, message)
+        else:
+            self._ask_members(query, now)
+
+    def deliver_run(self, reader_id: int, run: TokenRun) -> None:
+        reader = self.readers.get(reader_id)
+        if reader is not None:
+            reader.receive_run(run)
+
+    def receive_message(self, source_id: ProcessId, message: EdgeMessage, now: float) -> None:
+        if isinstance(message, LiveTokens):
+            self.deliver_run(message.reader_id, message.run)
+        elif isinstance(message, QueryResult):
+            if query := self._queries.pop(message.request_id, None):
+                query.callback(message.summary, source_id)
+        elif isinstance(message, Refusal):
+            error = RequestError(message.code, message.message)
+            if query := self._queries.pop(message.request_id, None):
+                query.callback(error, source_id)
+            elif reader := self.readers.get(message.request_id):
+                reader.fail(error)
+        elif reader := self.readers.get(message.reader_id):
+            if isinstance(message, ReaderUpdate):
+                reader.receive_update(source_id, message, now)
+            elif reader.lease and reader.lease.source_id == source_id:
+                reader.search_source(now)
+
+    def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
+        for reader in list(self._context.leased_readers):
+            if reader.lease and reader.lease.source_id == process_id:
+                reader.search_source(now)
+
+    def check_timeouts(self, now: float) -> None:
+        for reader in list(self._context.leased_readers):
+            reader.renew_lease(now)
+        if now >= self._next_silence_check_at:
+            self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
+            for reader in list(self.readers.values()):
+                reader.check_silence(now)
+        for query in list(self._queries.values()):
+            if now > query.deadline:
+                del self._queries[query.message.request_id]
+                error = RequestError("unavailable", "this router cannot reach the stream's quorum; ask another")
+                query.callback(error, self._outbox.local_id)
+            elif now >= query.retry_at:
+                self._ask_members(query, now)
+
+    def _ask_members(self, query: _PendingQuery, now: float) -> None:
+        query.retry_at = now + _QUERY_RETRY_SECONDS
+        for process_id in get_segment_members(parse_receipt(query.message.receipt).segment_id):
+            self._outbox.send(process_id, query.message)

@@ -1,0 +1,394 @@
+"""One stream at its leader, from the committed OPEN to the committed SETTLED.
+
+It proposes records, and acts on the outside world only when they commit. The whole object is discarded with the
+leadership, and a new leader builds its own from the committed state alone.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+from typing import Protocol
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
+from nobleflow.protocol.streams import DoneReason, InterruptionReason, TokenRun
+from nobleflow.protocol.worker import JobRun
+from nobleflow.relay.outbox import Outbox
+from nobleflow.scheduling.handoff import Handoff, HandoffContext, JobView
+from nobleflow.scheduling.messages import AssignJob, JobReport, PrepareJob, Priority, RenewJob, RequestSlot
+from nobleflow.streams.config import StreamConfig
+from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, Subscribe
+from nobleflow.streams.metrics import StreamMetrics, increment_count
+from nobleflow.streams.records import Accept, Assign, End, Record, Reject, Settled, Tokens
+from nobleflow.streams.state import StreamState
+from nobleflow.streams.stop_strings import StopMatcher
+from nobleflow.streams.subscriptions import Subscriptions, build_update
+from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
+
+logger = logging.getLogger(__name__)
+
+_RESEND_INTERVAL_SECONDS = 0.15
+_MAX_MEAN_TOKEN_BYTES = 128
+_TOKEN_BYTES_ALLOWANCE = 64 << 10
+
+
+class RecordSink(Protocol):
+    is_forced: bool
+    """An operator closes the segment, whose journal may have lost committed entries."""
+
+    def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
+
+
+@dataclass(slots=True)
+class LeaderContext:
+    """What all streams that a process leads share."""
+
+    config: StreamConfig
+    clock: Clock
+    outbox: Outbox
+    ledger: LedgerPort
+    handoffs: HandoffContext
+    metrics: StreamMetrics
+    streams: dict[str, "StreamLeader"]
+    deliver_local_run: Callable[[int, TokenRun], None]
+    handle_reserve_result: Callable[[str, ReserveResult], None]
+
+
+class StreamLeader:
+    __slots__ = (
+        "_byte_count",
+        "_cancel_queries",
+        "_context",
+        "_epoch",
+        "_is_active",
+        "_is_ending",
+        "_is_journaling",
+        "_longest_stall_seconds",
+        "_max_tokens",
+        "_next_offset",
+        "_requested_resend_at",
+        "_segment",
+        "_started_at",
+        "_stop_matcher",
+        "_stream_index",
+        "_subscriptions",
+        "_unread_since",
+        "handoff",
+        "last_token_at",
+        "receipt",
+        "state",
+    )
+
+    def __init__(self, context: LeaderContext, segment: RecordSink, state: StreamState) -> None:
+        now = context.clock.monotonic()
+        self._context = context
+        self._segment = segment
+        self.state = state
+        self.receipt = state.opening.receipt
+        self._stream_index = state.opening.stream_index
+        self._subscriptions = Subscriptions(context.outbox, context.deliver_local_run)
+        self._cancel_queries: dict[int, ProcessId] = {}
+        self.handoff = Handoff(context.handoffs, self, state.assignments[-1].worker_id if state.epoch else None, now)
+        self._is_active = True
+        self._started_at = self._unread_since = now
+        self._requested_resend_at = -inf
+        self.last_token_at: float | None = None
+        self._longest_stall_seconds = 0.0
+        # The state that the proposed records will produce.
+        self._max_tokens = state.info.max_tokens if state.info else 0
+        self._epoch = state.epoch
+        self._next_offset = state.token_count
+        self._byte_count = len(state.token_log)
+        self._is_ending = state.end is not None
+        self._is_journaling = False
+        stop = state.opening.request.stop
+        self._stop_matcher = StopMatcher(stop, read_tokens(state.token_log, 0).texts) if stop else None
+
+    # Lifecycle.
+
+    def start(self) -> None:
+        """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
+        self._context.streams[self.receipt] = self.state.listener = self
+        if self.state.info is None:
+            self._reserve_credits()
+        elif self.state.end is not None:
+            self._settle_credits()
+        else:
+            self._start_generation(self._started_at)
+
+    def stop(self) -> None:
+        """The stream has left memory, or this process no longer leads it."""
+        self._is_active = self._is_journaling = False
+        del self._context.streams[self.receipt]
+        self.state.listener = None
+        if self.state.end is not None:
+            self._context.metrics.pending_settlement_count -= 1
+        self.handoff.release_jobs()
+        self._subscriptions.release_readers()
+
+    def handle_committed_record(self, record: Record) -> None:
+        state, metrics = self.state, self._context.metrics
+        match record:
+            case Accept():
+                metrics.accepted_stream_count += 1
+                self._subscriptions.publish_update(state.info, 0, None)
+            case Assign():
+                self._announce_assignment(record)
+            case End():
+                increment_count(metrics.end_counts, record.reason)
+                if state.token_count > 1:
+                    metrics.stall.record_value(self._longest_stall_seconds)
+                    if state.epoch > 1:
+                        metrics.handoff_stall.record_value(self._longest_stall_seconds)
+                self.handoff.stop_jobs()
+                self._subscriptions.publish_update(None, state.token_count, state.end)
+                for request_id, edge_id in self._cancel_queries.items():
+                    self._context.outbox.send(edge_id, QueryResult(request_id, state.build_summary()))
+                self._settle_credits()
+            case Reject() | Settled():
+                self.stop()
+
+    def check_timeouts(self, read_at: float, now: float) -> None:
+        self._subscriptions.remove_expired(read_at)
+        self._update_journaling(now)
+        self.handoff.check_leases(read_at, now)
+        is_unread = self._max_tokens and not self._is_journaling
+        if is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
+            self._end_stream("abandoned")
+
+    def _start_generation(self, now: float) -> None:
+        if self._segment.is_forced:
+            self._end_stream("journal_lost")
+        # A leader can fail between the last tokens and their END.
+        elif self._stop_matcher and self._stop_matcher.has_match:
+            self._end_stream("stop")
+        elif self._next_offset == self._max_tokens:
+            self._end_stream("length")
+        else:
+            self._update_journaling(now)
+
+    def _end_stream(self, reason: DoneReason | InterruptionReason) -> None:
+        if not self._is_ending:
+            self._is_ending = True
+            self._segment.append_record(End(self._stream_index, reason))
+            self._update_journaling(self._context.clock.monotonic())
+
+    # Money.
+
+    def _reserve_credits(self) -> None:
+        request = self.state.opening.request
+        operation = Reserve(
+            self.receipt,
+            request.wallet_id,
+            request.key_id,
+            request.max_tokens,
+            request.is_max_tokens_default,
+            request.idempotency_key,
+            request.request_hash,
+            request.replaces_idempotency_key,
+        )
+        self._context.ledger.reserve(operation, self._receive_reserve_result)
+
+    def _receive_reserve_result(self, result: ReserveResult) -> None:
+        if not self._is_active:
+            return
+        self._context.handle_reserve_result(self.receipt, result)
+        if result.status != "reserved":
+            self._segment.append_record(Reject(self._stream_index))
+            return
+        self._max_tokens = result.reserved
+        self._segment.append_record(Accept(self._stream_index, result.reserved))
+        if self._subscriptions.is_empty and self.state.opening.request.idempotency_key is None:
+            self._end_stream("cancelled")  # The client is gone and can never learn the receipt.
+        else:
+            self._start_generation(self._context.clock.monotonic())
+
+    def _settle_credits(self) -> None:
+        self._context.metrics.pending_settlement_count += 1
+        operation = Settle(self.receipt, self.state.token_count, *self.state.build_summary().get_payment())
+        self._context.ledger.settle(operation, self._receive_settle_result)
+
+    def _receive_settle_result(self, result: SettleResult) -> None:
+        if not self._is_active:
+            return
+        if result.status == "conflict":
+            self._context.metrics.settlement_conflict_count += 1
+            logger.error("the ledger holds another settlement", extra={"receipt": self.receipt})
+        self._segment.append_record(Settled(self._stream_index))
+
+    # Readers.
+
+    def receive_subscribe(self, edge_id: ProcessId, request: Subscribe, now: float) -> None:
+        state = self.state
+        if state.info is None:
+            update = ReaderUpdate(request.reader_id, None, None, 0, None)
+        else:
+            answer = build_update(request, state.info, state.token_log, state.token_count, state.end)
+            if not isinstance(answer, ReaderUpdate):
+                self._context.outbox.send(edge_id, answer)
+                return
+            update = answer
+        self._context.outbox.send(edge_id, update)
+        sent_count = request.next_offset + (len(update.run.token_ids) if update.run else 0)
+        is_live = not request.is_paused and sent_count >= state.token_count
+        self._subscriptions.renew(edge_id, request.reader_id, now, is_live=is_live)
+        self._update_journaling(now)
+
+    def receive_unsubscribe(self, reader_id: int, now: float) -> None:
+        self._subscriptions.remove(reader_id)
+        self._update_journaling(now)
+
+    def receive_query(self, edge_id: ProcessId, query: Query) -> None:
+        if self.state.info is None:
+            return
+        if query.cancels and self.state.end is None:
+            self._cancel_queries[query.request_id] = edge_id
+            self._end_stream("cancelled")
+        else:
+            self._context.outbox.send(edge_id, QueryResult(query.request_id, self.state.build_summary()))
+
+    def _update_journaling(self, now: float) -> None:
+        """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""
+        has_audience = self.state.opening.request.is_background or not self._subscriptions.is_empty
+        is_journaling = has_audience and self._max_tokens > 0 and not self._is_ending
+        if is_journaling == self._is_journaling:
+            return
+        self._is_journaling = is_journaling
+        self._unread_since = now
+        if is_journaling:
+            self.last_token_at = now if self._next_offset else None
+            self._send_assignment(now)
+        self.handoff.decide(now)
+
+    # Tokens.
+
+    def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
+        """Propose the tokens that continue the stream. This is the fence against replaced workers."""
+        primary = self.handoff.primary
+        if not self._is_journaling or run.epoch != self._epoch or primary is None or worker_id != primary.worker_id:
+            return
+        token_ids, texts, offset = run.token_ids, run.texts, self._next_offset
+        if run.offset != offset:
+            if not 0 < offset - run.offset <= len(token_ids):
+                return  # A duplicate, or a gap, which the job's next report repairs.
+            token_ids, texts = token_ids[offset - run.offset :], texts[offset - run.offset :]
+        if token_ids:
+            line = encode_line(offset, token_ids, texts)
+            end_offset = offset + len(token_ids)
+            byte_count = self._byte_count + len(line)
+            if (
+                end_offset > self._max_tokens
+                or byte_count > _TOKEN_BYTES_ALLOWANCE + _MAX_MEAN_TOKEN_BYTES * end_offset
+                or primary.condition == "invalid"
+            ):
+                self.handoff.reject_primary(now)
+                return
+            stop_matcher = self._stop_matcher
+            if stop_matcher:
+                token_count = stop_matcher.consume_texts(texts)
+                line, end_offset = (
+                    encode_line(offset, token_ids[:token_count], texts[:token_count]),
+                    offset + token_count,
+                )
+            self._segment.append_record(
+                Tokens(self._stream_index, run.epoch, offset, end_offset - offset, line), len(line)
+            )
+            self._next_offset, self._byte_count = end_offset, byte_count
+            if self.last_token_at is None:
+                self._context.metrics.first_token.record_value(now - self._started_at)
+            elif now - self.last_token_at > self._longest_stall_seconds:
+                self._longest_stall_seconds = now - self.last_token_at
+            self.last_token_at = now
+            if stop_matcher and stop_matcher.has_match:
+                self._end_stream("stop")
+            elif end_offset == self._max_tokens:
+                self._end_stream(run.finish_reason or "length")
+        if run.finish_reason:
+            self._end_stream(run.finish_reason)
+
+    def handle_committed_tokens(self, record: Tokens) -> None:
+        self._context.metrics.delivered_token_count += record.token_count
+        self._subscriptions.publish_run(decode_line(record.line))
+
+    # Workers: the stream's side of HandoffSubject.
+
+    @property
+    def committed_epoch(self) -> int:
+        return self.state.epoch
+
+    def needs_worker(self) -> bool:
+        return self._is_journaling
+
+    def build_slot_request(self, priority: Priority) -> RequestSlot:
+        state, primary = self.state, self.handoff.primary
+        request = state.opening.request
+        context_token_count = (state.prompt_token_count or request.prompt_token_estimate) + state.token_count
+        excluded_worker_ids = [assignment.worker_id for assignment in state.assignments]
+        if primary and self._epoch != state.epoch:
+            excluded_worker_ids += [primary.worker_id, *self.handoff.list_replaced_worker_ids()]
+        return RequestSlot(self.receipt, request.model, context_token_count, priority, tuple(excluded_worker_ids))
+
+    def prepare_standby(self, standby: JobView) -> None:
+        """Send only committed tokens, which every later prefix extends."""
+        assert standby.home_id is not None
+        generation_request = self.state.opening.request.generation_request
+        prefix_token_ids = read_tokens(self.state.token_log, 0).token_ids
+        command = PrepareJob(self.receipt, standby.worker_id, generation_request, self._max_tokens, prefix_token_ids)
+        self._context.outbox.send(standby.home_id, command)
+
+    def propose_assignment(self, standby: JobView, cause: str) -> None:
+        self._epoch += 1
+        unix_time = self._context.clock.time()
+        self._segment.append_record(
+            Assign(self._stream_index, self._epoch, standby.worker_id, standby.prompt_token_count, cause, unix_time)
+        )
+
+    def can_adopt_job(self, report: JobReport) -> bool:
+        """A job without an epoch can become the primary only while that epoch has no token from another job."""
+        if self._epoch != self.state.epoch:
+            return report.epoch == 0
+        start_offset = self.state.assignments[-1].start_offset
+        if report.epoch:
+            return report.epoch == self._epoch
+        return self._next_offset == start_offset and report.prefix_token_count <= start_offset
+
+    def synchronize_primary(self, primary: JobView, report: JobReport, now: float) -> None:
+        """Ask for a resend if the job's home has seen tokens that did not arrive here, and renew the job's lease."""
+        is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._next_offset
+        is_new = report.awaits_assign and primary.connection_number != primary.assigned_connection_number
+        if is_behind and (is_new or now - self._requested_resend_at > _RESEND_INTERVAL_SECONDS):
+            self._send_assignment(now)
+        assert primary.home_id is not None
+        self._context.outbox.send(primary.home_id, RenewJob(self.receipt, primary.worker_id))
+
+    def interrupt(self) -> None:
+        logger.warning("no replacement was found", extra={"receipt": self.receipt, "offset": self._next_offset})
+        self._end_stream("no_replacement")
+
+    def _announce_assignment(self, record: Assign) -> None:
+        if record.epoch > 1:
+            increment_count(self._context.metrics.handoff_counts, record.cause)
+            fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
+            logger.info("handoff", extra={**fields, "offset": self.state.token_count, "reason": record.cause})
+            self.handoff.stop_replaced_job(self.state.assignments[-2].worker_id)
+        self._send_assignment(self._context.clock.monotonic())
+
+    def _send_assignment(self, now: float) -> None:
+        primary, state = self.handoff.primary, self.state
+        if primary is None or primary.home_id is None or self._epoch != state.epoch or self._is_ending:
+            return
+        if not self._is_journaling and primary.assigned_connection_number == primary.connection_number:
+            return
+        self._requested_resend_at = now
+        primary.assigned_connection_number = primary.connection_number
+        start_offset = state.assignments[-1].start_offset
+        prefix_offset = min(primary.prefix_token_count, start_offset)
+        missing_token_ids = []
+        if prefix_offset < start_offset:
+            missing_token_ids = read_tokens(state.token_log, prefix_offset).token_ids[: start_offset - prefix_offset]
+        command = AssignJob(
+            self.receipt, primary.worker_id, self._epoch, prefix_offset, missing_token_ids, self._next_offset
+        )
+        self._context.outbox.send(primary.home_id, command)

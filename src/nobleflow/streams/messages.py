@@ -1,0 +1,70 @@
+"""Messages between a client's edge, the process that holds its connection, and the source of a stream's data.
+
+The source is the leader, or any member once the stream has ended. Other members do not answer.
+"""
+
+from nobleflow.protocol.errors import ErrorCode
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.relay.outbox import RelayMessage
+
+
+class Subscribe(RelayMessage, tag="r_subscribe"):
+    """Attaches a reader, renews its lease and asks for the next part of its backlog."""
+
+    receipt: str
+    reader_id: int
+    wallet_id: str | None
+    next_offset: int
+    needs_info: bool
+    is_paused: bool
+
+
+class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
+    receipt: str
+    reader_id: int
+
+
+class Query(RelayMessage, tag="r_query"):
+    receipt: str
+    request_id: int
+    wallet_id: str | None
+    cancels: bool
+
+
+class ReaderUpdate(RelayMessage, tag="r_update"):
+    """The answer to `Subscribe`, also sent unasked at the acceptance and at the end."""
+
+    reader_id: int
+    info: StreamInfo | None
+    run: TokenRun | None
+    token_count: int
+    """Committed so far. A reader below this count has a backlog and asks again; others get `LiveTokens`."""
+    end: StreamEnd | None
+
+
+class LiveTokens(RelayMessage, tag="r_tokens"):
+    reader_id: int
+    run: TokenRun
+
+
+class ReleaseReader(RelayMessage, tag="r_release"):
+    """The sender no longer leads the stream."""
+
+    reader_id: int
+
+
+class QueryResult(RelayMessage, tag="r_result"):
+    request_id: int
+    summary: StreamSummary
+
+
+class Refusal(RelayMessage, tag="r_refusal"):
+    """The final answer to a reader or a query. Both take their ids from one counter."""
+
+    request_id: int
+    code: ErrorCode
+    message: str
+
+
+SourceMessage = Subscribe | Unsubscribe | Query
+EdgeMessage = ReaderUpdate | LiveTokens | ReleaseReader | QueryResult | Refusal

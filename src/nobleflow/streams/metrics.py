@@ -1,0 +1,46 @@
+"""Counters of one process since its start."""
+
+from bisect import bisect_left
+
+from msgspec import Struct, field
+
+STALL_BUCKET_SECONDS = (0.05, 0.1, 0.2, 0.3, 0.45, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0)
+
+
+class Histogram(Struct):
+    bucket_counts: list[int] = field(default_factory=lambda: [0] * (len(STALL_BUCKET_SECONDS) + 1))
+    """Not cumulative. One count for each upper bound in STALL_BUCKET_SECONDS, then one for greater values."""
+    sum_seconds: float = 0.0
+
+    def record_value(self, seconds: float) -> None:
+        self.bucket_counts[bisect_left(STALL_BUCKET_SECONDS, seconds)] += 1
+        self.sum_seconds += seconds
+
+
+class StreamMetrics(Struct):
+    accepted_stream_count: int = 0
+    """Streams whose reservation committed."""
+    delivered_token_count: int = 0
+    """Tokens committed to the journal."""
+    takeover_count: int = 0
+    """Segments taken over from another leader."""
+    settlement_conflict_count: int = 0
+    """Settlements that contradicted the ledger. Any value above 0 needs an operator."""
+    pending_settlement_count: int = 0
+    """Ended streams whose settlement is not confirmed yet."""
+    refusal_counts: dict[str, int] = {}
+    """Refused requests for a new stream, by error code."""
+    handoff_counts: dict[str, int] = {}
+    """Handoffs, by the condition of the replaced worker."""
+    end_counts: dict[str, int] = {}
+    """Ended streams, by reason."""
+    stall: Histogram = field(default_factory=Histogram)
+    """Each ended stream's longest wait between two tokens, at its leader."""
+    handoff_stall: Histogram = field(default_factory=Histogram)
+    """The same, for the streams that were handed off."""
+    first_token: Histogram = field(default_factory=Histogram)
+    """The time from a stream's OPEN to its first token, at its leader."""
+
+
+def increment_count(counts: dict[str, int], label: str) -> None:
+    counts[label] = counts.get(label, 0) + 1

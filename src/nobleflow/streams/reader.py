@@ -1,0 +1,181 @@
+"""One client response at its edge. It passes each offset to the sink exactly once, whatever the sources repeat."""
+
+from dataclasses import dataclass
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.streams import TokenRun
+from nobleflow.relay.lease import SourceLease
+from nobleflow.relay.outbox import Outbox
+from nobleflow.streams.interface import StreamSink
+from nobleflow.streams.messages import ReaderUpdate, Subscribe, Unsubscribe
+
+KEEPALIVE_CHECK_SECONDS = 0.25
+"""A keepalive follows two checks without output, so the longest silence is three of these."""
+SEARCH_TIMEOUT_SECONDS = 1.3
+"""Longer than an election. After it the client is sent to another router."""
+START_TIMEOUT_SECONDS = 4.0
+"""Longer than a failover of the ledger."""
+
+
+@dataclass(slots=True)
+class ReaderContext:
+    clock: Clock
+    outbox: Outbox
+    readers: dict[int, "Reader"]
+    leased_readers: dict["Reader", None]
+    """The readers whose source is remote or unknown."""
+
+
+class Reader:
+    __slots__ = (
+        "_checked_offset",
+        "_context",
+        "_created_at",
+        "_idle_check_count",
+        "_is_paused",
+        "_next_offset",
+        "_receipt",
+        "_wallet_id",
+        "is_closed",
+        "is_started",
+        "lease",
+        "reader_id",
+        "sink",
+    )
+
+    def __init__(
+        self, context: ReaderContext, reader_id: int, wallet_id: str | None, next_offset: int, sink: StreamSink
+    ) -> None:
+        self._context = context
+        self.reader_id = reader_id
+        self._wallet_id = wallet_id
+        self._next_offset = self._checked_offset = next_offset
+        self.sink = sink
+        self._receipt = ""
+        self.lease: SourceLease | None = None
+        self._created_at = context.clock.monotonic()
+        self._idle_check_count = 0
+        self.is_started = self.is_closed = self._is_paused = False
+        context.readers[reader_id] = self
+
+    def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
+        """Name the stream, and return the request that attaches the reader."""
+        self._receipt = receipt
+        self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
+        if not self.lease.is_local:
+            self._context.leased_readers[self] = None
+        return self._build_request()
+
+    def subscribe(self, now: float) -> None:
+        if self.lease is not None and not self.is_closed:
+            request = self._build_request()
+            for process_id in self.lease.start_renewal(now):
+                self._context.outbox.send(process_id, request)
+
+    # The sink's controls.
+
+    def pause(self) -> None:
+        if not self._is_paused:
+            self._is_paused = True
+            self.subscribe(self._context.clock.monotonic())
+
+    def resume(self) -> None:
+        if self._is_paused:
+            self._is_paused = False
+            self.subscribe(self._context.clock.monotonic())
+
+    def close(self) -> None:
+        if not self.is_closed and self.lease is not None and self.lease.source_id is not None:
+            self._context.outbox.send(self.lease.source_id, Unsubscribe(self._receipt, self.reader_id))
+        self._forget()
+
+    # The source's messages.
+
+    def receive_run(self, run: TokenRun) -> None:
+        if self._is_paused or not self.is_started:
+            return
+        if run.offset != self._next_offset:
+            repeated_count = self._next_offset - run.offset
+            if repeated_count < 0:
+                self.subscribe(self._context.clock.monotonic())
+            if not 0 < repeated_count < len(run.token_ids):
+                return
+            run = TokenRun(self._next_offset, run.token_ids[repeated_count:], run.texts[repeated_count:])
+        self._next_offset += len(run.token_ids)
+        self.sink.send_tokens(run)
+
+    def receive_update(self, source_id: ProcessId, update: ReaderUpdate, now: float) -> None:
+        lease = self.lease
+        if lease is None or lease.source_id not in (source_id, None):
+            return
+        lease.confirm(source_id, now)
+        if lease.is_local:
+            self._context.leased_readers.pop(self, None)
+        if not self.is_started:
+            if update.info is None or update.info.receipt != self._receipt:
+                return
+            self.is_started = True
+            self.sink.start(update.info)
+        previous_offset = self._next_offset
+        if update.run and not self.is_closed:
+            self.receive_run(update.run)
+        if self.is_closed:
+            return
+        if update.end and self._next_offset == update.end.token_count:
+            self._forget()
+            self.sink.end(update.end)
+        # An update that only repeats tokens belongs to a second chain of requests, which ends here.
+        elif update.run and self._next_offset == previous_offset:
+            return
+        elif not self._is_paused and (self._next_offset < update.token_count or update.end):
+            self.subscribe(now)
+
+    def fail(self, error: RequestError) -> None:
+        if not self.is_closed:
+            self.close()
+            self.sink.fail(error)
+
+    def dismiss(self, error: RequestError) -> None:
+        """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
+        if self.lease is not None and not self.lease.is_local:
+            self.lease = None
+        self.fail(error)
+
+    def search_source(self, now: float) -> None:
+        assert self.lease is not None
+        self.lease.start_search(now)
+        self._context.leased_readers[self] = None
+        self.subscribe(now)
+
+    # Timers.
+
+    def renew_lease(self, now: float) -> None:
+        assert self.lease is not None
+        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS:
+            self.fail(RequestError("unavailable", "this router cannot reach the stream's quorum; resume on another"))
+        elif self.lease.is_renewal_due(now):
+            self.subscribe(now)
+
+    def check_silence(self, now: float) -> None:
+        if self._next_offset != self._checked_offset:
+            self._checked_offset = self._next_offset
+            self._idle_check_count = 0
+        elif not self.is_started:
+            if now - self._created_at > START_TIMEOUT_SECONDS:
+                self.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
+        elif not self._is_paused:
+            self._idle_check_count += 1
+            if self._idle_check_count % 2 == 0:
+                self.sink.send_keepalive()
+
+    def _build_request(self) -> Subscribe:
+        return Subscribe(
+            self._receipt, self.reader_id, self._wallet_id, self._next_offset, not self.is_started, self._is_paused
+        )
+
+    def _forget(self) -> None:
+        self.is_closed = True
+        self._context.readers.pop(self.reader_id, None)
+        self._context.leased_readers.pop(self, None)

@@ -1,0 +1,61 @@
+"""The records of a journal entry. This is a stored format: add fields only at the end, with defaults."""
+
+import msgspec
+from msgspec import Struct
+
+from nobleflow.protocol.streams import DoneReason, InterruptionReason, NewStream
+
+
+class StreamRecord(Struct, array_like=True, gc=False):
+    stream_index: int
+
+
+class Open(StreamRecord, tag=1):
+    """Commits before the ledger is called, so every reservation has an owner that survives a crash."""
+
+    receipt: str
+    created_at: int
+    request: NewStream
+
+
+class Accept(StreamRecord, tag=2):
+    max_tokens: int
+    """The amount that the ledger reserved."""
+
+
+class Reject(StreamRecord, tag=3):
+    """The ledger reserved nothing."""
+
+
+class Assign(StreamRecord, tag=4):
+    """Fences every earlier epoch. Its position in the log fixes the prefix."""
+
+    epoch: int
+    worker_id: str
+    prompt_token_count: int
+    cause: str
+    assigned_at: float
+
+
+class Tokens(StreamRecord, tag=5):
+    epoch: int
+    offset: int
+    token_count: int
+    line: bytes
+    """See token_log.py. Followers store it without decoding it."""
+
+
+class End(StreamRecord, tag=6):
+    """Fixes the charge and the payee."""
+
+    reason: DoneReason | InterruptionReason
+
+
+class Settled(StreamRecord, tag=7):
+    pass
+
+
+Record = Open | Accept | Reject | Assign | Tokens | End | Settled
+
+encode_records = msgspec.msgpack.Encoder().encode
+decode_records = msgspec.msgpack.Decoder(list[Record]).decode

@@ -1,0 +1,128 @@
+"""Routes messages about a stream to its leader here, or answers them from this member's copy of an ended stream."""
+
+from functools import lru_cache
+
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.worker import JobRun
+from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, StopJob
+from nobleflow.streams.messages import Query, QueryResult, Refusal, SourceMessage, Subscribe, Unsubscribe
+from nobleflow.streams.segments import SegmentTable
+from nobleflow.streams.state import ArchivedStream, decode_archived_stream
+from nobleflow.streams.subscriptions import build_update
+
+_ANY_EPOCH = 1 << 31
+_CACHED_STREAM_COUNT = 16
+
+
+class _NoCopyError(Exception):
+    """This member cannot answer. Another may, so it stays silent."""
+
+
+class _ExpiredError(Exception):
+    pass
+
+
+class StreamSource:
+    def __init__(self, table: SegmentTable) -> None:
+        self._table = table
+        self._context = table.context
+        self._streams = table.context.streams
+        # A long backlog is read in many parts. Items never change, and a failed read raises and is not cached.
+        self._read_archive = lru_cache(_CACHED_STREAM_COUNT)(self._read_archive_item)
+
+    def can_answer(self, receipt: str) -> bool:
+        if receipt in self._streams:
+            return True
+        try:
+            self._read_ended_stream(receipt)
+        except _NoCopyError:
+            return False
+        except _ExpiredError:
+            pass
+        return True
+
+    def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
+        leader = self._streams.get(run.receipt)
+        if leader is not None:
+            leader.receive_run(worker_id, run, now)
+
+    def receive_worker_message(self, home_id: ProcessId, message: LeaderMessage, now: float) -> None:
+        if isinstance(message, RelayRun):
+            self.receive_run(message.worker_id, message.run, now)
+            return
+        leader = self._streams.get(message.receipt)
+        if isinstance(message, JobReport):
+            if leader:
+                leader.handoff.receive_report(home_id, message, now)
+            elif message.condition not in ("lost", "detached") and self.can_answer(message.receipt):
+                self._context.outbox.send(home_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
+        elif not self._context.handoffs.search.receive_offer(home_id, message, now):
+            self._decline_offer(home_id, message)
+
+    def receive_reader_message(self, edge_id: ProcessId, message: SourceMessage, now: float) -> None:
+        leader = self._streams.get(message.receipt)
+        if isinstance(message, Unsubscribe):
+            if leader:
+                leader.receive_unsubscribe(message.reader_id, now)
+        elif leader is None:
+            self._answer_from_copy(edge_id, message)
+        elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):
+            self._context.outbox.send(edge_id, _build_not_found(message))
+        elif isinstance(message, Subscribe):
+            leader.receive_subscribe(edge_id, message, now)
+        else:
+            leader.receive_query(edge_id, message)
+
+    def _decline_offer(self, home_id: ProcessId, offer: OfferSlot) -> None:
+        assert offer.worker_id is not None
+        if leader := self._streams.get(offer.receipt):
+            leader.handoff.decline_job(home_id, offer.worker_id)
+        else:
+            self._context.outbox.send(home_id, StopJob(offer.receipt, offer.worker_id, 0))
+
+    def _answer_from_copy(self, edge_id: ProcessId, message: Subscribe | Query) -> None:
+        send = self._context.outbox.send
+        try:
+            stream = self._read_ended_stream(message.receipt)
+        except _NoCopyError:
+            return
+        except _ExpiredError:
+            retention = "the stream's tokens are past their retention period"
+            send(edge_id, Refusal(_get_request_id(message), "expired", retention))
+            return
+        summary = stream.summary
+        if summary.info.receipt != message.receipt or message.wallet_id not in (None, summary.info.wallet_id):
+            send(edge_id, _build_not_found(message))
+        elif isinstance(message, Subscribe):
+            send(edge_id, build_update(message, summary.info, stream.token_log, summary.token_count, summary.end))
+        else:
+            send(edge_id, QueryResult(message.request_id, summary))
+
+    def _read_ended_stream(self, receipt: str) -> ArchivedStream:
+        segment_id, stream_index = parse_receipt(receipt)
+        phase = self._table.journal.get_phase(segment_id)
+        if phase == "deleted":
+            raise _ExpiredError
+        if phase not in ("active", "closed"):
+            raise _NoCopyError
+        segment = self._table.segments.get(segment_id)
+        state = segment.streams.get(stream_index) if segment else None
+        if state is None:
+            return self._read_archive(segment_id, stream_index)
+        if state.end is None:
+            raise _NoCopyError
+        return ArchivedStream(state.build_summary(), bytes(state.token_log))
+
+    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> ArchivedStream:
+        data = self._table.journal.read_archive_item(segment_id, stream_index)
+        if data is None:
+            raise _NoCopyError
+        return decode_archived_stream(data)
+
+
+def _get_request_id(message: Subscribe | Query) -> int:
+    return message.reader_id if isinstance(message, Subscribe) else message.request_id
+
+
+def _build_not_found(message: Subscribe | Query) -> Refusal:
+    return Refusal(_get_request_id(message), "not_found", "this wallet has no stream with that receipt")

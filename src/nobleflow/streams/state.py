@@ -1,0 +1,128 @@
+"""The replicated state machine: what the committed records say about each stream, the same on every member."""
+
+from typing import Protocol
+
+import msgspec
+from msgspec import Struct
+
+from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.streams.records import Accept, Assign, End, Open, Record, Reject, Settled, Tokens, decode_records
+
+
+class StreamListener(Protocol):
+    """Present only on the leader."""
+
+    def handle_committed_tokens(self, record: Tokens) -> None: ...
+
+    def handle_committed_record(self, record: Record) -> None: ...
+
+
+class ArchivedStream(Struct, array_like=True, gc=False):
+    """A settled stream, without its prompt. This is a stored format."""
+
+    summary: StreamSummary
+    token_log: bytes
+
+
+decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
+
+
+class StreamState:
+    """OPEN, then REJECT, or ACCEPT, any ASSIGN and TOKENS, END and SETTLED."""
+
+    __slots__ = (
+        "assignments",
+        "end",
+        "epoch",
+        "info",
+        "listener",
+        "opening",
+        "prompt_token_count",
+        "token_count",
+        "token_log",
+    )
+
+    def __init__(self, opening: Open) -> None:
+        self.opening = opening
+        self.info: StreamInfo | None = None
+        self.assignments: list[Assignment] = []
+        self.epoch = 0
+        self.prompt_token_count = 0
+        self.token_count = 0
+        self.token_log = bytearray()
+        self.end: StreamEnd | None = None
+        self.listener: StreamListener | None = None
+
+    def build_summary(self, *, is_settled: bool = False) -> StreamSummary:
+        assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
+        return StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled)
+
+    def apply_record(self, record: Accept | Assign | End) -> None:
+        assert self.end is None and (self.info is None) == isinstance(record, Accept), (
+            f"receipt={self.opening.receipt}: {record} is out of order"
+        )
+        match record:
+            case Accept():
+                opening, request = self.opening, self.opening.request
+                self.info = StreamInfo(
+                    opening.receipt,
+                    request.wallet_id,
+                    request.model,
+                    opening.created_at,
+                    record.max_tokens,
+                    request.is_background,
+                    request.stop,
+                    request.attributes,
+                )
+            case Assign():
+                assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
+                self.epoch = record.epoch
+                self.prompt_token_count = record.prompt_token_count
+                self.assignments.append(
+                    Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
+                )
+            case End():
+                self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
+
+
+class SegmentObserver(Protocol):
+    def handle_opened_stream(self, stream: StreamState) -> None: ...
+
+    def archive_stream(self, stream_index: int, data: bytes) -> None: ...
+
+
+def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: SegmentObserver) -> None:
+    """Apply one committed entry to a segment's unsettled `streams`. An invalid record is a defect of a leader."""
+    for record in decode_records(payload):
+        if type(record) is Tokens:
+            stream = streams[record.stream_index]
+            assert record.epoch == stream.epoch and record.offset == stream.token_count and stream.end is None, (
+                f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
+                f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
+            )
+            stream.token_count += record.token_count
+            stream.token_log += record.line
+            if stream.listener is not None:
+                stream.listener.handle_committed_tokens(record)
+        elif isinstance(record, Open):
+            stream = streams[record.stream_index] = StreamState(record)
+            observer.handle_opened_stream(stream)
+        else:
+            _apply_transition(streams, record, observer)
+
+
+def _apply_transition(streams: dict[int, StreamState], record: Record, observer: SegmentObserver) -> None:
+    stream = streams[record.stream_index]
+    match record:
+        case Accept() | Assign() | End():
+            stream.apply_record(record)
+        case Reject():
+            assert stream.info is None, f"receipt={stream.opening.receipt} is rejected after its acceptance"
+            del streams[record.stream_index]
+        case Settled():
+            assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
+            archived = ArchivedStream(stream.build_summary(is_settled=True), bytes(stream.token_log))
+            observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
+            del streams[record.stream_index]
+    if stream.listener is not None:
+        stream.listener.handle_committed_record(record)

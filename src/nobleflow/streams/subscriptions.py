@@ -1,0 +1,77 @@
+"""The source's side of reading: answers to `Subscribe`, and the readers attached to a stream that is led here."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.relay.outbox import Outbox
+from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Refusal, ReleaseReader, Subscribe
+from nobleflow.streams.token_log import TokenLog, read_tokens
+
+_BACKLOG_BYTES = 16 << 10
+_READER_LEASE_SECONDS = 1.5
+
+
+def build_update(
+    request: Subscribe, info: StreamInfo, token_log: TokenLog, token_count: int, end: StreamEnd | None
+) -> ReaderUpdate | Refusal:
+    # A deposed leader may lack tokens that the client has, so an open stream refuses only an impossible offset.
+    offset_limit = end.token_count if end else info.max_tokens
+    if request.next_offset > offset_limit:
+        message = f"after={request.next_offset - 1} must be less than the stream's {offset_limit} tokens"
+        return Refusal(request.reader_id, "invalid", message)
+    has_backlog = request.next_offset < token_count and not request.is_paused
+    run = read_tokens(token_log, request.next_offset, _BACKLOG_BYTES) if has_backlog else None
+    return ReaderUpdate(request.reader_id, info if request.needs_info else None, run, token_count, end)
+
+
+@dataclass(slots=True)
+class _Subscription:
+    edge_id: ProcessId
+    expires_at: float
+    is_live: bool
+
+
+class Subscriptions:
+    __slots__ = ("_deliver_local_run", "_outbox", "_subscriptions")
+
+    def __init__(self, outbox: Outbox, deliver_local_run: Callable[[int, TokenRun], None]) -> None:
+        self._outbox = outbox
+        self._deliver_local_run = deliver_local_run
+        self._subscriptions: dict[int, _Subscription] = {}
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._subscriptions
+
+    def renew(self, edge_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
+        """Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
+        expires_at = inf if edge_id == self._outbox.local_id else now + _READER_LEASE_SECONDS
+        self._subscriptions[reader_id] = _Subscription(edge_id, expires_at, is_live)
+
+    def remove(self, reader_id: int) -> None:
+        self._subscriptions.pop(reader_id, None)
+
+    def remove_expired(self, read_at: float) -> None:
+        for reader_id in [id_ for id_, entry in self._subscriptions.items() if entry.expires_at < read_at]:
+            del self._subscriptions[reader_id]
+
+    def publish_run(self, run: TokenRun) -> None:
+        for reader_id, subscription in self._subscriptions.items():
+            if not subscription.is_live:
+                continue
+            if subscription.expires_at == inf:
+                self._deliver_local_run(reader_id, run)
+            else:
+                self._outbox.send(subscription.edge_id, LiveTokens(reader_id, run))
+
+    def publish_update(self, info: StreamInfo | None, token_count: int, end: StreamEnd | None) -> None:
+        for reader_id, subscription in self._subscriptions.items():
+            self._outbox.send(subscription.edge_id, ReaderUpdate(reader_id, info, None, token_count, end))
+
+    def release_readers(self) -> None:
+        for reader_id, subscription in self._subscriptions.items():
+            self._outbox.send(subscription.edge_id, ReleaseReader(reader_id))
+        self._subscriptions.clear()
