@@ -15,6 +15,7 @@ from urllib.parse import urlencode
 import typer
 
 from nobleflow.bench.cluster import ClusterConfig, ClusterError, LedgerKind, LocalCluster, Node
+from nobleflow.bench.cluster.config import validate_router_count
 from nobleflow.bench.cluster.control import serve_control
 from nobleflow.cli.common import DEFAULT_DATA_DIR, CommandError, escape_control_characters
 from nobleflow.network.event_loop import run_event_loop
@@ -38,6 +39,7 @@ def run_dev(
     processes_per_router: Annotated[int, typer.Option(min=1, max=64, help="Processes of each router.")] = 1,
 ) -> None:
     """Run a local cluster of routers, a ledger and simulated workers until interrupted."""
+    validate_router_count(routers)
     config = ClusterConfig(
         directory=data_dir,
         router_count=routers,

@@ -18,6 +18,7 @@ MIN_ROUTER_COUNT = 3
 class ClusterConfig:
     directory: Path
     router_count: int = MIN_ROUTER_COUNT
+    """0, without workers, starts only the ledger."""
     processes_per_router: int = 1
     worker_count: int = 0
     ledger: LedgerKind = "sqlite"
@@ -34,12 +35,16 @@ class ClusterConfig:
     """Gives each router and ledger node a file system on a loop device, which power loss needs."""
 
     def __post_init__(self) -> None:
-        if self.router_count < MIN_ROUTER_COUNT:
-            raise ConfigError(
-                f"router_count={self.router_count} must be at least {MIN_ROUTER_COUNT}:"
-                " each stream is journaled on three different routers"
-            )
+        if self.router_count != 0 or self.worker_count != 0:
+            validate_router_count(self.router_count)
         if self.processes_per_router < 1:
             raise ConfigError(f"processes_per_router={self.processes_per_router} must be at least 1")
         if self.worker_count < 0:
             raise ConfigError(f"worker_count={self.worker_count} must not be negative")
+
+
+def validate_router_count(router_count: int) -> None:
+    if router_count < MIN_ROUTER_COUNT:
+        raise ConfigError(
+            f"{router_count=} must be at least {MIN_ROUTER_COUNT}: each stream is journaled on three different routers"
+        )

@@ -32,6 +32,8 @@ DEFAULT_WALLET_BALANCE = 10**12
 _READY_POLL_INTERVAL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 2.0
 _LEDGER_STOP_TIMEOUT_SECONDS = 15.0
+_GOSSIP_SECONDS = 0.75
+"""A router without workers of its own answers 429 until gossip has told it of the others' slots."""
 _WORKER_CONNECTED_EVENT = re.compile(r'"event": ?"connected"')
 
 
@@ -103,9 +105,8 @@ class LocalCluster:
                 await self._start_node(server)
             await self.wait_until_ready(timeout_seconds=120)
             await self.create_wallet(DEFAULT_WALLET_BALANCE, DEFAULT_WALLET_ID)
-            for _ in range(self.config.worker_count):
-                self._start_worker(self.routers, {})
-            await self.wait_until_ready(self.workers)
+            if self.config.worker_count:
+                await self._start_workers(self.config.worker_count, self.routers, {})
             self._write_cluster_file()
         except BaseException:
             await self.stop()
@@ -129,6 +130,17 @@ class LocalCluster:
                     )
                 await asyncio.sleep(_READY_POLL_INTERVAL_SECONDS)
 
+    async def get_ledger_role(self, node: LedgerNode) -> str | None:
+        """Return the role of a PostgreSQL node, such as `primary`, or None if it does not answer."""
+        # These modules need the `postgres` extra.
+        from nobleflow.ledger.node.config import Member
+        from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
+
+        member = Member(node.host, node.port)
+        async with open_operator_session(self.secrets.cluster_secrets) as session:
+            status = (await fetch_statuses(session, [member])).get(member.name)
+        return status.role if status else None
+
     async def create_wallet(self, balance: int, wallet_id: str | None = None) -> Wallet:
         """An existing wallet keeps its balance."""
         wallet_id = wallet_id or f"wallet-{uuid.uuid4().hex[:12]}"
@@ -140,8 +152,7 @@ class LocalCluster:
     ) -> WorkerNode:
         """Start a worker whose first connection goes to one of `router_indexes`, and wait for that connection."""
         routers = self.routers if router_indexes is None else [self.routers[index] for index in router_indexes]
-        worker = self._start_worker(routers, options or {})
-        await self.wait_until_ready([worker])
+        [worker] = await self._start_workers(1, routers, options or {})
         self._write_cluster_file()
         return worker
 
@@ -231,11 +242,14 @@ class LocalCluster:
                 command_prefix += ["taskset", "--cpu-list", ",".join(map(str, self.config.server_cpus))]
         node.start(command_prefix)
 
-    def _start_worker(self, routers: Sequence[RouterNode], options: Options) -> WorkerNode:
-        worker = self._factory.create_worker(routers, options)
-        self.workers.append(worker)
-        worker.start()
-        return worker
+    async def _start_workers(self, count: int, routers: Sequence[RouterNode], options: Options) -> list[WorkerNode]:
+        workers = [self._factory.create_worker(routers, options) for _ in range(count)]
+        self.workers += workers
+        for worker in workers:
+            worker.start()
+        await self.wait_until_ready(workers)
+        await asyncio.sleep(_GOSSIP_SECONDS)
+        return workers
 
     async def _stop_nodes(self) -> None:
         self.cluster_file.unlink(missing_ok=True)
@@ -261,10 +275,15 @@ class LocalCluster:
                 await self.ledger_client.execute(
                     GetWallets([DEFAULT_WALLET_ID]), timeout_seconds=_PROBE_TIMEOUT_SECONDS
                 )
-                return None
+                return await self._find_replication_problem(node) if self.config.ledger == "postgres" else None
         except (aiohttp.ClientError, LedgerUnavailableError, TimeoutError) as error:
             return repr(error)
         return None if _WORKER_CONNECTED_EVENT.search(node.read_log()) else "no connection to a router"
+
+    async def _find_replication_problem(self, node: LedgerNode) -> str | None:
+        """The ledger answers some seconds before it can survive the loss of a node."""
+        role = await self.get_ledger_role(node)
+        return None if role in ("primary", "synchronous_standby") else f"{role=}"
 
     def _write_cluster_file(self) -> None:
         description = {
