@@ -10,6 +10,8 @@ from pathlib import Path
 
 import nobleflow
 
+Command = Sequence[str | Path]
+
 UNPRIVILEGED_USER = "nobody"
 """Runs the servers when the caller is root, which PostgreSQL refuses to run as."""
 
@@ -49,7 +51,7 @@ def prepare_server_directory(directory: Path) -> None:
             os.chown(path, user.pw_uid, user.pw_gid, follow_symlinks=False)
 
 
-def build_server_command(arguments: Sequence[str | Path], directory: Path, *, parent_death_signal: str) -> list[str]:
+def build_server_command(arguments: Command, directory: Path, *, parent_death_signal: str) -> list[str]:
     """Return a command that runs `arguments` as the owner of `directory` (see `prepare_server_directory`).
 
     The process receives `parent_death_signal`, such as "KILL", when the thread that started it exits.

@@ -14,3 +14,13 @@ PERFORMANCE_PARAMETERS: dict[str, str] = {
     "autovacuum_vacuum_cost_limit": "2000",
     "unix_socket_directories": "",
 }
+
+REPLICATION_PARAMETERS: dict[str, str] = {
+    # Commits wait for a silent standby until its connection times out.
+    "wal_sender_timeout": "1s",
+    "wal_receiver_timeout": "1s",
+    "wal_retrieve_retry_interval": "100ms",
+    # A standby that is further behind is cloned again.
+    "wal_keep_size": "4GB",
+    "wal_log_hints": "on",
+}

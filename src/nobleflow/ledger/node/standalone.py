@@ -7,7 +7,12 @@ import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from nobleflow.ledger.node.binaries import build_server_command, find_postgres_directory, prepare_server_directory
+from nobleflow.ledger.node.binaries import (
+    Command,
+    build_server_command,
+    find_postgres_directory,
+    prepare_server_directory,
+)
 from nobleflow.ledger.node.postgres_settings import PERFORMANCE_PARAMETERS
 from nobleflow.protocol.credentials import generate_secret
 
@@ -24,12 +29,13 @@ def run_standalone_postgres(directory: Path, port: int, parameters: Mapping[str,
         password_path.write_text(generate_secret())
         prepare_server_directory(directory)
         options = ["--username=postgres", f"--pwfile={password_path}", "--auth=scram-sha-256", "--no-sync"]
-        initdb = [binaries / "initdb", *options, "--encoding=UTF8", "--locale=C", data_directory]
+        initdb: Command = [binaries / "initdb", *options, "--encoding=UTF8", "--locale=C", data_directory]
         command = build_server_command(initdb, directory, parent_death_signal="KILL")
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, cwd=directory)
 
     settings = {**PERFORMANCE_PARAMETERS, "listen_addresses": "127.0.0.1", "port": str(port), **(parameters or {})}
-    postgres = [binaries / "postgres", "-D", data_directory, *(f"--{name}={value}" for name, value in settings.items())]
+    options = [f"--{name}={value}" for name, value in settings.items()]
+    postgres: Command = [binaries / "postgres", "-D", data_directory, *options]
     command = build_server_command(postgres, directory, parent_death_signal="QUIT")
     with log_path.open("a") as log_file, subprocess.Popen(command, stderr=log_file, cwd=directory) as server:
         try:

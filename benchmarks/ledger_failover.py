@@ -1,0 +1,105 @@
+"""Measures for how long each fault of a ledger node stops admission. Needs root, for namespaces and loop devices.
+
+Usage: python benchmarks/ledger_failover.py [--trials 5] [--operations-per-second 8000] [FAULT ...]
+
+Each fault gets a fresh cluster. A trial injects the fault under load, undoes it 6 s later and waits until the node is
+a synchronous standby again. Its outage is the longest gap between acknowledged reservations in all that time.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import random
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from nobleflow.bench.cluster import ClusterConfig, LocalCluster
+from nobleflow.bench.cluster.node import LedgerNode
+from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from nobleflow.network.event_loop import run_event_loop
+
+ACTIONS = ("kill", "pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
+FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")] + ["kill:all"]
+FAULT_SECONDS = 6.0
+
+
+@contextlib.asynccontextmanager
+async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNode]) -> AsyncIterator[None]:
+    if action == "pause":
+        nodes[0].pause()
+        yield
+        nodes[0].resume()
+    elif action == "partition":
+        partition = await cluster.partition(nodes, "peers")
+        yield
+        await partition.heal()
+    else:
+        if action == "stop":
+            nodes[0].send_signal(signal.SIGTERM)
+            await nodes[0].wait_for_exit()
+        await cluster.kill(nodes, power_loss=action == "power_loss")
+        yield
+        for node in nodes:
+            await cluster.restart(node, disk={"empty_disk": "empty", "old_disk": "snapshot"}.get(action, "intact"))
+
+
+async def measure_fault(fault: str, directory: Path, trial_count: int, operations_per_second: int) -> bool:
+    """Print one JSON line, and return whether the ledger holds exactly what it acknowledged."""
+    action, role = fault.split(":")
+    config = ClusterConfig(
+        directory=directory, ledger="postgres", router_count=0, network_faults=True, disk_faults=action == "power_loss"
+    )
+    outages, rejoin_durations = [], []
+    async with LocalCluster(config) as cluster:
+        if action == "old_disk":
+            for node in cluster.ledger_nodes:
+                await wait_until_fully_replicated(cluster)
+                await cluster.save_snapshot(node)
+                await asyncio.sleep(3)
+        load = LedgerLoad(cluster, operations_per_second)
+        async with load.run():
+            for trial_index in range(trial_count):
+                nodes = await wait_until_fully_replicated(cluster)
+                await load.wait_for_progress(2 + random.random())  # Varies the phase of Patroni's loop.
+                targets = {"primary": nodes[:1], "standby": [nodes[1 + trial_index % 2]], "all": nodes}[role]
+                start_time = time.monotonic()
+                async with inject_fault(cluster, action, targets):
+                    await asyncio.sleep(0 if role == "all" else FAULT_SECONDS)
+                return_time = time.monotonic()
+                await asyncio.sleep(1.5)  # A resumed node reports its earlier role at first.
+                await wait_until_fully_replicated(cluster)
+                rejoin_durations.append(round(time.monotonic() - return_time, 1))
+                await load.wait_for_progress()
+                outages.append(round(load.get_longest_outage(start_time, time.monotonic()), 2))
+        violations = await load.find_violations()
+    result = {"fault": fault, "outage_seconds": outages, "rejoin_seconds": rejoin_durations}
+    print(json.dumps(result | {"reservations": len(load.reservation_times), "violations": violations[:5]}), flush=True)
+    return not violations
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("faults", nargs="*", default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
+    parser.add_argument("--trials", type=int, default=5)
+    parser.add_argument("--operations-per-second", type=int, default=8000)
+    parser.add_argument("--keep", type=Path, help="Keep each cluster's logs and data under this directory.")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.faults) - set(FAULTS):
+        parser.error(f"unknown faults={sorted(unknown)}")
+    results = []
+    for fault in arguments.faults:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            directory = (arguments.keep or Path(temporary_directory)) / fault.replace(":", "-")
+            results.append(
+                run_event_loop(measure_fault(fault, directory, arguments.trials, arguments.operations_per_second))
+            )
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,114 @@
+"""Creates and measures the local database while Patroni is not running."""
+
+import asyncio
+import logging
+import shutil
+import signal
+
+from nobleflow.ledger.node.binaries import Command, find_postgres_directory
+from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.launcher import Launcher, ServerError
+from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, IncompleteCopy, ReadableCopy, UnreadableCopy
+from nobleflow.ledger.node.server_config import (
+    LEDGER_USER,
+    REPLICATION_USER,
+    SUPERUSER,
+    build_dsn,
+    build_postgres_parameters,
+)
+
+_END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
+_CONNECT_ATTEMPT_COUNT = 20
+
+logger = logging.getLogger(__name__)
+
+
+class LocalDatabase:
+    def __init__(self, config: NodeConfig, tls: TlsFiles, launcher: Launcher) -> None:
+        self._config = config
+        self._tls = tls
+        self._launcher = launcher
+        self._directory = config.postgres_directory
+        self._binaries = find_postgres_directory()
+
+    async def initialize(self) -> None:
+        """Create the database and its users. The directory appears complete or not at all."""
+        staging = self._directory.with_suffix(".new")
+        shutil.rmtree(staging, ignore_errors=True)
+        options = [f"--username={SUPERUSER}", "--auth=reject", "--encoding=UTF8", "--locale=C", "--data-checksums"]
+        await self._launcher.run_tool([self._binaries / "initdb", *options, staging])
+        statements = [
+            f"CREATE USER {REPLICATION_USER} REPLICATION",
+            f"CREATE USER {LEDGER_USER}",
+            f"CREATE DATABASE {LEDGER_USER} OWNER {LEDGER_USER} STRATEGY FILE_COPY",
+        ]
+        single_user_mode: Command = [
+            self._binaries / "postgres",
+            "--single",
+            "-D",
+            staging,
+            "--exit_on_error=on",
+            "postgres",
+        ]
+        await self._launcher.run_tool(single_user_mode, "\n".join(statements) + "\n")
+        # Patroni includes this file in its own, so no commit is asynchronous while it has not set the parameter.
+        with (staging / "postgresql.conf").open("a") as file:
+            file.write("synchronous_standby_names = '*'\n")
+        staging.replace(self._directory)
+
+    def discard_incomplete_clone(self) -> None:
+        """Patroni neither starts nor removes a directory without pg_control, the last file that a clone receives."""
+        if self._directory.exists() and not (self._directory / "global/pg_control").exists():
+            shutil.rmtree(self._directory)
+
+    async def measure(self) -> DatabaseCopy:
+        """Find the end of the local WAL by replaying it as a standby that follows nobody."""
+        if not self._directory.exists():
+            return EmptyCopy()
+        if (self._directory / "backup_label").exists():
+            return IncompleteCopy()
+        try:
+            system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
+        except ServerError as error:
+            logger.error("database is unreadable", extra={"reason": str(error)})
+            return UnreadableCopy()
+        high, low = position.split("/")
+        return ReadableCopy(system_id, int(timeline), int(high, 16) << 32 | int(low, 16))
+
+    async def _replay_and_identify(self) -> str:
+        await self._launcher.run_tool(["/bin/touch", self._directory / "standby.signal"])
+        parameters = {
+            **build_postgres_parameters(self._config, self._tls),
+            "config_file": "/dev/null",
+            "listen_addresses": self._config.member.host,
+            "port": str(self._config.member.postgres_port),
+            "logging_collector": "off",
+            "log_destination": "stderr",
+            "log_min_messages": "warning",
+        }
+        options = (f"--{name}={value}" for name, value in parameters.items())
+        command: Command = [self._binaries / "postgres", "-D", self._directory, *options]
+        async with self._launcher.start_server(command, uses_pipes=True) as server:
+            assert server.stdout
+            log = b""
+            while _END_OF_WAL_MESSAGE not in log:
+                if not (line := await server.stdout.readline()):
+                    raise ServerError(f"postgres exited during recovery: {log!r}")
+                log = log[-2000:] + line
+            try:
+                return await self._identify_system()
+            finally:
+                server.send_signal(signal.SIGINT)  # A fast shutdown.
+                await server.communicate()
+
+    async def _identify_system(self) -> str:
+        """Retry briefly: the postmaster starts to accept connections shortly after recovery has become consistent."""
+        dsn = build_dsn([self._config.member], self._tls, REPLICATION_USER, replication="true")
+        command: Command = [self._binaries / "psql", "--no-align", "--tuples-only", "--command=IDENTIFY_SYSTEM", dsn]
+        for _ in range(_CONNECT_ATTEMPT_COUNT - 1):
+            try:
+                return await self._launcher.run_tool(command)
+            except ServerError:
+                await asyncio.sleep(0.1)
+        return await self._launcher.run_tool(command)

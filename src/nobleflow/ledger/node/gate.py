@@ -1,0 +1,90 @@
+"""The start gate: applies the rules of `recovery` until this node may start etcd and Patroni."""
+
+import asyncio
+import contextlib
+import logging
+
+import aiohttp
+
+from nobleflow.ledger.node.config import Member, NodeConfig
+from nobleflow.ledger.node.database import LocalDatabase
+from nobleflow.ledger.node.etcd import EtcdClient
+from nobleflow.ledger.node.patroni_state import fence_sync_writes, read_cluster_state
+from nobleflow.ledger.node.recovery import (
+    FormationError,
+    NodeStatus,
+    find_formation,
+    propose_formation,
+    select_initializer,
+)
+from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+
+_POLL_INTERVAL_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class StartGate:
+    def __init__(
+        self, config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, database: LocalDatabase
+    ) -> None:
+        self._config = config
+        self._status = status
+        self._session = session
+        self._database = database
+
+    async def wait_until_open(self) -> None:
+        """Return when `status.formation` is set, or when a running etcd cluster has added this node."""
+        while reason := await self._try_to_open():
+            if reason != self._status.waiting_reason:
+                logger.info("waiting to start", extra={"reason": reason})
+                self._status.waiting_reason = reason
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        self._status.waiting_reason = None
+        logger.info("starting", extra={"formation": self._status.formation})
+
+    async def _try_to_open(self) -> str | None:
+        """Return why the gate stays closed, or None if it is open."""
+        peers = await fetch_statuses(self._session, self._config.peers)
+        self._status.formation = find_formation(self._status.attempt_id, peers)
+        if self._status.formation:
+            return None
+        running_peers = [
+            peer for peer in self._config.peers if peer.name in peers and peers[peer.name].role != "waiting"
+        ]
+        if running_peers:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                return await self._try_to_join(running_peers[0])
+            return "the other two nodes have no etcd quorum"
+        if missing := [peer.service_address for peer in self._config.peers if peer.name not in peers]:
+            return f"no response from {missing}, which may hold the newest commits"
+        return await self._try_to_form({**peers, self._config.member.name: self._status})
+
+    async def _try_to_join(self, peer: Member) -> str | None:
+        etcd = EtcdClient(self._session, peer)
+        state = await read_cluster_state(etcd, is_linearizable=True)
+        if not state.candidate_names:
+            return "the other two nodes are founding a cluster"
+        if self._config.member.name in state.candidate_names or not await fence_sync_writes(etcd, state):
+            return "the cluster still counts this node as up to date"
+        await etcd.replace_member(self._config.member)
+        return None
+
+    async def _try_to_form(self, statuses: dict[str, NodeStatus]) -> str | None:
+        if self._status.copy is None:
+            self._status.copy = await self._database.measure()
+            logger.info("database measured", extra={"copy": self._status.copy})
+            return "the databases are being compared"
+        copies = {name: status.copy for name, status in statuses.items() if status.copy}
+        if len(copies) < len(statuses):
+            return "the databases are being compared"
+        if initializer := select_initializer(copies):
+            if initializer == self._config.member.name:
+                await self._database.initialize()
+                self._status.copy = await self._database.measure()
+            return "all nodes are empty; a database is being created"
+        try:
+            self._status.formation = propose_formation(statuses)
+        except FormationError as error:
+            return str(error)
+        return None

@@ -1,0 +1,208 @@
+"""Runs one ledger node: the ledger service, and behind the start gate etcd, Patroni and PostgreSQL."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import signal
+import sys
+import time
+from asyncio.subprocess import DEVNULL, Process
+from secrets import token_hex
+
+import aiohttp
+
+from nobleflow.ledger.node.binaries import prepare_server_directory
+from nobleflow.ledger.node.certificates import TlsFiles, write_certificates
+from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.database import LocalDatabase
+from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
+from nobleflow.ledger.node.gate import StartGate
+from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
+from nobleflow.ledger.node.patroni_state import ClusterState, create_cluster_state, read_cluster_state
+from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason, is_fully_replicated
+from nobleflow.ledger.node.repair import repair_stalled_standby
+from nobleflow.ledger.node.server_config import (
+    LEDGER_USER,
+    build_dsn,
+    build_dynamic_configuration,
+    write_server_configuration,
+)
+from nobleflow.ledger.node.status import REQUEST_ERRORS, create_session, fetch_statuses, serve_status
+from nobleflow.ledger.node.watchdog import Watchdog
+from nobleflow.network.secrets_file import read_secrets, watch_secrets
+from nobleflow.protocol.credentials import Secrets
+
+_MONITOR_INTERVAL_SECONDS = 0.5
+_RESTART_DELAY_SECONDS = 0.2
+_STOP_TIMEOUT_SECONDS = 8.0
+_ROTATION_TIMEOUT_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class RestartRequiredError(Exception):
+    """The servers must be killed and the node must pass the start gate again."""
+
+
+async def run_node(config: NodeConfig) -> None:
+    """Run until SIGTERM or SIGINT. A second signal skips the clean shutdown of PostgreSQL."""
+    secrets = read_secrets(config.secrets_file)
+    stop_requested = asyncio.Event()
+    loop = asyncio.get_running_loop()
+
+    def request_stop() -> None:
+        stop_requested.set()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            loop.remove_signal_handler(signal_number)
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, request_stop)
+
+    with lock_directory(config.data_directory) as lock_descriptor:
+        launcher = Launcher(config, lock_descriptor)
+        while not stop_requested.is_set():
+            try:
+                await Attempt(config, secrets, launcher).run(stop_requested)
+            except* (RestartRequiredError, ServerError) as errors:
+                logger.warning("restarting the servers", extra={"reason": str(errors.exceptions[0])})
+                await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+
+class Attempt:
+    """One passage through the start gate, and the life of the servers that follows it."""
+
+    def __init__(self, config: NodeConfig, secrets: Secrets, launcher: Launcher) -> None:
+        self._config = config
+        self._secrets = secrets
+        self._launcher = launcher
+        self._status = NodeStatus(attempt_id=token_hex(8))
+        self._patroni: Process | None = None
+
+        config.server_directory.mkdir(mode=0o700, exist_ok=True)
+        shutil.rmtree(config.etcd_directory, ignore_errors=True)
+        self._certified_secrets = secrets.cluster_secrets
+        self._tls = write_certificates(config.tls_directory, secrets.cluster_secrets, config.member.host)
+        self._patroni_file = write_server_configuration(config, self._tls)
+        self._database = LocalDatabase(config, self._tls, launcher)
+        self._database.discard_incomplete_clone()
+        prepare_server_directory(config.server_directory)
+
+    async def run(self, stop_requested: asyncio.Event) -> None:
+        """Return after a clean shutdown, because of `stop_requested` or to load new certificates."""
+        async with (
+            create_session(self._tls) as session,
+            serve_status(self._config.member, self._tls, self._status),
+            asyncio.TaskGroup() as group,
+        ):
+            stop_conditions = [
+                group.create_task(stop_requested.wait()),
+                group.create_task(self._wait_until_rotation_is_due(session)),
+            ]
+            tasks = [
+                group.create_task(watch_secrets(self._config.secrets_file, self._secrets)),
+                group.create_task(_run_service(self._config, self._tls)),
+                group.create_task(self._run_servers(session)),
+            ]
+            await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
+            await self._stop_patroni()
+            for task in (*stop_conditions, *tasks):
+                task.cancel()
+
+    async def _run_servers(self, session: aiohttp.ClientSession) -> None:
+        await StartGate(self._config, self._status, session, self._database).wait_until_open()
+        self._status.role = "catching_up"
+        formation = self._status.formation
+        command = build_etcd_command(self._config, self._tls, "".join(formation.attempt_ids) if formation else None)
+        etcd = EtcdClient(session, self._config.member)
+        async with self._launcher.start_server(command) as server, asyncio.TaskGroup() as group:
+            group.create_task(self._run_patroni(etcd))
+            group.create_task(self._monitor_cluster(session, etcd))
+            group.create_task(Watchdog(self._config, self._tls, self._status, session).run())
+            group.create_task(repair_stalled_standby(self._config, self._status, session))
+            raise ServerError(f"etcd exited with code={await server.wait()}")
+
+    async def _run_patroni(self, etcd: EtcdClient) -> None:
+        while not await self._prepare_etcd(etcd):
+            await asyncio.sleep(0.05)
+        async with self._launcher.start_server([sys.executable, "-m", "patroni", self._patroni_file]) as self._patroni:
+            exit_code = await self._patroni.wait()
+            if self._patroni is not None:
+                raise ServerError(f"Patroni exited with code={exit_code}")
+
+    async def _prepare_etcd(self, etcd: EtcdClient) -> bool:
+        """Return whether Patroni may start. It reads the local member without a quorum, so that must be current."""
+        with contextlib.suppress(*REQUEST_ERRORS):
+            if self._status.formation:
+                await create_cluster_state(etcd, self._status.formation, build_dynamic_configuration(self._config))
+            await read_cluster_state(etcd, is_linearizable=True)
+            return await etcd.has_cluster_version()  # Patroni fails to parse the version "not_decided".
+        return False
+
+    async def _stop_patroni(self) -> None:
+        patroni, self._patroni = self._patroni, None
+        if patroni:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                patroni.terminate()
+                await asyncio.wait_for(patroni.wait(), _STOP_TIMEOUT_SECONDS)
+
+    async def _monitor_cluster(self, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
+        seconds_without_quorum = 0.0
+        while True:
+            # The peers are read first: a node that was waiting then cannot be in a later state by its own merit.
+            peers = await fetch_statuses(session, self._config.peers)
+            start_time = time.monotonic()
+            state = ClusterState()
+            with contextlib.suppress(*REQUEST_ERRORS):
+                state = await read_cluster_state(etcd, is_linearizable=True)
+            if (role := state.get_role(self._config.member.name)) != self._status.role:
+                logger.info("role changed", extra={"role": role})
+                self._status.role = role
+            has_both_peers = len(peers) == len(self._config.peers)
+            if state.system_id or not has_both_peers:
+                seconds_without_quorum = 0.0
+            else:
+                seconds_without_quorum += min(time.monotonic() - start_time, 1.0) + _MONITOR_INTERVAL_SECONDS
+            if has_both_peers and (
+                reason := find_restart_reason(self._status, peers, state.candidate_names, seconds_without_quorum)
+            ):
+                raise RestartRequiredError(reason)
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+
+    async def _wait_until_rotation_is_due(self, session: aiohttp.ClientSession) -> None:
+        """etcd reads its authorities only at its start, so the nodes restart one at a time when the secrets change."""
+        while self._secrets.cluster_secrets == self._certified_secrets:
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+        self._status.has_outdated_certificates = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ROTATION_TIMEOUT_SECONDS):
+                while self._status.role != "waiting":
+                    await asyncio.sleep(2)  # Lets the peers notice the change, so that all agree on the order.
+                    statuses = await fetch_statuses(session, self._config.members)
+                    outdated = [name for name, status in statuses.items() if status.has_outdated_certificates]
+                    first = min(outdated, key=lambda name: (statuses[name].role == "primary", name), default=None)
+                    if first == self._config.member.name and is_fully_replicated(statuses):
+                        break
+        logger.info("restarting the servers", extra={"reason": "cluster_secrets have changed"})
+
+
+async def _run_service(config: NodeConfig, tls: TlsFiles) -> None:
+    """Keep the ledger service running. It accepts operations only while the local server is the primary."""
+    command = [
+        *("setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "nobleflow", "ledger", "serve"),
+        f"--host={config.member.host}",
+        f"--port={config.member.port}",
+        f"--dsn={build_dsn([config.member], tls, LEDGER_USER)}",
+        f"--secrets-file={config.secrets_file}",
+        *config.service_arguments,
+    ]
+    while True:
+        service = await asyncio.create_subprocess_exec(*command, stdin=DEVNULL)
+        try:
+            exit_code = await service.wait()
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                service.kill()
+            await service.wait()
+        logger.error("ledger service exited", extra={"exit_code": exit_code})
+        await asyncio.sleep(_RESTART_DELAY_SECONDS)

@@ -1,0 +1,115 @@
+"""Starts a failover 1 s after the primary falls silent. Patroni alone needs at least 20 s.
+
+Safety does not depend on this module: a needless failover costs time, and loses no commit.
+"""
+
+import asyncio
+import contextlib
+import logging
+import ssl
+import time
+
+import aiohttp
+import asyncpg
+
+from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.config import Member, NodeConfig
+from nobleflow.ledger.node.etcd import EtcdClient
+from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
+from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.server_config import SUPERUSER
+from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+
+FAILURE_TIMEOUT_SECONDS = 1.0
+
+_PROBE_INTERVAL_SECONDS = 0.1
+_SUSPICION_SECONDS = 0.3
+_STATE_INTERVAL_SECONDS = 0.5
+_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError)
+
+logger = logging.getLogger(__name__)
+
+
+class Watchdog:
+    def __init__(self, config: NodeConfig, tls: TlsFiles, status: NodeStatus, session: aiohttp.ClientSession) -> None:
+        self._config = config
+        self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
+        self._status = status
+        self._session = session
+        self._etcd = EtcdClient(session, config.member)
+        self._state = ClusterState()
+        self._silence_seconds = 0.0
+
+    async def run(self) -> None:
+        while True:
+            leader = next((peer for peer in self._config.peers if peer.name == self._state.leader.value), None)
+            if leader is None:
+                await asyncio.sleep(_STATE_INTERVAL_SECONDS)
+                await self._refresh_state()
+                continue
+            self._silence_seconds = 0.0
+            async with asyncio.TaskGroup() as tasks:
+                probe = tasks.create_task(self._probe_primary(leader))
+                await self._watch_leader(leader)
+                probe.cancel()
+            self._status.has_primary_contact = False
+
+    async def _watch_leader(self, leader: Member) -> None:
+        """Return when `leader` no longer holds the lock."""
+        refresh_time = time.monotonic()
+        while self._state.leader.value == leader.name:
+            # Only time in which the probe could run counts, so that a pause of this node is no evidence.
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
+            self._silence_seconds += _PROBE_INTERVAL_SECONDS / 2
+            self._status.has_primary_contact = self._silence_seconds < _SUSPICION_SECONDS
+            has_failed = self._silence_seconds >= FAILURE_TIMEOUT_SECONDS
+            if has_failed or time.monotonic() - refresh_time > _STATE_INTERVAL_SECONDS:
+                await self._refresh_state()
+                refresh_time = time.monotonic()
+            if has_failed and self._state.leader.value == leader.name:
+                await self._request_failover(leader)
+
+    async def _request_failover(self, leader: Member) -> None:
+        if self._config.member.name not in self._state.standby_names:
+            return
+        # If the third node still reaches the primary, the fault is on this node or on its link.
+        third_nodes = [peer for peer in self._config.peers if peer != leader]
+        statuses = await fetch_statuses(self._session, third_nodes, _SUSPICION_SECONDS)
+        if any(status.has_primary_contact for status in statuses.values()):
+            return
+        with contextlib.suppress(*REQUEST_ERRORS):
+            if self._silence_seconds >= FAILURE_TIMEOUT_SECONDS and await revoke_leader_lock(self._etcd, self._state):
+                logger.warning("leader lock revoked", extra={"primary": leader.service_address})
+
+    async def _refresh_state(self) -> None:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            self._state = await read_cluster_state(self._etcd, is_linearizable=False)
+
+    async def _probe_primary(self, leader: Member) -> None:
+        while True:
+            try:
+                await self._query_until_failure(leader)
+            except ConnectionRefusedError:
+                # The server has exited, so there is nothing to wait for.
+                self._silence_seconds = FAILURE_TIMEOUT_SECONDS
+            except _POSTGRES_ERRORS:
+                pass
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
+
+    async def _query_until_failure(self, leader: Member) -> None:
+        connection = await asyncpg.connect(
+            host=leader.host,
+            port=leader.postgres_port,
+            user=SUPERUSER,
+            database=SUPERUSER,
+            ssl=self._context,
+            timeout=FAILURE_TIMEOUT_SECONDS,
+            command_timeout=FAILURE_TIMEOUT_SECONDS,
+        )
+        try:
+            while True:
+                await connection.execute("SELECT 1")
+                self._silence_seconds = 0.0
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+        finally:
+            connection.terminate()
