@@ -8,8 +8,8 @@ A `.history` file is a sequence of MessagePack values, each after a 4-byte big-e
 writes its own files, so histories merge by copying. One partition holds everything about its receipts, so it can
 be checked alone and in parallel with the others.
 
-Times are seconds from time 0 of the run, taken at the socket: they exclude the injected network delay between the
-socket and the simulated client or worker. Tokens are stored as fingerprints, the low 16 bits of each id.
+Times are seconds from time 0 of the run. A client's are taken at its socket, on the router's side of the injected
+network delay; a worker's are taken at its agent. Tokens are stored as fingerprints, the low 16 bits of each id.
 """
 
 import zlib
@@ -157,11 +157,13 @@ class JobRecord(Record, kw_only=True, tag="job"):
     """Fingerprints of the tokens that it sent, each once, from the end of `prefix` on."""
     finish_reason: str | None = None
     finished_at: float | None = None
-    """When the agent sent `finish_reason`."""
+    """When the last token was generated."""
     stopped_at: float | None = None
     """When `Stop` arrived, even if the worker ignored it."""
     lost_at: float | None = None
     """When a `worker_drop` fault took the job."""
+    removed_at: float | None = None
+    """When the agent deleted the job for another reason: a new `Prepare`, a timeout or the end of the run."""
     prefill_seconds: float = 0.0
     decode_seconds: float = 0.0
     """The job's share of the worker's step time."""
@@ -276,6 +278,8 @@ class LoadSample(Record, tag="load"):
     late_seconds: float
     """For how long the event loop was more than 20 ms behind."""
     cpu_seconds: float
+    local_error_count: int = 0
+    """Connections that failed for lack of ports, file descriptors or memory on the load host."""
 
 
 class ServerSample(Record, tag="server"):

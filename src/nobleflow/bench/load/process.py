@@ -1,0 +1,208 @@
+"""One load process: it runs its share of the schedule, in step with the others, and writes its history."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+import sys
+import time
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import aiohttp
+from numpy.typing import NDArray
+
+from nobleflow.bench.coordinator import CoordinatorClient, CoordinatorLink, Progress
+from nobleflow.bench.history import HistoryWriter, LoadSample
+from nobleflow.bench.load.client import Client, RequestPlan
+from nobleflow.bench.load.context import LoadContext, resolve_router
+from nobleflow.bench.load.final_reads import FinalReader, SeenStream, read_wallet
+from nobleflow.bench.load.timers import TimerGroup, TimerWheel
+from nobleflow.bench.load.worker import SimulatedWorker
+from nobleflow.bench.schedule import WorkerPlan, build_wallet_id
+from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSettings
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.network.event_loop import configure_server_process, run_event_loop
+
+CONNECTIONS_PER_SECOND = 400
+CONNECT_TIMEOUT_SECONDS = 120.0
+WALLET_POLL_INTERVAL_SECONDS = 1.0
+_POLL_INTERVAL_SECONDS = 0.05
+
+
+@dataclass(frozen=True, kw_only=True)
+class ProcessPlan:
+    name: str
+    settings: RunSettings
+    id_prefix: str
+    coordinator: CoordinatorLink
+    history_directory: Path
+    sample_period: int
+    requests: NDArray[Any]
+    workers: list[WorkerPlan]
+    initial_balances: dict[int, int]
+    """By wallet index: the wallets that this process reads."""
+
+
+def run_load_process(plan: ProcessPlan) -> None:
+    # The host ends this process when it is interrupted.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    configure_server_process()
+    run_event_loop(_run_plan(plan))
+
+
+async def _run_plan(plan: ProcessPlan) -> None:
+    asyncio.get_running_loop().set_exception_handler(_exit_on_exception)
+    settings, wheel = plan.settings, TimerWheel()
+    request_timeout = aiohttp.ClientTimeout(total=settings.workload.clients.idle_timeout_s)
+    async with (
+        aiohttp.ClientSession(timeout=request_timeout, connector=aiohttp.TCPConnector(limit=0)) as session,
+        CoordinatorClient(plan.coordinator, plan.name) as coordinator,
+        asyncio.TaskGroup() as task_group,
+    ):
+        context = LoadContext(
+            settings=settings,
+            routers=[resolve_router(entry) for entry in settings.cluster.routers],
+            history=HistoryWriter(plan.history_directory, plan.name),
+            wheel=wheel,
+            timers=TimerGroup(wheel),
+            session=session,
+            task_group=task_group,
+            random=Random(f"{settings.workload.seed} {plan.name}"),
+            sample_period=plan.sample_period,
+        )
+        await _LoadProcess(plan, context, coordinator).run()
+        for task in context.tasks:
+            task.cancel()
+
+
+def _exit_on_exception(_: asyncio.AbstractEventLoop, details: dict[str, Any]) -> None:
+    """A failed callback would leave a gap in the history. Socket errors are the ordinary result of faults."""
+    error = details.get("exception")
+    if error is not None and not isinstance(error, OSError):
+        traceback.print_exception(error)
+        sys.stderr.flush()
+        os._exit(1)
+
+
+class _LoadProcess:
+    def __init__(self, plan: ProcessPlan, context: LoadContext, coordinator: CoordinatorClient) -> None:
+        self._plan = plan
+        self._context = context
+        self._coordinator = coordinator
+        self._workload = plan.settings.workload
+        self._workers: list[SimulatedWorker] = []
+        self._clients: dict[int, Client] = {}
+        self._streams: list[SeenStream] = []
+        self._parent_pid = os.getppid()
+
+    async def run(self) -> None:
+        context, coordinator = self._context, self._coordinator
+        await self._connect_workers()
+        context.start_time = await coordinator.wait_for_start()
+        for worker in self._workers:
+            worker.schedule_faults()
+        context.start_task(self._sample_load())
+        context.start_task(self._poll_low_balances())
+        await self._start_clients()
+        await self._drain_clients()
+        # Reads would disturb the streams of other processes, and wallets are final only when all have settled.
+        await coordinator.wait_at_barrier("drained")
+        reader = FinalReader(context)
+        await reader.read_streams(self._streams)
+        await coordinator.wait_at_barrier("settled")
+        balances = self._plan.initial_balances
+        await reader.read_wallets((self._get_wallet_id(index), balance) for index, balance in balances.items())
+        await self._read_earnings()
+        context.wheel.close()
+        for worker in self._workers:
+            worker.close()
+            context.history.write_global_record(worker.record)
+        context.history.close()
+
+    def _get_wallet_id(self, wallet_index: int) -> str:
+        return build_wallet_id(self._plan.id_prefix, wallet_index)
+
+    async def _sleep_until(self, run_time: float) -> None:
+        await asyncio.sleep(run_time - self._context.get_time())
+
+    async def _connect_workers(self) -> None:
+        for plan in self._plan.workers:
+            self._workers.append(SimulatedWorker(self._context, plan))
+            await asyncio.sleep(1 / CONNECTIONS_PER_SECOND)
+        deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
+        while missing_count := sum(not worker.is_connected for worker in self._workers):
+            if time.monotonic() > deadline:
+                raise BenchError(f"{missing_count} workers did not connect within {CONNECT_TIMEOUT_SECONDS:g} s")
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _start_clients(self) -> None:
+        for row in self._plan.requests:
+            plan = RequestPlan(*row.item())
+            if plan.arrival_time > self._context.get_time():
+                await self._sleep_until(plan.arrival_time)
+            wallet_id = self._get_wallet_id(plan.wallet_index)
+            self._clients[plan.request_index] = Client(self._context, plan, wallet_id, self._record_client)
+        await self._sleep_until(self._workload.duration_s)
+
+    async def _drain_clients(self) -> None:
+        while self._clients and self._context.get_time() < self._workload.duration_s + DRAIN_TIMEOUT_SECONDS:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        for client in list(self._clients.values()):
+            client.stop()
+
+    def _record_client(self, client: Client) -> None:
+        record, counts = client.record, self._context.counts
+        del self._clients[record.request_index]
+        self._context.history.write_stream_record(record)
+        end = next((response.end for response in record.responses if response.end), None)
+        receipts = dict.fromkeys(response.receipt for response in record.responses if response.receipt)
+        self._streams += [SeenStream(receipt, record.wallet_id, end is not None) for receipt in receipts]
+        counts["rejected"] += not receipts
+        counts["interrupted"] += end is not None and end.event == "interrupted"
+
+    async def _poll_low_balances(self) -> None:
+        """Read the nearly empty wallets in turn, where a negative balance would show first."""
+        stride = self._workload.wallets.low_balance_stride
+        wallets = [item for item in self._plan.initial_balances.items() if (item[0] + 1) % stride == 0]
+        for index, balance in itertools.cycle(wallets):
+            await asyncio.sleep(WALLET_POLL_INTERVAL_SECONDS)
+            read = await read_wallet(self._context, self._get_wallet_id(index), balance, is_final=False)
+            if self._context.get_time() > self._workload.duration_s:
+                return
+            self._context.history.write_global_record(read)
+
+    async def _read_earnings(self) -> None:
+        with contextlib.suppress(LedgerUnavailableError):
+            async with self._plan.settings.create_ledger_client() as ledger:
+                earnings = await ledger.get_earnings([worker.record.worker_id for worker in self._workers])
+            for worker, amount in zip(self._workers, earnings, strict=True):
+                worker.record.earnings = amount
+
+    async def _sample_load(self) -> None:
+        context = self._context
+        await self._sleep_until(0)
+        context.wheel.take_lag()
+        previous_cpu_seconds = time.process_time()
+        for second in itertools.count(1):
+            await self._sleep_until(second)
+            if os.getppid() != self._parent_pid:
+                raise BenchError("the host process has exited")
+            max_lag_seconds, late_seconds = context.wheel.take_lag()
+            cpu_seconds = time.process_time()
+            sample = LoadSample(
+                self._plan.name,
+                context.get_time(),
+                context.token_count,
+                max_lag_seconds,
+                late_seconds,
+                cpu_seconds - previous_cpu_seconds,
+                context.counts.pop("local_errors", 0),
+            )
+            context.token_count, previous_cpu_seconds = 0, cpu_seconds
+            context.history.write_global_record(sample)
+            context.start_task(self._coordinator.send_progress(Progress(sample, len(self._clients), context.counts)))

@@ -1,0 +1,147 @@
+"""A simulated volunteer's machine: the product's agent and generator, and the faults that the schedule gives it."""
+
+import time
+from functools import partial
+
+from nobleflow.bench.history import FaultRecord, WorkerRecord
+from nobleflow.bench.load.context import LoadContext
+from nobleflow.bench.load.timers import TimerGroup
+from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
+from nobleflow.bench.load.worker_recorder import WorkerRecorder
+from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
+from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerPause, WorkerSlowdown
+from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.worker import Assign, Hello, Prepare, RouterFrame, Stop
+from nobleflow.worker.interface import GeneratorProfile
+from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.testing import StaleWorkerAgent
+
+
+class _RecordedAgent(StaleWorkerAgent):
+    recorder: WorkerRecorder
+    declared_speed_factor: float
+
+    def build_hello(self, connection_number: int) -> Hello:
+        hello = super().build_hello(connection_number)
+        hello.prefill_tokens_per_second *= self.declared_speed_factor
+        hello.decode_tokens_per_second *= self.declared_speed_factor
+        return hello
+
+    def handle_frame(self, frame: RouterFrame) -> None:
+        if isinstance(frame, Assign):
+            self.recorder.record_assign(frame)
+        elif isinstance(frame, Stop):
+            self.recorder.record_stop(frame)
+        super().handle_frame(frame)
+        if isinstance(frame, Prepare):
+            refusal = "departing" if self.is_departing else "full"
+            self.recorder.record_prepare(frame, self.jobs.get(frame.receipt), refusal)
+
+
+class SimulatedWorker:
+    def __init__(self, context: LoadContext, plan: WorkerPlan) -> None:
+        self._context = context
+        self._plan = plan
+        self._timers = TimerGroup(context.wheel)
+        credential = sign_worker_credential(context.settings.secrets, plan.worker_id)
+        self._network = WorkerNetwork(context, credential, plan.rtt_seconds)
+        self.record = WorkerRecord(
+            worker_id=plan.worker_id,
+            class_name=plan.worker_class.name,
+            slot_count=plan.worker_class.slots,
+            rtt_seconds=plan.rtt_seconds,
+        )
+        self._recorder = WorkerRecorder(context, self.record, self._network)
+        routers = context.settings.cluster.routers
+        self._start_agent([routers[get_position_index(plan.position, len(routers))].worker_url])
+
+    @property
+    def is_connected(self) -> bool:
+        return self._agent.is_connected
+
+    def schedule_faults(self) -> None:
+        timers, start_time = self._context.timers, self._context.start_time
+        for event in self._plan.fault_events:
+            timers.call_at(start_time + event.start_time, partial(self._start_fault, event))
+            if event.mode == "notice":
+                assert isinstance(event.fault, WorkerDrop) and event.fault.notice_s is not None
+                timers.call_at(start_time + event.start_time + event.fault.notice_s, partial(self._leave, "close"))
+            timers.call_at(start_time + event.end_time, partial(self._end_fault, event))
+
+    def close(self) -> None:
+        """Record the remaining jobs."""
+        self._agent.close()
+
+    def _start_agent(self, router_urls: list[str]) -> None:
+        context, plan = self._context, self._plan
+        profile = GeneratorProfile(
+            model=SIMULATED_MODEL.name,
+            model_fingerprint=SIMULATED_MODEL.fingerprint,
+            slot_count=plan.worker_class.slots,
+            prefill_tokens_per_second=plan.worker_class.prefill_tokens_per_s * plan.speed_factor,
+            decode_tokens_per_second=plan.worker_class.decode_tokens_per_s * plan.speed_factor,
+            prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
+        )
+        self._generator = SimulatedGenerator(
+            profile,
+            clock=time,
+            timers=self._timers,
+            random=context.random,
+            get_answer_length=lambda request: request.seed or 1,
+            record_job=self._recorder.record_job,
+        )
+        self._agent = _RecordedAgent(
+            self._generator,
+            router_urls=router_urls,
+            dialer=self._network,
+            clock=time,
+            timers=self._timers,
+            random=context.random,
+            observer=self._recorder,
+        )
+        self._agent.recorder = self._recorder
+        self._agent.declared_speed_factor = plan.worker_class.declared_speed_factor
+        self._agent.start()
+
+    def _leave(self, close_mode: CloseMode) -> None:
+        self._network.close_mode, self._recorder.is_losing_jobs = close_mode, True
+        self._agent.close()
+        self._network.close_mode, self._recorder.is_losing_jobs = "close", False
+        self._recorder.end_session()
+
+    def _start_fault(self, event: WorkerFaultEvent) -> None:
+        context, fault = self._context, event.fault
+        context.history.write_global_record(
+            FaultRecord(
+                fault.name, fault.kind, event.mode or "", [self.record.worker_id], context.get_time(), event.end_time
+            )
+        )
+        if isinstance(fault, WorkerPause):
+            self._timers.hold()
+            self._network.start_sleep()
+        elif isinstance(fault, WorkerOutage):
+            self._network.start_outage()
+        elif isinstance(fault, WorkerSlowdown):
+            self._generator.slowdown_factor = fault.factor
+        elif event.mode == "hang":
+            self._generator.suspend()
+            self._recorder.record_hang(self._agent.jobs.values())
+        elif event.mode == "notice":
+            self._agent.give_notice()
+        elif event.mode is not None:
+            self._leave(event.mode)
+
+    def _end_fault(self, event: WorkerFaultEvent) -> None:
+        if isinstance(event.fault, WorkerPause):
+            self._agent.ignore_stops()
+            self._network.end_sleep()
+            self._timers.release()
+        elif isinstance(event.fault, WorkerOutage):
+            self._network.end_outage()
+        elif isinstance(event.fault, WorkerSlowdown):
+            self._generator.slowdown_factor = 1.0
+        else:
+            if event.mode == "hang":
+                self._leave("reset")
+            self._start_agent([router.worker_url for router in self._context.settings.cluster.routers])

@@ -1,0 +1,122 @@
+"""Records what one worker's agent receives and sends."""
+
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import numpy as np
+
+from nobleflow.bench.history import (
+    ArrivalTimes,
+    AssignRecord,
+    ClaimRecord,
+    JobRecord,
+    WorkerRecord,
+    WorkerSession,
+    compute_fingerprints,
+    compute_prompt_digest,
+)
+from nobleflow.bench.load.context import LoadContext
+from nobleflow.bench.load.worker_network import WorkerNetwork
+from nobleflow.bench.settings import BenchError
+from nobleflow.protocol.worker import Assign, Prepare, Stop, Welcome
+from nobleflow.worker.interface import ClaimStatus, WorkerObserver
+from nobleflow.worker.job import Job
+from nobleflow.worker.simulated import SimulatedJob
+
+
+class WorkerRecorder(WorkerObserver):
+    def __init__(self, context: LoadContext, record: WorkerRecord, network: WorkerNetwork) -> None:
+        self.record = record
+        self.is_losing_jobs = False
+        self._context = context
+        self._network = network
+        self._job_records: dict[str, JobRecord] = {}
+        self._frame_delays: dict[Job, list[float]] = {}
+        """For sampled jobs: the injected delay of the frame that first carried each token."""
+
+    def record_prepare(self, frame: Prepare, job: Job | None, refusal: str) -> None:
+        """`job` is None if the agent refused, for the reason `refusal`."""
+        now = self._context.get_time()
+        record = JobRecord(
+            receipt=frame.receipt,
+            worker_id=self.record.worker_id,
+            prepared_at=now,
+            prompt_digest=0,
+            max_tokens=frame.max_tokens,
+        )
+        if job is None:
+            record.refusal = refusal
+            self._context.history.write_stream_record(record)
+            return
+        record.accepted_at, record.prompt_digest = now, compute_prompt_digest(job.request.prompt_token_ids or ())
+        self._job_records[job.receipt] = record
+        if self._context.is_sampled(job.receipt):
+            self._frame_delays[job] = []
+            self._network.observe_frame = self._observe_frame
+
+    def record_assign(self, frame: Assign) -> None:
+        if record := self._job_records.get(frame.receipt):
+            self._context.counts["handoffs"] += frame.epoch > 1 and not record.assigns
+            record.assigns.append(AssignRecord(self._context.get_time(), frame.epoch, frame.next_offset))
+
+    def record_stop(self, frame: Stop) -> None:
+        if (record := self._job_records.get(frame.receipt)) and record.stopped_at is None:
+            record.stopped_at = self._context.get_time()
+
+    def record_hang(self, jobs: Iterable[Job]) -> None:
+        for job in jobs:
+            if job.finish_reason is None:
+                self._job_records[job.receipt].lost_at = self._context.get_time()
+
+    def record_job(self, state: SimulatedJob) -> None:
+        job, context = state.job, self._context
+        record = self._job_records.pop(job.receipt)
+        record.prefix = compute_fingerprints(job.prefix_token_ids)
+        record.output = compute_fingerprints(job.token_ids[: job.sent_count])
+        record.generated_token_count = len(job.token_ids)
+        record.prefill_seconds, record.decode_seconds = state.prefill_seconds, state.decode_seconds
+        if job.finish_reason is not None:
+            record.finish_reason = job.finish_reason
+            record.finished_at = state.emit_times[-1] - context.start_time if job.token_ids else context.get_time()
+        if record.stopped_at is None and record.lost_at is None:
+            if self.is_losing_jobs:
+                record.lost_at = context.get_time()
+            else:
+                record.removed_at = context.get_time()
+        if (delays := self._frame_delays.pop(job, None)) is not None:
+            offsets = np.arange(len(delays), dtype="<u4") + len(job.prefix_token_ids)
+            times = np.add(state.emit_times[: len(delays)], delays) - context.start_time
+            record.emit_times = ArrivalTimes(offsets.tobytes(), times.tobytes())
+            if not self._frame_delays:
+                self._network.observe_frame = None
+        context.history.write_stream_record(record)
+
+    def end_session(self) -> None:
+        if self.record.sessions and self.record.sessions[-1].closed_at is None:
+            self.record.sessions[-1].closed_at = self._get_session_time()
+
+    def handle_connected(self, url: str, welcome: Welcome) -> None:
+        self.end_session()
+        self.record.sessions.append(WorkerSession(welcome.router_id, self._get_session_time()))
+
+    def handle_rejected(self, message: str) -> None:
+        raise BenchError(f"a router rejected worker_id={self.record.worker_id} permanently: {message}")
+
+    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
+        claim = ClaimRecord(receipt, self.record.worker_id, epoch, self._context.get_time(), status, amount)
+        self._context.history.write_stream_record(claim)
+
+    def _get_session_time(self) -> float:
+        """Workers connect before time 0 is chosen, which is recorded as 0."""
+        return self._context.get_time() if self._context.start_time else 0.0
+
+    def _observe_frame(self) -> Callable[[], None]:
+        sent_counts = [(delays, job.sent_count) for job, delays in self._frame_delays.items()]
+        return partial(_record_frame_delay, sent_counts, time.monotonic())
+
+
+def _record_frame_delay(sent_counts: list[tuple[list[float], int]], sent_at: float) -> None:
+    delay_seconds = time.monotonic() - sent_at
+    for delays, sent_count in sent_counts:
+        delays += [delay_seconds] * (sent_count - len(delays))

@@ -1,0 +1,59 @@
+"""A whole run: on a local cluster, or as one host of a cluster that spans machines."""
+
+from pathlib import Path
+from typing import Any
+
+from nobleflow.bench.checker import check_history
+from nobleflow.bench.cluster import ClusterConfig, LocalCluster
+from nobleflow.bench.host import HostOptions, run_host
+from nobleflow.bench.node_faults import HostedNodes
+from nobleflow.bench.progress import print_status
+from nobleflow.bench.report.figures import Report, build_report
+from nobleflow.bench.report.files import write_report_files
+from nobleflow.bench.report.measurements import load_measurements
+from nobleflow.bench.server_monitor import MonitoredNode
+from nobleflow.bench.settings import RunSettings, read_cluster_description
+from nobleflow.bench.workload import Workload
+
+RESUME_WINDOW_SECONDS = 300.0
+
+
+async def run_on_local_cluster(
+    workload_name: str, workload: Workload, scale: float, config: ClusterConfig, options: HostOptions
+) -> None:
+    print_status(f"starting {config.router_count} routers and the {config.ledger} ledger in {config.directory}")
+    async with LocalCluster(config) as cluster:
+        settings = RunSettings(
+            workload_name=workload_name,
+            workload=workload,
+            scale=scale,
+            cluster=read_cluster_description(cluster.cluster_file),
+            secrets=cluster.secrets,
+        )
+        servers = (*cluster.routers, *cluster.ledger_nodes)
+        nodes = [MonitoredNode(node, node.kind, node.data_directory) for node in servers]
+        await run_host(settings, options, cluster, nodes)
+
+
+async def run_as_host(settings: RunSettings, options: HostOptions, node_ids: list[str], log_directory: Path) -> None:
+    async with HostedNodes(settings.cluster, node_ids, log_directory) as nodes:
+        await run_host(settings, options, nodes, nodes.monitored_nodes)
+
+
+def evaluate_history(
+    directory: Path, workload: Workload, parameters: dict[str, Any], report_paths: list[Path]
+) -> Report:
+    print_status("checking the history")
+    resume_window = parameters.get("router_options", {}).get("resume_window_seconds", RESUME_WINDOW_SECONDS)
+    result = check_history(directory, resume_window_seconds=float(resume_window))
+    measurements = load_measurements(directory)
+    report = build_report(
+        measurements,
+        parameters=parameters,
+        fault_names=[fault.name for fault in workload.faults],
+        violations=result.violations,
+        violation_count=result.violation_count,
+    )
+    for path in report_paths:
+        write_report_files(report, measurements, path)
+    return report

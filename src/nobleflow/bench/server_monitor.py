@@ -1,0 +1,85 @@
+"""Samples the CPU time, memory and disk use of the server nodes on this host."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+from nobleflow.bench.cluster import Node
+from nobleflow.bench.cluster.process_tree import list_processes
+from nobleflow.bench.history import HistoryWriter, ServerSample
+
+SAMPLE_INTERVAL_SECONDS = 0.5
+SCAN_INTERVAL_SAMPLES = 8
+"""Listing processes and files is slow, so it is done once in this many samples."""
+
+
+class MonitoredNode(NamedTuple):
+    node: Node
+    role: str
+    data_directory: Path | None
+
+
+class ServerMonitor:
+    """A process that exits keeps the CPU time of its last sample."""
+
+    def __init__(self, nodes: Sequence[MonitoredNode], host_index: int, history: HistoryWriter) -> None:
+        self._nodes = nodes
+        self._host_index = host_index
+        self._history = history
+        self._roles: dict[psutil.Process, str] = {}
+        self._cpu_seconds: dict[psutil.Process, float] = {}
+        self._disk_bytes: dict[str, int] = {}
+
+    async def run(self, start_time: float) -> None:
+        for sample_index in itertools.count():
+            if sample_index % SCAN_INTERVAL_SAMPLES == 0:
+                await asyncio.to_thread(self._scan_nodes)
+            await asyncio.sleep(start_time + sample_index * SAMPLE_INTERVAL_SECONDS - time.monotonic())
+            self._history.write_global_record(self._take_sample(time.monotonic() - start_time))
+
+    def _take_sample(self, now: float) -> ServerSample:
+        sample = ServerSample(self._host_index, now, {}, {}, self._disk_bytes)
+        for process, role in self._roles.items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.is_running():
+                    times = process.cpu_times()
+                    self._cpu_seconds[process] = times.user + times.system
+                    sample.max_rss_bytes[role] = max(sample.max_rss_bytes.get(role, 0), process.memory_info().rss)
+            sample.cpu_seconds[role] = sample.cpu_seconds.get(role, 0) + self._cpu_seconds.get(process, 0)
+        return sample
+
+    def _scan_nodes(self) -> None:
+        disk_bytes: Counter[str] = Counter()
+        for node, role, data_directory in self._nodes:
+            for process in list_processes(node.pid):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    self._roles[process] = _get_process_role(process, role)
+            if data_directory is not None:
+                disk_bytes[role] += _measure_disk_bytes(data_directory)
+        self._disk_bytes = disk_bytes
+
+
+def _get_process_role(process: psutil.Process, node_role: str) -> str:
+    name = process.name()
+    if name == "postgres":
+        return "database"
+    if name == "etcd" or any(Path(word).name == "patroni" for word in process.cmdline()[:4]):
+        return "failover"
+    return node_role
+
+
+def _measure_disk_bytes(directory: Path) -> int:
+    block_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(OSError):
+                block_count += os.lstat(os.path.join(parent, name)).st_blocks
+    return block_count * 512

@@ -1,0 +1,244 @@
+"""`nobleflow bench`, `bench-host` and `bench-pool`. Imports of numpy and matplotlib are deferred for `--help`."""
+
+import contextlib
+import math
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from nobleflow.bench.cluster import ClusterConfig, ClusterError, LedgerKind
+from nobleflow.bench.settings import BenchError, RunSettings, read_cluster_description
+from nobleflow.bench.workload import Workload, WorkloadError, override_workload, read_workload
+from nobleflow.cli.common import CommandError, ExitCode, JsonOption, print_table
+from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
+from nobleflow.network.addresses import parse_address
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.event_loop import run_event_loop
+from nobleflow.network.secrets_file import read_secrets
+
+app = typer.Typer()
+
+WorkloadArgument = Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See workloads/README.md.")]
+ScaleOption = Annotated[float, typer.Option(help="Multiplies the request rate, the fleet, the wallets and the faults.")]
+ReportOption = Annotated[
+    Path | None, typer.Option(help="Write the JSON report here, with a .png and a .npz beside it.")
+]
+HistoryOption = Annotated[Path | None, typer.Option(help="Keep the history, logs and report in this new directory.")]
+SeedOption = Annotated[int | None, typer.Option(help="Replaces the workload's seed.")]
+DurationOption = Annotated[float | None, typer.Option(help="Replaces duration_s. Later faults are left out.")]
+WarmupOption = Annotated[float | None, typer.Option(help="Replaces warmup_s.")]
+LoadProcessesOption = Annotated[
+    int | None, typer.Option(min=1, max=256, help="Load processes on this host. Default: one for each 500 workers.")
+]
+
+
+@dataclass(frozen=True)
+class _Run:
+    workload: Workload
+    parameters: dict[str, Any]
+    """Recorded in the report."""
+    history_directory: Path
+    log_directory: Path
+    temporary_directory: Path
+    report_paths: list[Path]
+
+
+@app.command("bench")
+def run_bench(
+    workload_file: WorkloadArgument,
+    scale: ScaleOption = 0.01,
+    routers: Annotated[int, typer.Option(help="Number of routers.")] = 3,
+    processes_per_router: Annotated[int, typer.Option(help="Processes of each router.")] = 1,
+    ledger: Annotated[LedgerKind, typer.Option(help="One SQLite node, or three PostgreSQL nodes.")] = "sqlite",
+    report: ReportOption = None,
+    history: HistoryOption = None,
+    seed: SeedOption = None,
+    duration: DurationOption = None,
+    warmup: WarmupOption = None,
+    load_processes: LoadProcessesOption = None,
+    router_option: Annotated[
+        list[str] | None, typer.Option(metavar="KEY=VALUE", help="Replaces a router default. Repeatable.")
+    ] = None,
+) -> None:
+    """Run a workload and its faults on a new local cluster, check the history and report the figures."""
+    from nobleflow.bench.host import HostOptions
+    from nobleflow.bench.node_faults import needs_disk_faults, needs_network_faults
+    from nobleflow.bench.run import run_on_local_cluster
+
+    router_options = dict(map(_parse_router_option, router_option or ()))
+    with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
+        faults = [fault for fault in run.workload.faults if fault.start_s < run.workload.duration_s]
+        config = ClusterConfig(
+            directory=run.temporary_directory / "cluster",
+            router_count=routers,
+            processes_per_router=processes_per_router,
+            ledger=ledger,
+            router_options=router_options,
+            network_faults=any(map(needs_network_faults, faults)),
+            disk_faults=any(map(needs_disk_faults, faults)),
+        )
+        options = HostOptions(history_directory=run.history_directory, process_count=load_processes)
+        try:
+            run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, config, options))
+        finally:
+            for log_file in config.directory.glob("logs/*.log"):
+                shutil.move(log_file, run.log_directory)
+        shutil.rmtree(config.directory)
+        _report_run(
+            run,
+            routers=routers,
+            processes_per_router=processes_per_router,
+            ledger=ledger,
+            router_options=router_options,
+        )
+
+
+@app.command("bench-host")
+def run_bench_host(
+    workload_file: WorkloadArgument,
+    cluster_file: Annotated[Path, typer.Option(help="The cluster's description, in the format of cluster.json.")],
+    scale: ScaleOption = 0.01,
+    host_index: Annotated[int, typer.Option(min=0, help="Host 0 coordinates, checks and reports.")] = 0,
+    host_count: Annotated[int, typer.Option(min=1, help="Number of hosts that run this command.")] = 1,
+    load_host_count: Annotated[int | None, typer.Option(min=1, help="Only the first N hosts generate load.")] = None,
+    coordinator: Annotated[str, typer.Option(help="host:port on which host 0 listens.")] = "127.0.0.1:8390",
+    run_node: Annotated[
+        list[str] | None, typer.Option(metavar="ID", help="Start, measure and fail this node here. Repeatable.")
+    ] = None,
+    start_time: Annotated[float | None, typer.Option(help="Unix time of time 0. Default: when all are ready.")] = None,
+    print_faults: Annotated[bool, typer.Option("--print-faults", help="Print the node faults and exit.")] = False,
+    report: ReportOption = None,
+    history: HistoryOption = None,
+    seed: SeedOption = None,
+    duration: DurationOption = None,
+    warmup: WarmupOption = None,
+    load_processes: LoadProcessesOption = None,
+) -> None:
+    """Run one host's share of a workload against a cluster on any machines. See docs/benchmarking.md."""
+    from nobleflow.bench.host import HostOptions
+    from nobleflow.bench.run import run_as_host
+
+    load_host_count = load_host_count or host_count
+    if host_index >= host_count or load_host_count > host_count:
+        raise ConfigError(f"{host_index=} must be less than {host_count=}, and {load_host_count=} must not exceed it")
+    cluster = read_cluster_description(cluster_file)
+    with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
+        settings = RunSettings(
+            workload_name=workload_file.stem,
+            workload=run.workload,
+            scale=scale,
+            cluster=cluster,
+            secrets=read_secrets(Path(cluster.secrets_file)),
+        )
+        if print_faults:
+            _print_node_faults(settings)
+            return
+        options = HostOptions(
+            history_directory=run.history_directory,
+            process_count=load_processes,
+            host_index=host_index,
+            host_count=host_count,
+            load_host_count=load_host_count,
+            coordinator_address=parse_address(coordinator),
+            start_unix_time=start_time,
+        )
+        run_event_loop(run_as_host(settings, options, run_node or [], run.log_directory))
+        if host_index == 0:
+            _report_run(run, routers=len(cluster.routers), hosts=host_count, load_hosts=load_host_count)
+
+
+@app.command("bench-pool")
+def print_pooled_stalls(
+    runs: Annotated[list[Path], typer.Argument(help="Report files or history directories.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Print the stall percentiles over all streams of several runs."""
+    from nobleflow.bench.report.figures import encode_json
+    from nobleflow.bench.report.files import pool_stalls
+    from nobleflow.bench.report.summary import format_percentile_table
+
+    stalls = pool_stalls(runs)
+    print(encode_json({"stall_seconds": stalls}).decode() if as_json else "\n".join(format_percentile_table(stalls)))
+
+
+@contextlib.contextmanager
+def _open_run(
+    workload_file: Path,
+    scale: float,
+    seed: int | None,
+    duration: float | None,
+    warmup: float | None,
+    report: Path | None,
+    history: Path | None,
+) -> Iterator[_Run]:
+    """Validate the arguments before anything starts, and turn the failures of a run into command errors."""
+    from nobleflow.bench.report.files import HISTORY_REPORT_NAME
+
+    if not 0 < scale < math.inf:
+        raise ConfigError(f"{scale=} must be a positive number")
+    if history is not None and history.exists() and (not history.is_dir() or any(history.iterdir())):
+        raise ConfigError(f"history={str(history)!r} must be a new or empty directory")
+    if report is not None and (report.is_dir() or report.suffix in (".png", ".npz")):
+        raise ConfigError(f"report={str(report)!r} must name a JSON file")
+    try:
+        workload = read_workload(workload_file)
+        workload = override_workload(workload, seed=seed, duration_seconds=duration, warmup_seconds=warmup)
+        overrides = {"seed": seed, "duration_s": duration, "warmup_s": warmup}
+        parameters = {
+            "workload": workload_file.stem,
+            "scale": scale,
+            **{name: getattr(workload, name) for name in overrides},
+            "overridden": [name for name, value in overrides.items() if value is not None],
+            "cpu_count": os.cpu_count(),
+        }
+        with tempfile.TemporaryDirectory(prefix="nobleflow-bench-") as temporary_name:
+            # PostgreSQL runs as another user when the command runs as root.
+            os.chmod(temporary_name, 0o711)
+            history_directory = history or Path(temporary_name) / "history"
+            report_paths = [path for path in (report, history and history / HISTORY_REPORT_NAME) if path]
+            log_directory = history_directory / "logs"
+            for directory in (log_directory, *(path.parent for path in report_paths)):
+                directory.mkdir(parents=True, exist_ok=True)
+            yield _Run(workload, parameters, history_directory, log_directory, Path(temporary_name), report_paths)
+    except WorkloadError as error:
+        raise ConfigError(str(error)) from error
+    except (BenchError, ClusterError, LedgerError, LedgerUnavailableError, OSError) as error:
+        raise CommandError(str(error)) from error
+
+
+def _report_run(run: _Run, **parameters: object) -> None:
+    from nobleflow.bench.report.summary import format_summary
+    from nobleflow.bench.run import evaluate_history
+
+    report = evaluate_history(run.history_directory, run.workload, run.parameters | parameters, run.report_paths)
+    print(format_summary(report))
+    if report.violation_count or not report.valid:
+        raise typer.Exit(ExitCode.FAILURE)
+
+
+def _print_node_faults(settings: RunSettings) -> None:
+    from nobleflow.bench.node_faults import build_fault_record
+    from nobleflow.bench.schedule import draw_node_faults
+
+    faults = map(build_fault_record, draw_node_faults(settings.workload, settings.router_ids, settings.ledger_ids))
+    print_table(
+        ["start", "end", "name", "kind", "variant", "nodes"],
+        [
+            (f"{f.started_at:.1f}", f"{f.ended_at:.1f}", f.name, f.kind, f.variant or None, ",".join(f.target_ids))
+            for f in faults
+        ],
+    )
+
+
+def _parse_router_option(text: str) -> tuple[str, object]:
+    key, separator, value = text.partition("=")
+    if not key or not separator:
+        raise ConfigError(f"router_option={text!r} must have the form KEY=VALUE")
+    key = key.replace("-", "_")
+    return {"true": (key, True), "false": (f"no_{key}", True)}.get(value.lower(), (key, value))
