@@ -204,8 +204,8 @@ class Replica:
             self.context.observer.apply_entry(self.segment_id, entry.payload)
         elif entry.kind is EntryKind.CLOSE:
             self.close_position = LogPosition(entry.term, self.applied_index)
-        elif self.leadership is not None and self.applied_index == self.leadership.first_index:
-            self.leadership.is_announced = True
+        elif (leadership := self.leadership) and not leadership.is_announced and entry.term == self.log.term:
+            leadership.is_announced = True
             self.context.observer.start_leading(self.segment_id)
 
     def _receive_append(self, sender: ProcessId, message: Append) -> None:
