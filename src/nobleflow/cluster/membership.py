@@ -116,9 +116,6 @@ class Membership:
     def publish_load(self, load: ProcessLoad) -> None:
         self._own.encoded_load = _encode_load(load)
 
-    def get_own_load(self) -> ProcessLoad:
-        return self._own.load
-
     def get_own_record(self) -> MemberRecord:
         now = self._clock.monotonic()
         self._renew_heartbeat(now)

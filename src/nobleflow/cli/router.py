@@ -1,0 +1,74 @@
+"""`nobleflow router`, and the commands for its configuration file."""
+
+import inspect
+import os
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from nobleflow.cli.common import JsonOption, print_record
+from nobleflow.router.config_sources import (
+    CONFIG_FILE_VARIABLE,
+    Setting,
+    build_sample_config,
+    format_toml_value,
+    list_settings,
+    load_config,
+)
+from nobleflow.router.security import load_security
+from nobleflow.router.startup import run_router
+
+app = typer.Typer()
+config_app = typer.Typer(no_args_is_help=True, help="Print or validate a router's configuration file.")
+
+
+def start_router(config: Path | None, **options: list[str] | str | bool | None) -> None:
+    """Run a router: a supervisor and one process per core. SIGTERM drains it, and a second signal ends it at once.
+
+    A flag overrides its NOBLEFLOW_* variable, which overrides the key in --config.
+    """
+    flags = {
+        name: value if isinstance(value, list) else [str(value)] for name, value in options.items() if value is not None
+    }
+    raise typer.Exit(run_router(load_config(config, os.environ, flags)))
+
+
+def _build_annotation(setting: Setting) -> Any:
+    flag = setting.name.replace("_", "-")
+    has_default = setting.default not in (msgspec.NODEFAULT, "", (), None)
+    option = {"help": setting.description, "show_default": has_default and format_toml_value(setting.default)}
+    if isinstance(setting.type, msgspec.inspect.BoolType):
+        return Annotated[bool | None, typer.Option(f"--{flag}/--no-{flag}", **option)]  # type: ignore[call-overload]
+    value_type = list[str] | None if setting.is_list else str | None
+    return Annotated[value_type, typer.Option(f"--{flag}", metavar="VALUE", **option)]  # type: ignore[call-overload]
+
+
+# Typer reads the options from the signature, which is therefore generated from the fields of RouterConfig.
+start_router.__annotations__ = {
+    "config": Annotated[Path | None, typer.Option(envvar=CONFIG_FILE_VARIABLE, help="A TOML file of settings.")],
+    **{setting.name: _build_annotation(setting) for setting in list_settings()},
+}
+start_router.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
+    [inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None) for name in start_router.__annotations__]
+)
+app.command("router")(start_router)
+app.add_typer(config_app, name="config")
+
+
+@config_app.command("sample")
+def print_sample_config() -> None:
+    """Print a file with every setting, its description and its default."""
+    print(build_sample_config(), end="")
+
+
+@config_app.command("validate")
+def validate_config(config_file: Path, as_json: JsonOption = False) -> None:
+    """Check a file, the environment, and the secrets and certificates that they name. Print the effective settings."""
+    config = load_config(config_file, os.environ, {})
+    load_security(config)
+    settings = msgspec.structs.asdict(config)
+    print_record(
+        settings if as_json else {name: format_toml_value(settings[name]) for name in settings}, as_json=as_json
+    )

@@ -1,0 +1,143 @@
+"""The operator's routes. Whichever process answers asks the others, so the answer covers the router or the cluster."""
+
+from aiohttp import web
+
+from nobleflow.api.authentication import authorize_admin
+from nobleflow.api.context import ApiContext
+from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
+from nobleflow.api.responses import build_json_response
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import (
+    SEGMENT_ID_BYTES,
+    SegmentId,
+    build_process_id,
+    get_segment_members,
+    parse_receipt,
+)
+from nobleflow.protocol.ledger import ReleaseSegment
+from nobleflow.router.cluster_status import build_cluster_status
+from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
+from nobleflow.router.peer_calls import (
+    ForceCloseSegment,
+    GetStatus,
+    InspectSegment,
+    PeerCaller,
+    SegmentCopy,
+    StartDrain,
+)
+from nobleflow.router.process_status import PROCESSES_CHECK, ProcessStatus
+
+
+class AdminApi:
+    def __init__(self, context: ApiContext, caller: PeerCaller, process_count: int) -> None:
+        self._context = context
+        self._caller = caller
+        self._local_ids = [build_process_id(context.process.router_id, index) for index in range(process_count)]
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/healthz", self._check_health),
+            web.get("/readyz", self._check_readiness),
+            web.get("/metrics", self._export_metrics),
+            web.get("/admin/status", self._get_cluster_status),
+            web.post("/admin/routers/{router_id}/drain", self._drain_router),
+            web.get("/admin/segments/{segment}", self._inspect_segment),
+            web.post("/admin/segments/{segment}/force-close", self._force_close_segment),
+        ]
+
+    async def _check_health(self, request: web.Request) -> web.Response:
+        statuses = await self._collect_statuses(self._local_ids)
+        return _build_check_response([PROCESSES_CHECK] if None in statuses else [])
+
+    async def _check_readiness(self, request: web.Request) -> web.Response:
+        statuses = await self._collect_statuses(self._local_ids)
+        checks = {check for status in statuses for check in (status.failed_checks if status else [PROCESSES_CHECK])}
+        return _build_check_response(sorted(checks))
+
+    async def _export_metrics(self, request: web.Request) -> web.Response:
+        body = format_metrics(await self._collect_statuses(self._local_ids))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
+
+    async def _get_cluster_status(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        alive_ids = [info.process_id for info in self._list_processes(only_alive=True)]
+        statuses = dict(zip(alive_ids, await self._collect_statuses(alive_ids), strict=True))
+        processes = [(info, statuses.get(info.process_id)) for info in self._list_processes(only_alive=False)]
+        return build_json_response(build_cluster_status(self._context.process.router_id, processes))
+
+    async def _drain_router(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        router_id = request.match_info["router_id"]
+        process_ids = [info.process_id for info in self._list_processes(only_alive=True) if info.router_id == router_id]
+        if not process_ids:
+            raise RequestError("not_found", f"{router_id=} is not a live router")
+        if await self._caller.call_processes([min(process_ids)], StartDrain()) == [None]:
+            raise RequestError("unavailable", f"{router_id=} did not answer")
+        return build_json_response(DrainResult(router_id, "draining"), status=202)
+
+    async def _inspect_segment(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        segment_id = _parse_segment_id(request.match_info["segment"])
+        router_ids = {info.process_id: info.router_id for info in self._list_processes(only_alive=False)}
+        members = [
+            SegmentMember(
+                router_id=router_ids.get(process_id),
+                phase=copy.phase if copy else "unreachable",
+                is_leader=bool(copy and copy.is_leader),
+                has_log=bool(copy and copy.log_position),
+            )
+            for process_id, copy in (await self._collect_copies(segment_id)).items()
+        ]
+        return build_json_response(SegmentReport(segment_id.hex(), members))
+
+    async def _force_close_segment(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        segment_id = _parse_segment_id(request.match_info["segment"])
+        copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
+        if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
+            return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
+        has_quorum = len(copies) == 3 or sum(copy.phase == "active" for copy in copies.values()) >= 2
+        if has_quorum or any(copy.is_leader for copy in copies.values()):
+            raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
+        positions = {member_id: copy.log_position for member_id, copy in copies.items() if copy.log_position}
+        if positions:
+            best_id = max(positions, key=positions.__getitem__)
+            if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:
+                raise RequestError("unavailable", "the member with the best copy did not answer")
+            return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
+        try:
+            released = await self._context.ledger.execute(ReleaseSegment(segment_id))
+        except LedgerUnavailableError as error:
+            raise RequestError("unavailable", str(error)) from error
+        return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
+
+    def _list_processes(self, *, only_alive: bool) -> list[ProcessInfo]:
+        peers = self._context.membership.list_peers()
+        return [self._context.process, *(peer.info for peer in peers if peer.is_alive or not only_alive)]
+
+    async def _collect_statuses(self, process_ids: list[int]) -> list[ProcessStatus | None]:
+        answers = await self._caller.call_processes(process_ids, GetStatus())
+        return [answer if isinstance(answer, ProcessStatus) else None for answer in answers]
+
+    async def _collect_copies(self, segment_id: SegmentId) -> dict[int, SegmentCopy | None]:
+        member_ids = get_segment_members(segment_id)
+        answers = await self._caller.call_processes(member_ids, InspectSegment(segment_id))
+        return {
+            member_id: answer if isinstance(answer, SegmentCopy) else None
+            for member_id, answer in zip(member_ids, answers, strict=True)
+        }
+
+
+def _build_check_response(failed_checks: list[str]) -> web.Response:
+    document = {"status": "failed" if failed_checks else "ok", "failed_checks": failed_checks}
+    return build_json_response(document, status=503 if failed_checks else 200)
+
+
+def _parse_segment_id(text: str) -> SegmentId:
+    try:
+        return bytes.fromhex(text) if len(text) == 2 * SEGMENT_ID_BYTES and text.isalnum() else parse_receipt(text)[0]
+    except ValueError:
+        message = f"segment={text[:80]!r} must be a receipt or {2 * SEGMENT_ID_BYTES} hexadecimal digits"
+        raise RequestError("invalid", message) from None

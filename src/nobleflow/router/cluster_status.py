@@ -1,0 +1,74 @@
+"""Sums the statuses of all processes into the document of /admin/status."""
+
+import itertools
+from collections.abc import Sequence
+
+from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
+from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
+
+ProcessReport = tuple[ProcessInfo, ProcessStatus | None]
+"""The status is None for a process that is dead or did not answer."""
+
+
+def build_cluster_status(answering_router_id: str, reports: Sequence[ProcessReport]) -> ClusterStatus:
+    ordered_reports = sorted(reports, key=lambda report: (report[0].router_id, report[0].process_id))
+    routers = [
+        _build_router_status(list(router_reports))
+        for _, router_reports in itertools.groupby(ordered_reports, key=lambda report: report[0].router_id)
+    ]
+    statuses = [status for _, status in reports if status]
+    totals = ClusterTotals(
+        worker_count=sum(router.worker_count for router in routers),
+        free_slot_count=sum(router.free_slot_count for router in routers),
+        stream_count=sum(router.stream_count for router in routers),
+        delivered_token_count=sum(status.streams.delivered_token_count for status in statuses),
+        handoff_count=sum(sum(status.streams.handoff_counts.values()) for status in statuses),
+        pending_settlement_count=sum(status.streams.pending_settlement_count for status in statuses),
+        ledger_outage_seconds=round(max(status.runtime.ledger_outage_seconds for status in statuses), 3),
+    )
+    counts = [sum(column) for column in zip(*(status.streams.stall.bucket_counts for status in statuses), strict=True)]
+    stalls = Percentiles(sum(counts), estimate_quantile(counts, 0.5), estimate_quantile(counts, 0.99))
+    return ClusterStatus(answering_router_id, routers, totals, stalls)
+
+
+def estimate_quantile(bucket_counts: Sequence[int], quantile: float) -> float | None:
+    """Interpolate as Prometheus does: linearly within a bucket, and never beyond the last bound."""
+    rank = quantile * sum(bucket_counts)
+    if rank == 0:
+        return None
+    for (lower, upper), count in zip(itertools.pairwise((0, *STALL_BUCKET_SECONDS)), bucket_counts, strict=False):
+        if rank <= count:
+            return round(lower + (upper - lower) * rank / count, 3)
+        rank -= count
+    return STALL_BUCKET_SECONDS[-1]
+
+
+def _build_router_status(reports: list[ProcessReport]) -> RouterStatus:
+    info = reports[0][0]
+    statuses = [status for _, status in reports if status]
+    # A router that restarted with fewer processes leaves dead entries, so its own count takes precedence.
+    process_count = statuses[0].process_count if statuses else len(reports)
+    failed_checks = {check for status in statuses for check in status.failed_checks}
+    if len(statuses) < process_count:
+        failed_checks.add(PROCESSES_CHECK)
+    state: RouterState = "serving"
+    if not statuses:
+        state = "down"
+    elif failed_checks:
+        state = "draining" if DRAIN_CHECK in failed_checks else "unready"
+    pools = [pool for status in statuses for pool in status.load.pools.values()]
+    return RouterStatus(
+        router_id=info.router_id,
+        zone=info.zone,
+        url=info.client_url,
+        state=state,
+        process_count=process_count,
+        alive_process_count=len(statuses),
+        worker_count=sum(status.runtime.worker_connection_count for status in statuses),
+        free_slot_count=sum(pool.free_slot_count for pool in pools),
+        stream_count=sum(status.load.stream_count for status in statuses),
+        cpu_utilization=round(max((status.runtime.cpu_utilization for status in statuses), default=0.0), 3),
+        failed_checks=sorted(failed_checks),
+    )

@@ -1,0 +1,135 @@
+"""The settings of `nobleflow router`. Each field is a file key, a variable and a flag; its docstring is the help."""
+
+import os
+import socket
+from typing import Annotated, Literal
+
+from msgspec import Meta, field
+
+from nobleflow.network.addresses import format_address, parse_address
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.tls import require_tls_outside_loopback
+from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
+from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
+from nobleflow.router.core_config import CoreConfig
+
+Port = Annotated[int, Meta(ge=1, le=65535)]
+PositiveCount = Annotated[int, Meta(ge=1)]
+Duration = Annotated[float, Meta(gt=0, le=1e9)]
+
+
+def _get_host_name() -> str:
+    return socket.gethostname().partition(".")[0]
+
+
+def _count_cores() -> int:
+    return min(len(os.sched_getaffinity(0)), MAX_PROCESSES_PER_ROUTER)
+
+
+class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=True):
+    data_dir: str
+    """The directory of the journal, on a local disk. It is created if missing."""
+    secrets_file: str
+    """The file from `nobleflow secrets generate`, the same on every node. It is reloaded when it changes."""
+    ledger_addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
+    """host:port of each ledger service."""
+    router_id: str = field(default_factory=_get_host_name)
+    """A name that is unique in the cluster and stable across restarts. Default: the host name."""
+    zone: str = ""
+    """The failure domain. The copies of a stream are placed in different zones where possible."""
+    seeds: tuple[str, ...] = ()
+    """host:peer_port of some routers, through which this one joins. The list may include this router."""
+    processes: Annotated[int, Meta(ge=1, le=MAX_PROCESSES_PER_ROUTER)] = field(default_factory=_count_cores)
+    """The number of router processes. Default: one for each usable core."""
+    host: str = "127.0.0.1"
+    """The address on which all ports listen."""
+    advertise_host: str = ""
+    """The name or address at which other nodes reach this router. Default: host."""
+    port: Port = 8400
+    """The HTTP port of clients and operators."""
+    worker_port: Port = 8401
+    """The WebSocket port of workers."""
+    peer_port: Port = 8500
+    """The first peer port. Process i listens on peer_port + i."""
+    public_url: str = ""
+    """The URL at which clients reach this router. Default: built from advertise_host and port."""
+    public_worker_url: str = ""
+    """The URL at which workers reach this router. Default: built from advertise_host and worker_port."""
+    tls_cert_file: str = ""
+    """A PEM certificate chain for advertise_host. It turns on TLS for all ports."""
+    tls_key_file: str = ""
+    """The PEM private key of tls_cert_file."""
+    tls_ca_file: str = ""
+    """The PEM authorities against which peers and ledger services are verified."""
+    public_tls_cert_file: str = ""
+    """A different certificate chain for the client and worker ports. Default: tls_cert_file."""
+    public_tls_key_file: str = ""
+    """The PEM private key of public_tls_cert_file."""
+    allow_plaintext: bool = False
+    """Allow connections without TLS outside loopback."""
+    cors_origins: tuple[str, ...] = ()
+    """Origins whose pages may call the API, or *."""
+    max_request_bytes: PositiveCount = 2 << 20
+    """The largest request body."""
+    request_timeout_seconds: Duration = 10.0
+    """The time for a new connection to send its request head, and for any request to send its body."""
+    idle_timeout_seconds: Duration = 75.0
+    """The time for which a client connection is kept between requests."""
+    max_connections: PositiveCount = 20000
+    """The most client connections of one process."""
+    max_worker_connections: PositiveCount = 10000
+    """The most worker connections of one process."""
+    member_retention_seconds: Duration = 3600.0
+    """The silence after which a router is forgotten, provided that three others are alive."""
+    drain_delay_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    """How long a drain first only fails /readyz, so that a load balancer stops sending before requests are refused."""
+    drain_timeout_seconds: Duration = 30.0
+    """The time after which a draining router exits anyway."""
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+    """The lowest level that is logged: debug, info, warning or error."""
+
+    def __post_init__(self) -> None:
+        if not IDENTIFIER_PATTERN.fullmatch(self.router_id):
+            raise ConfigError(f"router_id={self.router_id!r} must match {IDENTIFIER_PATTERN.pattern}")
+        if self.get_advertise_host() in ("", "0.0.0.0", "::"):
+            raise ConfigError(f"host={self.host!r} is a wildcard, so advertise_host must name this machine")
+        if self.drain_delay_seconds >= self.drain_timeout_seconds:
+            raise ConfigError(
+                f"drain_delay_seconds={self.drain_delay_seconds} must be less than "
+                f"drain_timeout_seconds={self.drain_timeout_seconds}"
+            )
+        self._validate_ports()
+        self._validate_tls()
+
+    def get_advertise_host(self) -> str:
+        return self.advertise_host or self.host
+
+    def get_client_url(self) -> str:
+        return self.public_url.rstrip("/") or self._build_public_url("http", self.port)
+
+    def get_worker_url(self) -> str:
+        return self.public_worker_url or self._build_public_url("ws", self.worker_port)
+
+    def _build_public_url(self, scheme: str, port: int) -> str:
+        suffix = "s" if self.public_tls_cert_file or self.tls_cert_file else ""
+        return f"{scheme}{suffix}://{format_address(self.get_advertise_host(), port)}"
+
+    def _validate_ports(self) -> None:
+        ports = [self.port, self.worker_port, *range(self.peer_port, self.peer_port + self.processes)]
+        if len(set(ports)) < len(ports) or ports[-1] > 65535:
+            raise ConfigError(
+                f"port={self.port}, worker_port={self.worker_port} and the peer ports {self.peer_port} to {ports[-1]} "
+                f"(processes={self.processes}) must be distinct and at most 65535"
+            )
+        if self.public_url and not self.public_url.startswith(("http://", "https://")):
+            raise ConfigError(f"public_url={self.public_url!r} must start with http:// or https://")
+        if self.public_worker_url and not self.public_worker_url.startswith(("ws://", "wss://")):
+            raise ConfigError(f"public_worker_url={self.public_worker_url!r} must start with ws:// or wss://")
+
+    def _validate_tls(self) -> None:
+        if len({bool(self.tls_cert_file), bool(self.tls_key_file), bool(self.tls_ca_file)}) > 1:
+            raise ConfigError("tls_cert_file, tls_key_file and tls_ca_file must be set together")
+        if bool(self.public_tls_cert_file) != bool(self.public_tls_key_file):
+            raise ConfigError("public_tls_cert_file and public_tls_key_file must be set together")
+        for host in (self.host, *(parse_address(address)[0] for address in self.seeds + self.ledger_addresses)):
+            require_tls_outside_loopback(host, has_tls=bool(self.tls_ca_file), allow_plaintext=self.allow_plaintext)

@@ -1,0 +1,157 @@
+"""Drives the sans-I/O core and membership of one process with real timers and peer links."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.messages import MembershipMessage
+from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
+from nobleflow.journal.storage import Storage
+from nobleflow.network.files import replace_file
+from nobleflow.network.link import LinkOptions
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.router.config import RouterConfig
+from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
+from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
+from nobleflow.router.security import Security
+
+UTILIZATION_INTERVAL_SECONDS = 0.25
+
+
+class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
+    messages: list[PeerMessage]
+
+
+PeerFrame = CoreBatch | MembershipMessage | PeerCall | PeerReply
+
+encode_peer_frame = msgspec.msgpack.Encoder().encode
+decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
+
+logger = logging.getLogger(__name__)
+
+
+class Driver:
+    """Implements CoreHost, MembershipHost and PeerObserver."""
+
+    def __init__(
+        self,
+        *,
+        config: RouterConfig,
+        info: ProcessInfo,
+        security: Security,
+        members_file: Path,
+        storage: Storage,
+        ledger: LedgerPort,
+        answer_request: Callable[[Request], Answer],
+    ) -> None:
+        self.cpu_utilization = 0.0
+        self._loop = asyncio.get_running_loop()
+        self._members_file = members_file
+        self._member_writer = ThreadPoolExecutor(max_workers=1)
+        self._is_flush_scheduled = False
+        self._last_flush_time = 0.0
+        self._utilization_sample = (time.monotonic(), time.thread_time())
+        random = Random()
+        self.membership = Membership(
+            info=info,
+            seeds=config.seeds,
+            saved_members=_read_members(members_file),
+            retention_seconds=config.member_retention_seconds,
+            clock=time,
+            random=random,
+            host=self,
+        )
+        self.network = PeerNetwork(
+            process_id=info.process_id,
+            membership=self.membership,
+            observer=self,
+            server_options=LinkOptions(PEER_SERVICE, security.secrets, security.peer_server_context),
+            client_options=LinkOptions(PEER_SERVICE, security.secrets, security.link_client_context),
+        )
+        self.caller = PeerCaller(info.process_id, self._send_frame, answer_request)
+        self.core = RouterCore(
+            config=config,
+            info=info,
+            clock=time,
+            random=random,
+            storage=storage,
+            membership=self.membership,
+            ledger=ledger,
+            host=self,
+        )
+
+    def check_timeouts(self) -> None:
+        """Run the periodic work, now and from then on."""
+        self._loop.call_later(TIMER_INTERVAL_SECONDS, self.check_timeouts)
+        now = time.monotonic()
+        sample_time, sample_cpu_seconds = self._utilization_sample
+        if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
+            cpu_seconds = time.thread_time()
+            self._utilization_sample = (now, cpu_seconds)
+            self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
+            self.core.report_cpu_utilization(self.cpu_utilization)
+        self.core.check_timeouts()
+        self.membership.check_timeouts()
+
+    def request_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            delay_seconds = self._last_flush_time + self.core.get_flush_interval() - time.monotonic()
+            self._loop.call_later(max(delay_seconds, 0), self._flush_core)
+
+    def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
+        self._send_frame(process_id, CoreBatch(messages))
+
+    def send_membership_message(self, process_id: ProcessId, message: MembershipMessage) -> None:
+        self._send_frame(process_id, message)
+
+    def introduce_to(self, address: str) -> None:
+        self.network.introduce_to(address)
+
+    def save_members(self, members: list[ProcessInfo]) -> None:
+        self._member_writer.submit(_write_members, self._members_file, members)
+
+    def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
+        frame = decode_peer_frame(payload)
+        if isinstance(frame, CoreBatch):
+            self.core.receive_messages(sender, frame.messages)
+        elif isinstance(frame, PeerCall | PeerReply):
+            self.caller.receive_message(sender, frame)
+        else:
+            self.membership.receive_message(sender, frame)
+
+    def handle_link_reset(self, process_id: ProcessId) -> None:
+        self.membership.handle_link_reset(process_id)
+        self.core.handle_link_reset(process_id)
+
+    def _flush_core(self) -> None:
+        self._is_flush_scheduled = False
+        self._last_flush_time = time.monotonic()
+        self.core.flush()
+
+    def _send_frame(self, process_id: ProcessId, frame: PeerFrame) -> None:
+        self.network.send_frame(process_id, encode_peer_frame(frame))
+
+
+def _read_members(path: Path) -> list[ProcessInfo]:
+    """The file is only a hint that gossip replaces, so a missing or damaged one counts as empty."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[ProcessInfo])
+    except (OSError, ValueError):
+        return []
+
+
+def _write_members(path: Path, members: list[ProcessInfo]) -> None:
+    try:
+        replace_file(path, msgspec.json.encode(members))
+    except OSError as error:
+        logger.warning("members not saved", extra={"reason": str(error)})

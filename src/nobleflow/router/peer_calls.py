@@ -1,0 +1,90 @@
+"""Operator requests that one router process makes of others, and their answers."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from nobleflow.journal.interface import LogPosition, SegmentPhase
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.router.process_status import ProcessStatus
+
+CALL_TIMEOUT_SECONDS = 1.0
+
+
+class GetStatus(Struct, tag=True):
+    pass
+
+
+class StartDrain(Struct, tag=True):
+    """Drain the whole router of the receiver. Answered like GetStatus."""
+
+
+class InspectSegment(Struct, tag=True):
+    segment_id: SegmentId
+
+
+class ForceCloseSegment(Struct, tag=True):
+    segment_id: SegmentId
+
+
+class SegmentCopy(Struct, tag=True):
+    """What one member holds of a segment. The answer to both segment requests."""
+
+    phase: SegmentPhase
+    is_leader: bool
+    log_position: LogPosition | None
+    """The greatest is the best copy."""
+
+
+Request = GetStatus | StartDrain | InspectSegment | ForceCloseSegment
+Answer = ProcessStatus | SegmentCopy
+
+
+class PeerCall(Struct, array_like=True, tag="call"):
+    call_id: int
+    request: Request
+
+
+class PeerReply(Struct, array_like=True, tag="reply"):
+    call_id: int
+    answer: Answer
+
+
+class PeerCaller:
+    def __init__(
+        self,
+        own_id: ProcessId,
+        send_message: Callable[[ProcessId, PeerCall | PeerReply], None],
+        answer_request: Callable[[Request], Answer],
+    ) -> None:
+        self._own_id = own_id
+        self._send_message = send_message
+        self._answer_request = answer_request
+        self._call_ids = itertools.count()
+        self._pending_answers: dict[tuple[ProcessId, int], asyncio.Future[Answer]] = {}
+
+    async def call_processes(self, process_ids: Sequence[ProcessId], request: Request) -> list[Answer | None]:
+        """Return the answer of each process, this one included, or None for one that did not answer in time."""
+        return await asyncio.gather(*(self._call_process(process_id, request) for process_id in process_ids))
+
+    def receive_message(self, sender: ProcessId, message: PeerCall | PeerReply) -> None:
+        if isinstance(message, PeerCall):
+            self._send_message(sender, PeerReply(message.call_id, self._answer_request(message.request)))
+        elif (future := self._pending_answers.get((sender, message.call_id))) and not future.done():
+            future.set_result(message.answer)
+
+    async def _call_process(self, process_id: ProcessId, request: Request) -> Answer | None:
+        if process_id == self._own_id:
+            return self._answer_request(request)
+        call_id = next(self._call_ids)
+        future: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
+        self._pending_answers[process_id, call_id] = future
+        self._send_message(process_id, PeerCall(call_id, request))
+        try:
+            return await asyncio.wait_for(future, CALL_TIMEOUT_SECONDS)
+        except TimeoutError:
+            return None
+        finally:
+            del self._pending_answers[process_id, call_id]

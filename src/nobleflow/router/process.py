@@ -1,0 +1,215 @@
+"""One router process: its listeners, its status and its drain."""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+from nobleflow.api.context import ApiContext
+from nobleflow.api.server import ApiServer, build_application
+from nobleflow.api.worker_endpoint import WorkerEndpoint
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.journal.file_storage import FileStorage
+from nobleflow.journal.records import FormatVersionError
+from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
+from nobleflow.network.addresses import bind_socket, format_address
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.link import Link, LinkOptions
+from nobleflow.network.logs import BoundedQueueHandler
+from nobleflow.network.secrets_file import watch_secrets
+from nobleflow.protocol.identifiers import build_process_id
+from nobleflow.protocol.ledger import Revocations
+from nobleflow.router.admin import AdminApi
+from nobleflow.router.config import RouterConfig
+from nobleflow.router.core import TIMER_INTERVAL_SECONDS
+from nobleflow.router.driver import Driver
+from nobleflow.router.peer_calls import Answer, ForceCloseSegment, InspectSegment, Request, SegmentCopy, StartDrain
+from nobleflow.router.process_status import (
+    DRAIN_CHECK,
+    GarbageCollectionTimer,
+    ProcessStatus,
+    RuntimeMetrics,
+    read_resident_bytes,
+)
+from nobleflow.router.security import load_security
+
+FINAL_SEND_SECONDS = 0.1
+"""The time for the last acknowledgements and responses to leave before a drained process exits."""
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_process(config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> int:
+    """Serve until SIGTERM, drain, and return the exit code."""
+    asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
+    try:
+        process = RouterProcess(config, process_index, log_handler)
+    except FormatVersionError as error:
+        raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
+    return await process.serve()
+
+
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Stop at once after a defect, which may have left the core half updated. Followers take the streams over.
+
+    An error in a client's connection or task costs only that connection, or any client could stop the process.
+    """
+    error, protocol = context.get("exception"), context.get("protocol")
+    if error is None or isinstance(error, OSError):
+        logger.debug("connection failed", extra={"reason": context["message"]})
+        return
+    if "future" in context or not isinstance(protocol, Link | None):
+        logger.error("connection failed", exc_info=error, extra={"reason": context["message"]})
+        return
+    logger.critical("router process failed", exc_info=error, extra={"reason": context["message"]})
+    logging.shutdown()
+    os._exit(1)
+
+
+class RouterProcess:
+    def __init__(self, config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> None:
+        self._config = config
+        self._log_handler = log_handler
+        self._peer_port = config.peer_port + process_index
+        self._security = security = load_security(config)
+        self._drain_requested = asyncio.Event()
+        self._collection_timer = GarbageCollectionTimer()
+        self._info = ProcessInfo(
+            process_id=build_process_id(config.router_id, process_index),
+            router_id=config.router_id,
+            boot_id=secrets.randbits(63),
+            zone=config.zone,
+            peer_address=format_address(config.get_advertise_host(), self._peer_port),
+            client_url=config.get_client_url(),
+            worker_url=config.get_worker_url(),
+        )
+        directory = Path(config.data_dir) / f"process-{process_index}"
+        self._storage = FileStorage(directory / "journal")
+        self._ledger = LedgerClient(
+            config.ledger_addresses,
+            LinkOptions(LEDGER_SERVICE, security.secrets, security.link_client_context),
+            self._apply_revocations,
+        )
+        self._driver = Driver(
+            config=config,
+            info=self._info,
+            security=security,
+            members_file=directory / "members.json",
+            storage=self._storage,
+            ledger=self._ledger,
+            answer_request=self._answer_request,
+        )
+        self._core = self._driver.core
+        self._worker_endpoint = WorkerEndpoint(
+            secrets=security.secrets,
+            attach_worker=self._core.attach_worker,
+            max_connections=config.max_worker_connections,
+        )
+        self._api_context = ApiContext(
+            gateway=self._core.gateway,
+            membership=self._driver.membership,
+            process=self._info,
+            ledger=self._ledger,
+            secrets=security.secrets,
+            models=config.models,
+            cors_origins=config.cors_origins,
+            max_request_bytes=config.max_request_bytes,
+            request_timeout_seconds=config.request_timeout_seconds,
+            idle_timeout_seconds=config.idle_timeout_seconds,
+            max_connections=config.max_connections,
+        )
+        application = build_application(self._api_context)
+        application.add_routes(AdminApi(self._api_context, self._driver.caller, config.processes).list_routes())
+        self._api_server = ApiServer(application)
+
+    async def serve(self) -> int:
+        config, loop = self._config, asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
+        self._storage.start(loop, self._core.handle_storage_completion)
+        secrets_watcher = asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets))
+        async with self._ledger:
+            try:
+                await self._driver.network.start_server(config.host, self._peer_port)
+            except OSError as error:
+                raise ConfigError(f"cannot listen on peer port {self._peer_port}: {error}") from error
+            self._driver.check_timeouts()
+            tls_context = self._security.public_server_context
+            worker_socket = bind_socket(config.host, config.worker_port, is_shared=True)
+            worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
+            await self._api_server.start(bind_socket(config.host, config.port, is_shared=True), tls_context)
+            logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
+
+            await self._drain_requested.wait()
+            is_drained = await self._drain(worker_server)
+            self._api_server.stop_accepting()
+            await asyncio.sleep(FINAL_SEND_SECONDS)
+            await self._api_server.stop()
+        secrets_watcher.cancel()
+        self._storage.close()
+        return 0 if is_drained else 1
+
+    async def _drain(self, worker_server: asyncio.Server) -> bool:
+        """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
+        logger.info("drain started")
+        try:
+            async with asyncio.timeout(self._config.drain_timeout_seconds):
+                await asyncio.sleep(self._config.drain_delay_seconds)
+                worker_server.close()
+                self._core.start_drain()
+                while not self._core.is_drained():
+                    await asyncio.sleep(TIMER_INTERVAL_SECONDS)
+        except TimeoutError:
+            logger.warning("drain timed out", extra={"drain_timeout_seconds": self._config.drain_timeout_seconds})
+            return False
+        logger.info("drain completed")
+        return True
+
+    def _apply_revocations(self, revocations: Revocations) -> None:
+        self._api_context.revoked_keys.update(revocations.keys)
+        self._core.revoke_workers(revocations.worker_ids)
+
+    def _answer_request(self, request: Request) -> Answer:
+        journal = self._core.journal
+        if isinstance(request, ForceCloseSegment) and journal.get_log_position(request.segment_id):
+            logger.warning("segment force-closed", extra={"segment_id": request.segment_id})
+            self._core.force_close_segment(request.segment_id)
+        if isinstance(request, InspectSegment | ForceCloseSegment):
+            segment_id = request.segment_id
+            is_leader = journal.get_leader(segment_id) == self._info.process_id
+            return SegmentCopy(journal.get_phase(segment_id), is_leader, journal.get_log_position(segment_id))
+        if isinstance(request, StartDrain) and not self._drain_requested.is_set():
+            self._drain_requested.set()
+            os.kill(os.getppid(), signal.SIGTERM)
+        return self._build_status()
+
+    def _build_status(self) -> ProcessStatus:
+        failed_checks = self._core.list_failed_checks()
+        if self._drain_requested.is_set() and DRAIN_CHECK not in failed_checks:
+            failed_checks.append(DRAIN_CHECK)
+        peers = self._driver.membership.list_peers()
+        return ProcessStatus(
+            process_count=self._config.processes,
+            failed_checks=failed_checks,
+            load=self._core.get_load(),
+            streams=self._core.metrics,
+            journal=self._core.journal.get_statistics(),
+            runtime=RuntimeMetrics(
+                cpu_utilization=self._driver.cpu_utilization,
+                cpu_seconds=time.process_time(),
+                resident_bytes=read_resident_bytes(),
+                max_collection_seconds=self._collection_timer.max_seconds,
+                client_connection_count=self._api_server.connection_count,
+                worker_connection_count=self._worker_endpoint.connection_count,
+                worker_rejection_count=self._worker_endpoint.rejection_count,
+                peer_link_count=self._driver.network.get_link_count(),
+                alive_peer_count=sum(peer.is_alive for peer in peers),
+                dead_peer_count=sum(not peer.is_alive for peer in peers),
+                ledger_outage_seconds=self._ledger.get_outage_seconds(),
+                dropped_log_record_count=self._log_handler.dropped_record_count,
+            ),
+        )

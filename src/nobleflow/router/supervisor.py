@@ -1,0 +1,100 @@
+"""Forks one router process per core, restarts those that die, and relays the drain. See journal/process-model.md.
+
+The supervisor has no thread and no event loop, so a fork is safe and a restart needs no imports.
+"""
+
+import ctypes
+import logging
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from multiprocessing.process import BaseProcess
+
+from nobleflow.network.errors import ConfigError
+
+EXIT_CONFIG_ERROR = 2
+MIN_RESTART_INTERVAL_SECONDS = 1.0
+
+_PR_SET_PDEATHSIG = 1
+_STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+_HANDLED_SIGNALS = {*_STOP_SIGNALS, signal.SIGCHLD}
+
+logger = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(self, process_count: int, run_process: Callable[[int], int], stop_timeout_seconds: float) -> None:
+        """`run_process` runs in a child with the process index. It unblocks SIGTERM and returns the exit code."""
+        self._run_process = run_process
+        self._stop_timeout_seconds = stop_timeout_seconds
+        self._children: dict[int, BaseProcess] = {}
+        self._next_start_times = [0.0] * process_count
+
+    def run(self) -> int:
+        """Return the exit code, after a stop signal or after a child found the configuration invalid."""
+        signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
+        try:
+            while True:
+                self._start_missing_children()
+                if _wait_for_stop_signal():
+                    return self._drain_children()
+                for process_index, exit_code in self._reap_children():
+                    logger.error("router process exited", extra={"process_index": process_index, "code": exit_code})
+                    if exit_code == EXIT_CONFIG_ERROR:
+                        return EXIT_CONFIG_ERROR
+        finally:
+            for child in self._children.values():
+                child.kill()
+                child.join()
+
+    def _start_missing_children(self) -> None:
+        now = time.monotonic()
+        for process_index, start_time in enumerate(self._next_start_times):
+            if process_index not in self._children and now >= start_time:
+                self._next_start_times[process_index] = now + MIN_RESTART_INTERVAL_SECONDS
+                child = multiprocessing.get_context("fork").Process(
+                    target=self._run_child, args=(process_index, os.getpid())
+                )
+                child.start()
+                self._children[process_index] = child
+
+    def _run_child(self, process_index: int, supervisor_pid: int) -> None:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != supervisor_pid:
+            return
+        # Ctrl-C reaches the whole process group; only the supervisor acts on it.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        try:
+            sys.exit(self._run_process(process_index))
+        except ConfigError as error:
+            logger.critical("router process cannot start", extra={"reason": str(error)})
+            sys.exit(EXIT_CONFIG_ERROR)
+        finally:
+            logging.shutdown()
+
+    def _reap_children(self) -> list[tuple[int, int]]:
+        exits = [(index, child.exitcode) for index, child in self._children.items() if child.exitcode is not None]
+        for process_index, _ in exits:
+            self._children.pop(process_index).close()
+        return exits
+
+    def _drain_children(self) -> int:
+        for child in self._children.values():
+            child.terminate()
+        deadline = time.monotonic() + self._stop_timeout_seconds
+        has_failed = False
+        while self._children:
+            if _wait_for_stop_signal() or time.monotonic() > deadline:
+                logger.warning("drain aborted", extra={"process_indexes": sorted(self._children)})
+                return 1
+            has_failed |= any(exit_code != 0 for _, exit_code in self._reap_children())
+        return int(has_failed)
+
+
+def _wait_for_stop_signal() -> bool:
+    """Return False when a child exits, or after 0.1 s."""
+    received = signal.sigtimedwait(_HANDLED_SIGNALS, 0.1)
+    return received is not None and received.si_signo in _STOP_SIGNALS
