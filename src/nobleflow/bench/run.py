@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any
 
 from nobleflow.bench.checker import check_history
+from nobleflow.bench.checker.runner import DEFAULT_RESUME_WINDOW_SECONDS
 from nobleflow.bench.cluster import ClusterConfig, LocalCluster
 from nobleflow.bench.host import HostOptions, run_host
 from nobleflow.bench.node_faults import HostedNodes
@@ -14,8 +15,6 @@ from nobleflow.bench.report.measurements import load_measurements
 from nobleflow.bench.server_monitor import MonitoredNode
 from nobleflow.bench.settings import RunSettings, read_cluster_description
 from nobleflow.bench.workload import Workload
-
-RESUME_WINDOW_SECONDS = 300.0
 
 
 async def run_on_local_cluster(
@@ -44,7 +43,7 @@ def evaluate_history(
     directory: Path, workload: Workload, parameters: dict[str, Any], report_paths: list[Path]
 ) -> Report:
     print_status("checking the history")
-    resume_window = parameters.get("router_options", {}).get("resume_window_seconds", RESUME_WINDOW_SECONDS)
+    resume_window = parameters.get("router_options", {}).get("resume_window_seconds", DEFAULT_RESUME_WINDOW_SECONDS)
     result = check_history(directory, resume_window_seconds=float(resume_window))
     measurements = load_measurements(directory)
     report = build_report(

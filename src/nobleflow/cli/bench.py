@@ -45,7 +45,6 @@ class _Run:
     """Recorded in the report."""
     history_directory: Path
     log_directory: Path
-    temporary_directory: Path
     report_paths: list[Path]
 
 
@@ -75,7 +74,7 @@ def run_bench(
     with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
         faults = [fault for fault in run.workload.faults if fault.start_s < run.workload.duration_s]
         config = ClusterConfig(
-            directory=run.temporary_directory / "cluster",
+            directory=run.history_directory / "cluster",
             router_count=routers,
             processes_per_router=processes_per_router,
             ledger=ledger,
@@ -84,11 +83,9 @@ def run_bench(
             disk_faults=any(map(needs_disk_faults, faults)),
         )
         options = HostOptions(history_directory=run.history_directory, process_count=load_processes)
-        try:
-            run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, config, options))
-        finally:
-            for log_file in config.directory.glob("logs/*.log"):
-                shutil.move(log_file, run.log_directory)
+        run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, config, options))
+        for log_file in config.directory.glob("logs/*.log"):
+            shutil.move(log_file, run.log_directory)
         shutil.rmtree(config.directory)
         _report_run(
             run,
@@ -198,14 +195,12 @@ def _open_run(
             "cpu_count": os.cpu_count(),
         }
         with tempfile.TemporaryDirectory(prefix="nobleflow-bench-") as temporary_name:
-            # PostgreSQL runs as another user when the command runs as root.
-            os.chmod(temporary_name, 0o711)
             history_directory = history or Path(temporary_name) / "history"
             report_paths = [path for path in (report, history and history / HISTORY_REPORT_NAME) if path]
             log_directory = history_directory / "logs"
             for directory in (log_directory, *(path.parent for path in report_paths)):
                 directory.mkdir(parents=True, exist_ok=True)
-            yield _Run(workload, parameters, history_directory, log_directory, Path(temporary_name), report_paths)
+            yield _Run(workload, parameters, history_directory, log_directory, report_paths)
     except WorkloadError as error:
         raise ConfigError(str(error)) from error
     except (BenchError, ClusterError, LedgerError, LedgerUnavailableError, OSError) as error:

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
+import msgspec
 import numpy as np
 
 from nobleflow.bench.history import (
@@ -19,6 +20,7 @@ from nobleflow.bench.history import (
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.worker_network import WorkerNetwork
 from nobleflow.bench.settings import BenchError
+from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Assign, Prepare, Stop, Welcome
 from nobleflow.worker.interface import ClaimStatus, WorkerObserver
 from nobleflow.worker.job import Job
@@ -38,18 +40,19 @@ class WorkerRecorder(WorkerObserver):
     def record_prepare(self, frame: Prepare, job: Job | None, refusal: str) -> None:
         """`job` is None if the agent refused, for the reason `refusal`."""
         now = self._context.get_time()
+        request = job.request if job else msgspec.msgpack.decode(frame.request, type=GenerationRequest)
         record = JobRecord(
             receipt=frame.receipt,
             worker_id=self.record.worker_id,
             prepared_at=now,
-            prompt_digest=0,
+            prompt_digest=compute_prompt_digest(request.prompt_token_ids or ()),
             max_tokens=frame.max_tokens,
         )
         if job is None:
             record.refusal = refusal
             self._context.history.write_stream_record(record)
             return
-        record.accepted_at, record.prompt_digest = now, compute_prompt_digest(job.request.prompt_token_ids or ())
+        record.accepted_at = now
         self._job_records[job.receipt] = record
         if self._context.is_sampled(job.receipt):
             self._frame_delays[job] = []
