@@ -1,0 +1,102 @@
+"""A whole cluster in one process, driven by one seed."""
+
+from random import Random
+
+from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.checker import PromiseChecker
+from tests.simulation.cluster.clients import Client, build_request
+from tests.simulation.cluster.events import EventQueue
+from tests.simulation.cluster.ledger import SimulatedLedger
+from tests.simulation.cluster.routers import PeerNetwork, Router
+from tests.simulation.cluster.workers import Worker, build_profile
+
+WALLET_ID = "funded"
+WALLET_BALANCE = 1_000_000
+
+
+class SimulatedCluster:
+    def __init__(self, *, seed=0, router_count=3, process_count=1, config=None):
+        self.random = Random(seed)
+        self.config = config or CoreConfig()
+        self.min_flush_seconds = 0.001
+        self.events = EventQueue()
+        self.network = PeerNetwork(self.events, self.random)
+        self.ledger = SimulatedLedger(self.events, self.random)
+        self.ledger.create_wallet(WALLET_ID, WALLET_BALANCE)
+        self.checker = PromiseChecker(self)
+        self.routers = [Router(self, f"router{index}", process_count) for index in range(router_count)]
+        self.workers = []
+        self.clients = []
+
+    def start(self, worker_count=0):
+        for router in self.routers:
+            router.start()
+        self.run_until(self.is_ready)
+        self.advance_time(0.3)
+        for _ in range(worker_count):
+            self.add_worker()
+        self.advance_time(1.5 if worker_count else 0)
+        return self
+
+    def add_worker(self, *, router=None, round_trip_seconds=0.04, **profile):
+        worker = Worker(self, f"worker{len(self.workers)}", build_profile(**profile), round_trip_seconds)
+        if router:
+            worker.router_urls = [router.url]
+        self.workers.append(worker)
+        worker.start()
+        return worker
+
+    def open_stream(self, *, router=None, wallet_id=WALLET_ID, **fields):
+        client = Client(self, build_request(wallet_id=wallet_id, **fields))
+        self.clients.append(client)
+        client.connect(router)
+        return client
+
+    def query_stream(self, receipt):
+        outcomes = []
+        process = next(process for process in self.list_processes() if process.machine.is_running)
+        process.core.gateway.query_stream(receipt, None, lambda outcome, _: outcomes.append(outcome))
+        self.run_until(lambda: outcomes, step_seconds=0.005)
+        return outcomes[0]
+
+    def get_worker(self, worker_id):
+        return next(worker for worker in self.workers if worker.worker_id == worker_id)
+
+    def get_assigned_worker(self, client):
+        return self.get_worker(self.query_stream(client.receipt).assignments[-1].worker_id)
+
+    def list_processes(self):
+        return [process for router in self.routers for process in router.processes]
+
+    def is_ready(self):
+        return not any(process.core.list_failed_checks() for process in self.list_processes())
+
+    def describe_remaining_work(self):
+        """Return what keeps the cluster from being idle, so that a leak of any kind fails a run."""
+        cores = [process.core for process in self.list_processes()]
+        pools = [pool for core in cores for pool in core._home.pools.values()]
+        counts = {
+            "clients": sum(client.is_connected and not client.is_finished for client in self.clients),
+            "reservations": self.ledger.count_open_reservations(),
+            "worker jobs": sum(len(worker.agent.jobs) for worker in self.workers),
+            "claims": sum(worker.agent.open_claim_count for worker in self.workers),
+            "disconnected workers": sum(not worker.agent.is_connected for worker in self.workers),
+            "open segments": sum(len(core.journal.list_open_segments()) + len(core._table.segments) for core in cores),
+            "led streams": sum(len(core._streams) + abs(core.metrics.pending_settlement_count) for core in cores),
+            "readers": sum(len(core._edge.readers) for core in cores),
+            "handoffs": sum(len(core._handoffs.watched) + len(core._sessions.leased_jobs) for core in cores),
+            "demand": sum(abs(pool.demand_count) for pool in pools),
+            "home jobs": sum(len(w.jobs) + len(w.prefilling_jobs) for pool in pools for w in pool.workers),
+            "used slots": sum(abs(worker.used_slot_count) for pool in pools for worker in pool.workers),
+            "failed checks": sum(len(core.list_failed_checks()) for core in cores),
+        }
+        return {name: count for name, count in counts.items() if count}
+
+    def advance_time(self, seconds):
+        self.events.advance_time(seconds)
+
+    def run_until(self, predicate, timeout_seconds=30, step_seconds=0.05):
+        deadline = self.events.now + timeout_seconds
+        while not predicate():
+            assert self.events.now < deadline, f"timed out after {timeout_seconds} s: {self.describe_remaining_work()}"
+            self.advance_time(step_seconds)

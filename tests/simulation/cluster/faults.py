@@ -1,0 +1,162 @@
+"""Random faults. Each one schedules its own repair."""
+
+from tests.simulation.memory_storage import MemoryDisk
+
+
+class FaultInjector:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._random = cluster.random
+        self._schedule = cluster.events.schedule
+        self._faulty_nodes = []
+        self.active_fault_count = 0
+        # The guarantees assume that at most one member of a segment has lost synced state.
+        self._lossy_router = self._random.choice(cluster.routers)
+        self._snapshots = [MemoryDisk() for _ in self._lossy_router.disks]
+
+    def list_faults(self):
+        return [getattr(self, name) for name in sorted(vars(FaultInjector)) if name.startswith("inject_")]
+
+    def inject_router_crash(self):
+        self._crash_router(self._random.choice(self._cluster.routers))
+
+    def inject_disk_loss(self):
+        self._crash_router(self._lossy_router, loses_disk=True)
+
+    def inject_cluster_crash(self):
+        for router in self._cluster.routers:
+            self._crash_router(router, loses_disk=router is self._lossy_router and self._random.random() < 0.5)
+
+    def inject_backup(self):
+        self._snapshots = [disk.copy() for disk in self._lossy_router.disks]
+
+    def inject_router_pause(self):
+        def resume_router():
+            self._cluster.checker.resumed_at[router.router_id] = self._cluster.events.now
+            router.resume()
+
+        if router := self._take_node(self._cluster.routers):
+            router.pause()
+            self._repair_later(resume_router, router)
+
+    def inject_drain(self):
+        def restart_router():
+            router.kill()
+            router.start()
+
+        if router := self._take_node(self._cluster.routers):
+            for process in router.processes:
+                process.core.start_drain()
+            self._repair_later(restart_router, router)
+
+    def inject_partition(self):
+        router_ids = [router.router_id for router in self._cluster.routers]
+        side = self._random.sample(router_ids, self._random.randint(1, len(router_ids) // 2))
+        outbound = [(first, second) for first in side for second in router_ids if second not in side]
+        inbound = [(second, first) for first, second in outbound]
+        links = self._random.choice([outbound, inbound, outbound + inbound, outbound[:1], outbound[:1] + inbound[:1]])
+        blocked_links = self._cluster.network.blocked_links
+        blocked_links += links
+        self._repair_later(lambda: [blocked_links.remove(link) for link in links])
+
+    def inject_unreliable_network(self):
+        name = self._random.choice(["loss_probability", "duplicate_probability", "delay_probability"])
+        self._set_temporarily(self._cluster.network, name, self._random.choice([0.02, 0.1, 0.4]), 0.0)
+
+    def inject_link_reset(self):
+        first, second = self._random.sample(self._cluster.list_processes(), 2)
+        first.machine.run_event(first.handle_link_reset, second.info.process_id)
+
+    def inject_slow_disk(self):
+        router = self._random.choice(self._cluster.routers)
+        self._set_temporarily(router, "write_seconds", self._random.choice([0.05, 0.3, 2]), 0.002)
+
+    def inject_full_disk(self):
+        disk = self._random.choice(self._random.choice(self._cluster.routers).disks)
+        self._set_temporarily(disk, "free_bytes", 0, 1 << 40)
+
+    def inject_clock_step(self):
+        self._random.choice(self._cluster.list_processes()).machine.unix_offset_seconds += self._random.uniform(-20, 20)
+
+    def inject_ledger_outage(self):
+        self._set_temporarily(self._cluster.ledger, "outage_started_at", self._cluster.events.now, None)
+
+    def inject_unreliable_ledger(self):
+        self._set_temporarily(self._cluster.ledger, "loss_probability", 0.4, 0.0)
+
+    def inject_worker_drop(self):
+        if worker := self._take_node(self._list_busy_workers()):
+            worker.drop(is_silent=self._random.random() < 0.5)
+            self._repair_later(worker.start, worker)
+
+    def inject_fleet_loss(self):
+        while worker := self._take_node([w for w in self._cluster.workers if w not in self._faulty_nodes]):
+            worker.drop(is_silent=self._random.random() < 0.5)
+            self._repair_later(worker.start, worker, seconds=self._random.uniform(5, 14))
+
+    def inject_worker_notice(self):
+        def restart_worker():
+            worker.drop()
+            worker.start()
+
+        if worker := self._take_node(self._list_busy_workers()):
+            worker.agent.give_notice()
+            self._repair_later(restart_worker, worker)
+
+    def inject_worker_hang(self):
+        if worker := self._take_node(self._list_busy_workers()):
+            worker.generator.suspend()
+            self._repair_later(worker.generator.resume, worker)
+
+    def inject_worker_pause(self):
+        if worker := self._take_node(self._list_busy_workers()):
+            worker.pause()
+            self._repair_later(worker.wake, worker)
+
+    def inject_worker_outage(self):
+        self._random.choice(self._list_busy_workers()).outage_until = self._cluster.events.now + self._draw_duration()
+
+    def inject_worker_slowdown(self):
+        self._set_temporarily(self._random.choice(self._list_busy_workers()).generator, "slowdown_factor", 12, 1)
+
+    def inject_worker_misbehavior(self):
+        self._set_temporarily(self._random.choice(self._list_busy_workers()), "corruption_probability", 0.3, 0.0)
+
+    def _crash_router(self, router, *, loses_disk=False):
+        if not self._take_node([router]):
+            return
+        router.kill(is_power_loss=self._random.random() < 0.5)
+        if loses_disk:
+            self._cluster.checker.required_copy_count = 1
+            is_empty = self._random.random() < 0.5
+            router.disks = [MemoryDisk() if is_empty else disk.copy() for disk in self._snapshots]
+            router.saved_members = []
+        self._repair_later(router.start, router)
+
+    def _list_busy_workers(self):
+        return [worker for worker in self._cluster.workers if worker.agent.jobs] or self._cluster.workers
+
+    def _take_node(self, nodes):
+        """Return a random node, or None if that node already has a fault."""
+        node = self._random.choice(nodes) if nodes else None
+        if node is None or node in self._faulty_nodes:
+            return None
+        self._faulty_nodes.append(node)
+        return node
+
+    def _set_temporarily(self, target, name, value, normal_value):
+        setattr(target, name, value)
+        self._repair_later(lambda: setattr(target, name, normal_value))
+
+    def _repair_later(self, repair, node=None, seconds=None):
+        def finish_fault():
+            repair()
+            self.active_fault_count -= 1
+            if node:
+                self._faulty_nodes.remove(node)
+
+        self.active_fault_count += 1
+        self._schedule(seconds or self._draw_duration(), finish_fault)
+
+    def _draw_duration(self):
+        return min(self._random.lognormvariate(0, 1.2), 8)

@@ -1,0 +1,178 @@
+"""Router processes: the production core and membership on simulated disks and an unreliable network."""
+
+from random import Random
+
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.membership import Membership
+from nobleflow.protocol.identifiers import build_process_id
+from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
+from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
+from tests.simulation.cluster.events import Machine
+from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
+
+
+class PeerNetwork:
+    def __init__(self, events, random):
+        self.events = events
+        self.random = random
+        self.processes = {}
+        """The latest boot of each process."""
+        self.blocked_links = []
+        """One-way pairs of router ids. A pair is repeated when partitions overlap."""
+        self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
+
+    def send(self, sender, receiver_id, receive):
+        random, receiver = self.random, self.processes.get(receiver_id)
+        if receiver is None or (sender.router.router_id, receiver.router.router_id) in self.blocked_links:
+            return
+        if not receiver.machine.is_running:
+            if receiver.refuses_connections:
+                sender.machine.call_later(0.001, sender.handle_link_reset, receiver_id)
+            return
+        if self.loss_probability and random.random() < self.loss_probability:
+            return
+        is_duplicated = self.duplicate_probability and random.random() < self.duplicate_probability
+        for _ in range(2 if is_duplicated else 1):
+            is_late = self.delay_probability and random.random() < self.delay_probability
+            delay_seconds = random.expovariate(2) if is_late else 0.001
+            self.events.schedule(delay_seconds, self._deliver, receiver_id, receive)
+
+    def _deliver(self, receiver_id, receive):
+        receiver = self.processes[receiver_id]
+        receiver.machine.run_event(receive, receiver)
+
+
+class RouterProcess:
+    """One boot. Implements CoreHost and MembershipHost."""
+
+    def __init__(self, router, index):
+        cluster = self.cluster = router.cluster
+        self.router = router
+        self.index = index
+        random = self._random = Random(cluster.random.getrandbits(64))
+        self.machine = Machine(
+            cluster.events, clock_rate=router.clock_rate, unix_offset_seconds=router.unix_offset_seconds
+        )
+        self.refuses_connections = False
+        self.connections = {}
+        """Client and worker connections, which are reset when the process is killed."""
+        process_id = build_process_id(router.router_id, index)
+        self.info = ProcessInfo(
+            process_id, router.router_id, random.getrandbits(63), "", str(process_id), router.url, router.url
+        )
+        self._storage = MemoryStorage(router.disks[index], self._schedule_storage)
+        self._membership = Membership(
+            info=self.info,
+            seeds=[str(build_process_id(seed.router_id, 0)) for seed in cluster.routers],
+            saved_members=router.saved_members,
+            retention_seconds=3600,
+            clock=self.machine,
+            random=random,
+            host=self,
+        )
+        self._is_flush_scheduled = False
+        self.core = RouterCore(
+            config=cluster.config,
+            info=self.info,
+            clock=self.machine,
+            random=random,
+            storage=self._storage,
+            membership=self._membership,
+            ledger=LedgerLink(cluster.ledger, self.machine),
+            host=self,
+        )
+        cluster.network.processes[process_id] = self
+        self.machine.call_later(random.uniform(0, TIMER_INTERVAL_SECONDS), self._check_timeouts)
+
+    def kill(self, *, is_power_loss):
+        if not self.machine.is_running:
+            return
+        self.machine.is_running = False
+        self._storage.crash(self._random)
+        self.refuses_connections = not is_power_loss
+        if not is_power_loss:
+            for connection in list(self.connections):
+                connection.reset()
+            for peer_id in self.cluster.network.processes:
+                self.cluster.network.send(self, peer_id, lambda peer: peer.handle_link_reset(self.info.process_id))
+
+    def handle_link_reset(self, process_id):
+        self._membership.handle_link_reset(process_id)
+        self.core.handle_link_reset(process_id)
+
+    def receive_frame(self, sender_id, payload):
+        frame = decode_peer_frame(payload)
+        if isinstance(frame, CoreBatch):
+            self.core.receive_messages(sender_id, frame.messages)
+        else:
+            self._membership.receive_message(sender_id, frame)
+
+    def request_flush(self):
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self.machine.call_later(max(self.core.get_flush_interval(), self.cluster.min_flush_seconds), self._flush)
+
+    def send_messages(self, process_id, messages):
+        self.send_membership_message(process_id, CoreBatch(messages))
+
+    def send_membership_message(self, process_id, message):
+        payload = encode_peer_frame(message)
+        self.cluster.network.send(self, process_id, lambda peer: peer.receive_frame(self.info.process_id, payload))
+
+    def introduce_to(self, address):
+        record = self._membership.get_own_record()
+        self.cluster.network.send(self, int(address), lambda peer: peer._membership.admit_member(record))
+
+    def save_members(self, members):
+        self.router.saved_members = members
+
+    def _flush(self):
+        self._is_flush_scheduled = False
+        self.core.flush()
+
+    def _check_timeouts(self):
+        self.machine.call_later(TIMER_INTERVAL_SECONDS, self._check_timeouts)
+        self.core.check_timeouts()
+        self._membership.check_timeouts()
+
+    def _schedule_storage(self, queue):
+        self.machine.call_later(self._random.uniform(0.2, 1) * self.router.write_seconds, self._complete_storage, queue)
+
+    def _complete_storage(self, queue):
+        self.core.handle_storage_completion(self._storage.complete_operations(queue))
+
+
+class Router:
+    def __init__(self, cluster, router_id, process_count):
+        self.cluster = cluster
+        self.router_id = router_id
+        self.url = f"ws://{router_id}"
+        self.disks = [MemoryDisk() for _ in range(process_count)]
+        self.saved_members = []
+        self.processes = []
+        self.write_seconds = 0.002
+        self.clock_rate = 1.0
+        self.unix_offset_seconds = 0.0
+
+    @property
+    def is_running(self):
+        return all(process.machine.is_running for process in self.processes)
+
+    def start(self):
+        self.processes = [RouterProcess(self, index) for index in range(len(self.disks))]
+
+    def kill(self, *, is_power_loss=False):
+        for process in self.processes:
+            process.kill(is_power_loss=is_power_loss)
+
+    def pause(self):
+        for process in self.processes:
+            process.machine.is_paused = True
+
+    def resume(self):
+        for process in self.processes:
+            process.machine.resume()
+
+    def select_process(self):
+        return self.cluster.random.choice(self.processes)

@@ -1,0 +1,168 @@
+"""Workers: the production agent and generator, on connections that can be held, cut or corrupted."""
+
+from random import Random
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.worker import Hello, JobRun, JobStatus, Report, decode_worker_frame, encode_frame
+from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
+from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.testing import StaleWorkerAgent
+from tests.simulation.cluster.events import Machine, OrderedChannel
+
+POISON_TOKEN_ID = 999_999_999
+"""Sent only in runs that a router must refuse."""
+
+
+class WorkerLink:
+    """Both ends of one WebSocket: the agent's Connection, and through `RouterEnd` the pool's WorkerConnection."""
+
+    def __init__(self, worker, process, listener):
+        self.process = process
+        self._worker = worker
+        self._agent_listener = listener
+        self._pool_listener = None
+        self._is_agent_open = self._is_router_open = True
+        self._upstream = OrderedChannel(process.machine, worker.draw_delay)
+        self._downstream = OrderedChannel(worker.machine, worker.draw_delay)
+        if process.refuses_connections:
+            self.reset()
+        else:
+            self._upstream.send(self._accept)
+
+    def send(self, data):
+        self._upstream.send(self._receive_at_router, self._worker.corrupt_frame(data))
+
+    def close(self):
+        self._is_agent_open = False
+        if not self._worker.is_silent:
+            self._upstream.send(self._close_at_router)
+
+    def reset(self):
+        self._is_router_open = False
+        self.process.connections.pop(self, None)
+        self._downstream.send(self._close_at_agent)
+
+    def send_to_agent(self, frame):
+        if self._is_router_open:
+            self._downstream.send(self._call_agent, self._agent_listener.handle_data, encode_frame(frame))
+
+    def _accept(self):
+        self.process.connections[self] = None
+        self._pool_listener = self.process.core.attach_worker(self._worker.worker_id, RouterEnd(self))
+        self._downstream.send(self._call_agent, self._agent_listener.handle_open)
+
+    def _receive_at_router(self, data):
+        if self._is_router_open:
+            self._pool_listener.receive_frame(decode_worker_frame(data))
+
+    def _close_at_router(self):
+        self.reset()
+        self._pool_listener.handle_disconnect()
+
+    def _call_agent(self, method, *arguments):
+        if self._is_agent_open:
+            method(*arguments)
+
+    def _close_at_agent(self):
+        if self._is_agent_open:
+            self._is_agent_open = False
+            self._agent_listener.handle_close("reset")
+
+
+class RouterEnd:
+    def __init__(self, link):
+        self.send_frame = link.send_to_agent
+        self.close = link.reset
+
+
+class Worker(WorkerObserver):
+    def __init__(self, cluster, worker_id, profile, round_trip_seconds):
+        self.cluster = cluster
+        self.worker_id = worker_id
+        self.profile = profile
+        self.round_trip_seconds = round_trip_seconds
+        self.router_urls = [router.url for router in cluster.routers]
+        self.outage_until = 0.0
+        self.corruption_probability = 0.0
+        self.claim_results = []
+        self.removed_jobs = []
+        self._random = Random(cluster.random.getrandbits(64))
+
+    def start(self):
+        self.is_silent = False
+        self.machine = Machine(self.cluster.events)
+        self.generator = SimulatedGenerator(
+            self.profile,
+            clock=self.machine,
+            timers=self.machine,
+            random=self._random,
+            get_answer_length=lambda request: request.seed,
+        )
+        self.agent = StaleWorkerAgent(
+            self.generator,
+            router_urls=self.router_urls,
+            dialer=self,
+            clock=self.machine,
+            timers=self.machine,
+            random=self._random,
+            observer=self,
+        )
+        self.agent.start()
+
+    def drop(self, *, is_silent=False):
+        self.is_silent = is_silent
+        self.agent.close()
+        self.machine.is_running = False
+
+    def pause(self):
+        self.machine.is_paused = True
+
+    def wake(self):
+        self.agent.ignore_stops()
+        self.machine.resume()
+
+    def list_jobs(self):
+        return [*self.removed_jobs, *self.agent.jobs.values()]
+
+    def dial(self, url, listener):
+        router = next(router for router in self.cluster.routers if url.startswith(router.url))
+        return WorkerLink(self, router.select_process(), listener)
+
+    def draw_delay(self):
+        held_seconds = max(0.0, self.outage_until - self.cluster.events.now)
+        return held_seconds + self.round_trip_seconds / 2 + self._random.expovariate(300)
+
+    def handle_job_removed(self, job):
+        self.removed_jobs.append(job)
+
+    def handle_claim_result(self, receipt, epoch, status, amount):
+        self.claim_results.append((receipt, epoch, status, amount))
+
+    def corrupt_frame(self, data):
+        if not self.corruption_probability or self._random.random() > self.corruption_probability:
+            return data
+        frame, random = decode_worker_frame(data), self._random
+        other_receipts = [receipt for receipt in self.cluster.checker.token_ids if receipt not in self.agent.jobs]
+        if isinstance(frame, Hello) and other_receipts:
+            frame.jobs.append(JobStatus(random.choice(other_receipts), random.randint(1, 2), 0, 5, False))
+        if isinstance(frame, Report) and frame.runs:
+            run = random.choice(frame.runs)
+            poison = [POISON_TOKEN_ID], ["poison"]
+            invalid_runs = [
+                JobRun(run.receipt, run.epoch + random.choice([-1, 1]), run.offset, *poison),
+                JobRun(run.receipt, run.epoch, run.offset + 1000, *poison),
+                JobRun(run.receipt, run.epoch, run.offset, [POISON_TOKEN_ID] * 500, ["poison"] * 500),
+                JobRun(run.receipt, run.epoch, run.offset, [POISON_TOKEN_ID], []),
+                *(JobRun(receipt, run.epoch, run.offset, *poison) for receipt in other_receipts[-1:]),
+            ]
+            frame.runs.insert(0, random.choice(invalid_runs))
+            if random.random() < 0.3:
+                frame.runs.remove(run)
+        return encode_frame(frame)
+
+
+def build_profile(slot_count=2, prefill_tokens_per_second=2000, decode_tokens_per_second=20, chunk_tokens=512):
+    model = SIMULATED_MODEL
+    return GeneratorProfile(
+        model.name, model.fingerprint, slot_count, prefill_tokens_per_second, decode_tokens_per_second, chunk_tokens
+    )
