@@ -24,7 +24,7 @@ class ConnectionObserver(Protocol):
 
 
 class ClientConnection(web.RequestHandler):
-    __slots__ = ("_open_connections", "has_request", "observer", "opened_at")
+    __slots__ = ("_open_connections", "has_request", "is_busy", "is_draining", "observer", "opened_at", "socket")
 
     def __init__(
         self, server: web.Server, open_connections: set["ClientConnection"], *, idle_timeout_seconds: float
@@ -42,11 +42,14 @@ class ClientConnection(web.RequestHandler):
         self.observer: ConnectionObserver | None = None
         self.opened_at = loop.time()
         self.has_request = False
+        self.is_busy = False
+        self.is_draining = False
         self._open_connections = open_connections
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._open_connections.add(self)
+        self.socket: socket.socket = transport.get_extra_info("socket")
         assert self.transport is not None
         self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
 
@@ -69,11 +72,17 @@ class ClientConnection(web.RequestHandler):
         self._report_disconnect()
         super().connection_lost(exc)
 
+    def start_drain(self) -> None:
+        """Close now if between requests, and otherwise after the current or the first response."""
+        self.is_draining = True
+        if self.has_request and not self.is_busy:
+            self.force_close()
+
     def reset(self) -> None:
         """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""
         self._report_disconnect()
         if self.transport is not None and not self.transport.is_closing():
-            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self.transport.abort()
 
     def handle_error(

@@ -1,17 +1,38 @@
-"""Detection of half-open client connections, which would otherwise be billed for tokens that nobody receives."""
+"""Tells a vanished client, which must not be billed further, from a slow one, which must not be cut off.
+
+A short TCP_USER_TIMEOUT cannot: Linux also applies it to a zero window whose probes are all answered. So the server
+reads each reader's TCP state once a second. See journal/half-open-clients.md.
+"""
 
 import socket
+import struct
 
 from nobleflow.api.connection import WRITE_BUFFER_BYTES
 
-HALF_OPEN_TIMEOUT_MILLISECONDS = 5_000
+CHECK_INTERVAL_SECONDS = 1.0
+
+_SILENCE_MILLISECONDS = 4_000
+"""With the check interval, a half-open connection is detected within 5 s."""
+_MIN_UNANSWERED_TRANSMISSIONS = 2
+_STALLED_READER_TIMEOUT_MILLISECONDS = 300_000
+
+# The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("2xBB52xI")
 
 
 def configure_listener(listener: socket.socket) -> None:
-    """Set the options that accepted sockets inherit, which saves five system calls per connection."""
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, HALF_OPEN_TIMEOUT_MILLISECONDS)
+    """Set the options that accepted sockets inherit, which saves five system calls for each connection."""
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _STALLED_READER_TIMEOUT_MILLISECONDS)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BUFFER_BYTES)
-    # A non-streaming request writes nothing until its end, so only keepalive probes can go unacknowledged.
+    # A non-streaming request writes nothing until its end, so only keepalive probes can go unanswered.
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+
+
+def is_half_open(client_socket: socket.socket) -> bool:
+    """Return whether the client's kernel has stopped answering. That of a slow reader answers every window probe."""
+    tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    retransmission_count, probe_count, silence_milliseconds = _TCP_INFO.unpack(tcp_info)
+    unanswered_count: int = max(retransmission_count, probe_count)
+    return silence_milliseconds >= _SILENCE_MILLISECONDS and unanswered_count >= _MIN_UNANSWERED_TRANSMISSIONS

@@ -7,17 +7,16 @@ import ssl
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from nobleflow.api import accounts, native
+from nobleflow.api import accounts, native, openapi, web_page
 from nobleflow.api.connection import ClientConnection, get_connection
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
-from nobleflow.api.liveness import configure_listener
+from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, configure_listener, is_half_open
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.responses import build_error_response, build_refusal_response
 from nobleflow.protocol.errors import RequestError
 
 _LISTEN_BACKLOG = 4096
-_SWEEP_INTERVAL_SECONDS = 1.0
 
 
 def build_application(context: ApiContext) -> web.Application:
@@ -25,7 +24,7 @@ def build_application(context: ApiContext) -> web.Application:
     application = web.Application(middlewares=[_handle_request], client_max_size=context.max_request_bytes)
     application[CONTEXT_KEY] = context
     application.on_response_prepare.append(_add_common_headers)
-    for module in (native, accounts, openai_routes):
+    for module in (native, accounts, openai_routes, openapi, web_page):
         application.add_routes(module.routes)
     return application
 
@@ -51,18 +50,18 @@ class ApiServer:
             ssl=ssl_context,
             ssl_handshake_timeout=self._context.request_timeout_seconds if ssl_context else None,
         )
-        self._sweep_connections()
+        self._check_connections()
 
     def stop_accepting(self) -> None:
         """Close the listener and the idle connections. The others close after their current response."""
         self._listener.close()
         for connection in list(self._connections):
-            connection.close()
+            connection.start_drain()
 
     async def stop(self) -> None:
         """Close all connections. Unfinished event streams are reset, so that no client takes them for complete."""
         self._listener.close()
-        self._sweep_timer.cancel()
+        self._check_timer.cancel()
         for connection in list(self._connections):
             if connection.observer is not None:
                 connection.reset()
@@ -76,12 +75,15 @@ class ApiServer:
             self._runner.server, self._connections, idle_timeout_seconds=self._context.idle_timeout_seconds
         )
 
-    def _sweep_connections(self) -> None:
+    def _check_connections(self) -> None:
         loop = asyncio.get_running_loop()
-        self._sweep_timer = loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_connections)
+        self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_connections)
         earliest_open_time = loop.time() - self._context.request_timeout_seconds
         for connection in list(self._connections):
-            if not connection.has_request and connection.opened_at < earliest_open_time:
+            if connection.transport is None or connection.transport.is_closing():
+                continue
+            is_silent = not connection.has_request and connection.opened_at < earliest_open_time
+            if is_silent or (connection.observer is not None and is_half_open(connection.socket)):
                 connection.reset()
 
 
@@ -94,7 +96,18 @@ class _RefusedConnection(asyncio.Protocol):
 
 @web.middleware
 async def _handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-    get_connection(request).has_request = True
+    connection = get_connection(request)
+    connection.has_request = connection.is_busy = True
+    try:
+        response = await _call_handler(request, handler)
+    finally:
+        connection.is_busy = False
+    if connection.is_draining:
+        response.force_close()
+    return response
+
+
+async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
     if is_preflight(request):
         return build_preflight_response(request)
     try:

@@ -59,6 +59,7 @@ class RequestSink:
         self._connection.observer = self
         try:
             self._reader = open_reader(self)
+            # An earlier response on this connection may still fill its buffer.
             if self._connection.writing_paused:
                 self.pause_writing()
             if error := await self._completion:

@@ -11,28 +11,12 @@ import aiohttp
 import msgspec
 
 from nobleflow.client.failover import ATTEMPT_ERRORS, RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
-from nobleflow.client.models import Assignment, Receipt, StreamRequest, Wallet
+from nobleflow.client.models import Assignment, AssignmentList, Cancellation, ModelList, Receipt, StreamRequest, Wallet
 from nobleflow.client.stream import AsyncStream
 
 DocumentT = TypeVar("DocumentT")
 
 _SETTLEMENT_POLL_SECONDS = 0.1
-
-
-class _Model(msgspec.Struct):
-    id: str
-
-
-class _ModelList(msgspec.Struct):
-    data: list[_Model]
-
-
-class _AssignmentList(msgspec.Struct):
-    assignments: list[Assignment]
-
-
-class _Cancellation(msgspec.Struct):
-    token_count: int
 
 
 class AsyncClient:
@@ -88,11 +72,11 @@ class AsyncClient:
 
     async def cancel_stream(self, receipt: str) -> int:
         """End the stream unless it has ended, and return its final token count, which is the charge."""
-        return (await self._fetch("POST", f"/v1/streams/{quote(receipt, safe='')}/cancel", _Cancellation)).token_count
+        return (await self._fetch("POST", f"/v1/streams/{quote(receipt, safe='')}/cancel", Cancellation)).token_count
 
     async def get_assignments(self, receipt: str) -> list[Assignment]:
         path = f"/v1/streams/{quote(receipt, safe='')}/assignments"
-        return (await self._fetch("GET", path, _AssignmentList)).assignments
+        return (await self._fetch("GET", path, AssignmentList)).assignments
 
     async def get_receipt(self, receipt: str) -> Receipt:
         return await self._fetch("GET", f"/v1/receipts/{quote(receipt, safe='')}", Receipt)
@@ -108,7 +92,7 @@ class AsyncClient:
         return await self._fetch("GET", "/v1/wallet", Wallet)
 
     async def list_models(self) -> list[str]:
-        return [model.id for model in (await self._fetch("GET", "/v1/models", _ModelList)).data]
+        return [model.id for model in (await self._fetch("GET", "/v1/models", ModelList)).data]
 
     async def _fetch(self, method: str, path: str, document_type: type[DocumentT]) -> DocumentT:
         failover = Failover(self._pool)

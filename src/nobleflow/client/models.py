@@ -87,3 +87,22 @@ class Assignment(Struct):
     start_offset: int
     cause: str
     assigned_at: float
+
+
+class AssignmentList(Struct):
+    assignments: list[Assignment]
+
+
+class Cancellation(Struct):
+    receipt: str
+    token_count: int
+
+
+class Model(Struct):
+    id: str
+    context_tokens: int
+    default_max_tokens: int
+
+
+class ModelList(Struct):
+    data: list[Model]

@@ -1,6 +1,6 @@
 """The request bodies of Chat Completions and Responses, and the features that they must not ask for."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
@@ -49,8 +49,8 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     metadata: Metadata | None = None
 
     # Accepted only with values that ask for nothing.
-    tools: list[object] | None = None
-    tool_choice: object = None
+    tools: list[Any] | None = None
+    tool_choice: Any = None
     top_logprobs: int | None = None
 
     # Accepted and ignored: they do not change the answer.
@@ -74,7 +74,7 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
     max_tokens: TokenLimit | None = None
 
     n: int | None = None
-    functions: list[object] | None = None
+    functions: list[Any] | None = None
     response_format: OutputFormat | None = None
     logit_bias: dict[str, float] | None = None
     logprobs: bool | None = None

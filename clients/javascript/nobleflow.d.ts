@@ -1,0 +1,76 @@
+export interface StreamRequest {
+  model: string;
+  messages?: { role: "system" | "user" | "assistant"; content: string }[];
+  prompt_token_ids?: number[];
+  max_tokens?: number;
+  background?: boolean;
+  stop?: string | string[];
+  ignore_eos?: boolean;
+  temperature?: number;
+  top_p?: number;
+  top_k?: number;
+  seed?: number;
+  frequency_penalty?: number;
+  presence_penalty?: number;
+}
+
+export interface Tokens {
+  offset: number;
+  token_ids: number[];
+  texts: string[];
+  text: string;
+}
+
+export interface Done {
+  token_count: number;
+  reason: "stop" | "length" | "cancelled" | "abandoned";
+}
+
+export interface Stream extends AsyncIterable<Tokens> {
+  readonly receipt: string | null;
+  readonly resumeToken: string | null;
+  readonly nextOffset: number;
+  readonly done: Done | null;
+  readonly routerUrl: string;
+  readonly reconnectCount: number;
+  readText(): Promise<string>;
+}
+
+export interface Assignment {
+  epoch: number;
+  worker_id: string;
+  start_offset: number;
+  cause: string;
+  assigned_at: number;
+}
+
+export interface Receipt {
+  state: "reserved" | "settled";
+  reserved: number;
+  charged: number;
+  paid_worker_id: string | null;
+  paid_amount: number;
+}
+
+export class NobleflowClient {
+  constructor(options: { routerUrls: string | string[]; apiKey: string; idleTimeoutMs?: number; retryTimeoutMs?: number });
+  createStream(request: StreamRequest, options?: { idempotencyKey?: string; signal?: AbortSignal }): Stream;
+  resumeStream(receipt: string, options?: { after?: number; signal?: AbortSignal }): Stream;
+  cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;
+  getAssignments(receipt: string): Promise<Assignment[]>;
+  getReceipt(receipt: string): Promise<Receipt>;
+  getWallet(): Promise<{ balance: number; reserved: number; available: number }>;
+  listModels(): Promise<string[]>;
+  fetchJson(path: string, method?: "GET" | "POST"): Promise<unknown>;
+}
+
+export class NobleflowError extends Error {}
+export class ApiError extends NobleflowError {
+  readonly status: number;
+  readonly code: string;
+}
+export class StreamInterruptedError extends NobleflowError {
+  readonly tokenCount: number;
+  readonly code: string;
+}
+export class ClusterUnreachableError extends NobleflowError {}

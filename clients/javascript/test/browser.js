@@ -1,0 +1,92 @@
+// Drives the web page in Chromium: `node browser.js '{"scenario": ..., "url": ...}'`. A failed assertion exits with 1.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+
+import { chromium } from "playwright-core";
+
+const parameters = JSON.parse(process.argv[2]);
+
+async function sendPrompt(page, prompt) {
+  await page.getByLabel("Prompt").fill(prompt);
+  await page.getByRole("button", { name: "Send" }).click();
+}
+
+async function waitForNewTokens(page, tokenCount) {
+  const initialCount = parseInt(await page.locator(".summary").last().textContent());
+  await page.waitForFunction(
+    (expectedCount) => parseInt([...document.querySelectorAll(".summary")].at(-1).textContent) >= expectedCount,
+    initialCount + tokenCount,
+  );
+}
+
+const scenarios = {
+  /** Presses the fault buttons of `nobleflow dev` during one answer, and prints what the page shows. */
+  async faults(page) {
+    await sendPrompt(page, "Why does the tide turn?");
+    for (const name of parameters.buttons) {
+      await waitForNewTokens(page, parameters.tokens_between_faults);
+      const rowCount = await page.locator(".parts li").count();
+      await page.getByRole("button", { name }).click();
+      await page.locator(".parts li").nth(rowCount).waitFor();
+    }
+    await page.locator(".answer.settled").waitFor();
+    await page.locator("#routers tr").nth(2).waitFor();
+    if (parameters.screenshot) {
+      await page.locator("#totals div", { hasText: /^Open streams0$/ }).waitFor();
+      await page.screenshot({ path: parameters.screenshot });
+    }
+    return {
+      receipt: await page.locator(".receipt").textContent(),
+      parts: await page.locator(".part").allTextContents(),
+      worker_ids: await page.locator(".parts .worker strong").allTextContents(),
+      router_change_count: await page.locator(".parts .router").count(),
+      charge: await page.locator(".charge").textContent(),
+    };
+  },
+
+  /** Enters a key by hand, as on a production router, and prints the question and the answer. */
+  async chat(page) {
+    await page.getByLabel("API key").fill(parameters.api_key);
+    await Promise.all([page.waitForEvent("load"), page.getByRole("button", { name: "Save" }).click()]);
+    await sendPrompt(page, parameters.prompt);
+    await page.locator(".summary", { hasText: "done" }).waitFor();
+    assert.equal(await page.locator("#conversation :is(img, script, b)").count(), 0);
+    assert.equal(await page.locator("#faults").isVisible(), false);
+    assert.equal(await page.locator("#operator").isVisible(), false);
+    return { question: await page.locator(".question").textContent(), answer: await page.locator(".text").textContent() };
+  },
+
+  /** Reads a stream with a plain EventSource that is never closed, until the server makes it stop. */
+  eventSource(page) {
+    return page.evaluate(
+      (streamUrl) =>
+        new Promise((resolve) => {
+          const events = [];
+          const source = new EventSource(streamUrl);
+          source.addEventListener("tokens", (event) => events.push(...JSON.parse(event.data).texts));
+          source.addEventListener("done", () => events.push("done"));
+          source.addEventListener("error", () => source.readyState === EventSource.CLOSED && resolve({ events }));
+        }),
+      parameters.stream_url,
+    );
+  },
+};
+
+const browser = await chromium.launch({
+  executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+});
+try {
+  const page = await browser.newPage({ viewport: { width: 1360, height: 860 }, deviceScaleFactor: 1.5, ...parameters.page });
+  page.setDefaultTimeout(90_000);
+  const scriptErrors = [];
+  page.on("pageerror", (error) => scriptErrors.push(error.message));
+  await page.goto(parameters.url);
+  const result = await scenarios[parameters.scenario](page);
+  assert.deepEqual(scriptErrors, []);
+  assert.equal(new URL(page.url()).hash, "", "the credentials must leave the address bar");
+  console.log(JSON.stringify(result));
+} finally {
+  await browser.close();
+}

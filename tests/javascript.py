@@ -1,0 +1,28 @@
+"""Runs the scripts in clients/javascript/test, which print JSON lines."""
+
+import asyncio
+import contextlib
+import json
+from collections.abc import AsyncGenerator
+from pathlib import Path
+from typing import Any
+
+SCRIPT_DIRECTORY = Path(__file__).parents[1] / "clients" / "javascript" / "test"
+
+
+async def stream_script(name: str, **parameters: Any) -> AsyncGenerator[dict[str, Any], None]:
+    process = await asyncio.create_subprocess_exec(
+        "node", SCRIPT_DIRECTORY / name, json.dumps(parameters), stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        async for line in process.stdout:
+            yield json.loads(line)
+        assert await process.wait() == 0, f"{name} failed; `make test` installs its dependencies"
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()
+        await process.wait()
+
+
+async def run_script(name: str, **parameters: Any) -> list[dict[str, Any]]:
+    return [record async for record in stream_script(name, **parameters)]

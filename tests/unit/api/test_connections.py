@@ -1,0 +1,162 @@
+"""Framing, backpressure, disconnects and limits, seen from raw sockets."""
+
+import asyncio
+import ctypes
+import json
+import socket
+import struct
+
+import aiohttp
+import pytest
+
+from nobleflow.api.connection import WRITE_BUFFER_BYTES
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, REQUEST, Api, FakeStream, parse_events, serve_api
+
+SO_ATTACH_FILTER = 26
+BPF_RETURN_CONSTANT = 0x06
+
+
+def build_request(path: str = "/v1/streams", version: str = "1.1", *, omitted_byte_count: int = 0) -> bytes:
+    body = json.dumps(REQUEST).encode()
+    head = f"POST {path} HTTP/{version}\r\nHost: test\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"
+    return head.encode() + b"\r\n\r\n" + body[: len(body) - omitted_byte_count]
+
+
+async def connect_socket(api: Api, data: bytes = b"", receive_buffer_bytes: int = 1 << 16) -> socket.socket:
+    client_socket = socket.socket()
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
+    client_socket.setblocking(False)
+    await asyncio.get_running_loop().sock_connect(client_socket, ("127.0.0.1", api.port))
+    client_socket.sendall(data)
+    return client_socket
+
+
+async def read_until_closed(client_socket: socket.socket) -> bytes:
+    data = bytearray()
+    while chunk := await asyncio.get_running_loop().sock_recv(client_socket, 1 << 16):
+        data += chunk
+    return bytes(data)
+
+
+async def wait_for_reader(api: Api, stream_index: int = 0) -> FakeStream:
+    await wait_until(lambda: len(api.gateway.streams) > stream_index and api.gateway.streams[stream_index].readers)
+    return api.gateway.streams[stream_index]
+
+
+def drop_incoming_packets(client_socket: socket.socket) -> None:
+    """Attach a filter that accepts 0 bytes of each packet, so that this socket acknowledges nothing."""
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN_CONSTANT, 0, 0, 0))
+    client_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction)))
+
+
+async def test_http_1_0_gets_an_unchunked_body_that_ends_with_the_connection(api: Api) -> None:
+    api.gateway.set_answer("a", "b")
+    with await connect_socket(api, build_request(version="1.0")) as client_socket:
+        head, _, body = (await read_until_closed(client_socket)).partition(b"\r\n\r\n")
+    assert head.startswith(b"HTTP/1.0 200")
+    assert b"chunked" not in head
+    assert b"\r" not in body
+    assert [event["event"] for event in parse_events(body.decode())] == ["accepted", "tokens", "done"]
+
+
+async def test_connection_is_reused_after_a_complete_stream(api: Api) -> None:
+    api.gateway.set_answer("a")
+    last_request = build_request().replace(b"Host:", b"Connection: close\r\nHost:")
+    with await connect_socket(api, build_request() + last_request) as client_socket:
+        data = await read_until_closed(client_socket)
+    assert data.count(b"HTTP/1.1 200") == data.count(b"event: done") == data.count(b"\r\n0\r\n\r\n") == 2
+
+
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+async def test_stopped_server_resets_an_unfinished_response(api: Api, version: str) -> None:
+    with await connect_socket(api, build_request(version=version)) as client_socket:
+        stream = await wait_for_reader(api)
+        await api.server.stop()
+        assert stream.readers == []
+        with pytest.raises(ConnectionResetError):
+            await read_until_closed(client_socket)
+
+
+@pytest.mark.parametrize("path", ["/v1/streams", "/v1/chat/completions"])
+async def test_disconnect_detaches_the_reader_without_a_write(api: Api, path: str) -> None:
+    with await connect_socket(api, build_request(path)):
+        stream = await wait_for_reader(api)
+    await wait_until(lambda: not stream.readers and api.server.connection_count == 0)
+    assert stream.end is None
+
+
+async def test_vanished_clients_are_detached_and_a_stalled_one_is_not(api: Api) -> None:
+    stalled_socket = await connect_socket(api, build_request(version="1.0"), receive_buffer_bytes=4096)
+    stalled_stream = await wait_for_reader(api)
+    texts = [f" token-{index}" for index in range(40_000)]
+    stalled_stream.append_tokens(*texts)
+    [stalled_reader] = stalled_stream.readers
+    assert stalled_reader.is_paused
+    assert len("".join(texts[: stalled_reader.next_offset])) < 8 * WRITE_BUFFER_BYTES
+
+    for index, path in enumerate(["/v1/streams", "/v1/chat/completions"], 1):
+        with await connect_socket(api, build_request(path)) as vanished_socket:
+            stream = await wait_for_reader(api, index)
+            drop_incoming_packets(vanished_socket)
+            stream.append_tokens("unacknowledged")
+            await wait_until(lambda stream=stream: not stream.readers)
+
+    # The window has now been zero for twice the time that detached each of the others.
+    stalled_stream.finish()
+    with stalled_socket:
+        body = (await read_until_closed(stalled_socket)).partition(b"\r\n\r\n")[2]
+    _, *token_events, marker = parse_events(body.decode())
+    assert [text for event in token_events for text in event["data"]["texts"]] == texts
+    assert marker["event"] == "done"
+
+
+async def test_connection_without_a_complete_request_head_is_closed() -> None:
+    async with serve_api(request_timeout_seconds=0.1) as api:
+        for data in (b"", b"POST /v1/streams HTTP/1.1\r\nHost: te"):
+            with await connect_socket(api, data) as client_socket, pytest.raises(ConnectionResetError):
+                await read_until_closed(client_socket)
+
+
+async def test_incomplete_body_times_out_and_reserves_nothing() -> None:
+    async with serve_api(request_timeout_seconds=0.5) as api:
+        with await connect_socket(api, build_request(omitted_byte_count=1)) as client_socket:
+            assert (await read_until_closed(client_socket)).startswith(b"HTTP/1.1 408")
+        assert api.gateway.streams == []
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"not HTTP\r\n\r\n",
+        b"GET / HTTP/1.1\r\nHost: test\r\nX-Long: " + b"x" * 10_000 + b"\r\n\r\n",
+        b"GET /\xff\x00 HTTP/1.1\r\n\r\n",
+    ],
+    ids=["no request line", "long header", "binary path"],
+)
+async def test_malformed_http_gets_the_error_shape(api: Api, data: bytes) -> None:
+    with await connect_socket(api, data) as client_socket:
+        head, _, body = (await read_until_closed(client_socket)).partition(b"\r\n\r\n")
+    assert head.split()[1] == b"400"
+    assert json.loads(body)["error"]["code"] == "invalid"
+
+
+async def test_connection_beyond_the_limit_is_closed_and_open_streams_continue() -> None:
+    async with serve_api(max_connections=1) as api:
+        response = await api.send_request("POST", "/v1/streams", json=REQUEST)
+        with pytest.raises(aiohttp.ClientConnectionError):
+            await api.send_request("GET", "/v1/models")
+        api.gateway.streams[0].finish()
+        assert parse_events(await response.text())[-1]["event"] == "done"
+
+
+async def test_drain_closes_idle_connections_and_finishes_open_streams(api: Api) -> None:
+    idle_socket = await connect_socket(api, b"GET /v1/models HTTP/1.1\r\nHost: test\r\n\r\n")
+    await asyncio.get_running_loop().sock_recv(idle_socket, 1)
+    busy_socket = await connect_socket(api, build_request())
+    stream = await wait_for_reader(api)
+    api.server.stop_accepting()
+    with idle_socket, busy_socket:
+        await read_until_closed(idle_socket)
+        stream.finish()
+        assert (await read_until_closed(busy_socket)).endswith(b'"reason":"stop"}\n\n\r\n0\r\n\r\n')

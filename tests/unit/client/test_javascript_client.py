@@ -1,0 +1,91 @@
+"""The JavaScript client in Node.js, and the web page and a plain EventSource in Chromium."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator
+
+import pytest
+
+from nobleflow.protocol.credentials import sign_resume_token
+from nobleflow.protocol.errors import RequestError
+from tests.javascript import run_script, stream_script
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeGateway, serve_api
+
+
+def read_answer(routers: list[Api], reader: str = "native", **options: float) -> AsyncGenerator[dict, None]:
+    urls = [router.url for router in routers]
+    return stream_script("read_answer.js", reader=reader, urls=urls, api_key=API_KEY, model=MODEL.name, options=options)
+
+
+@pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
+async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: list[Api], failure: str) -> None:
+    gateway.set_answer("a", "潮", end_reason=None)
+    async with contextlib.aclosing(read_answer(routers, idleTimeoutMs=1000)) as records:
+        assert (await anext(records))["text"] == "a潮"
+        [stream] = gateway.streams
+        if failure == "reset":
+            await routers[0].server.stop()
+        elif failure == "lost quorum":
+            stream.fail_readers()
+        else:
+            stream.readers[0].close()
+        stream.append_tokens("c")
+        stream.finish()
+        assert [record async for record in records] == [
+            {"receipt": stream.info.receipt, "text": "c"},
+            {"token_count": 3},
+        ]
+
+
+@pytest.mark.parametrize(
+    ("refusal_code", "expected_error"),
+    [
+        (None, "StreamInterruptedError"),
+        ("insufficient_balance", "ApiError"),
+        ("unavailable", "ClusterUnreachableError"),
+    ],
+)
+async def test_unfinished_answer_throws(gateway: FakeGateway, routers: list[Api], refusal_code, expected_error) -> None:
+    gateway.set_answer("a", end_reason="no_replacement")
+    gateway.refusal = refusal_code and RequestError(refusal_code, "refused")
+    records = [record async for record in read_answer(routers, retryTimeoutMs=200)]
+    assert records[-1]["error"] == expected_error
+
+
+@pytest.mark.parametrize("reader", ["chat", "completion", "responses", "responseHelper"])
+async def test_openai_sdk_reads_an_answer_and_throws_on_interruption(
+    gateway: FakeGateway, routers: list[Api], reader: str
+) -> None:
+    gateway.set_answer("a", "", "潮")
+    records = [record async for record in read_answer(routers, reader)]
+    assert ("".join(record.get("text", "") for record in records), records[-1]["token_count"]) == ("a潮", 3)
+    gateway.set_answer("a", end_reason="no_replacement")
+    records = [record async for record in read_answer(routers, reader)]
+    assert "no worker was found" in records[-1]["message"]
+    assert len(gateway.streams) == 2
+
+
+async def test_page_shows_markup_as_text_and_has_no_fault_buttons(gateway: FakeGateway, routers: list[Api]) -> None:
+    markup = '<img src="x" onerror="alert(1)"><b>bold</b></script>'
+    gateway.set_answer(markup)
+    records = await run_script("browser.js", scenario="chat", url=routers[0].url, api_key=API_KEY, prompt=markup)
+    assert records == [{"question": markup, "answer": markup}]
+
+
+async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeGateway, routers: list[Api]) -> None:
+    async with serve_api(gateway, cors_origins=[routers[0].url]) as router:
+        stream = await router.create_stream()
+        await wait_until(lambda: not stream.readers)
+        receipt = stream.info.receipt
+        stream_url = f"{router.url}/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
+        script = asyncio.create_task(
+            run_script("browser.js", scenario="eventSource", url=routers[0].url, stream_url=stream_url)
+        )
+        # The second connection ends after the last token but before the end marker.
+        for text in ("a", "b"):
+            await wait_until(lambda: stream.readers, 90)
+            stream.append_tokens(text)
+            stream.fail_readers()
+        stream.finish()
+        assert await script == [{"events": ["a", "b", "done"]}]
