@@ -1,0 +1,160 @@
+"""Three real ledger nodes under load. `benchmarks/ledger_failover.py` measures how long these faults take."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from collections.abc import AsyncIterator
+
+import psutil
+import pytest
+
+from nobleflow.bench.cluster import LocalCluster
+from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.protocol.ledger import GetWallets
+from tests.conftest import ClusterFactory
+from tests.support import wait_until
+
+OPERATIONS_PER_SECOND = 1000
+
+
+async def start_ledger(start_cluster: ClusterFactory, **fields: object) -> LocalCluster:
+    return await start_cluster(ledger="postgres", router_count=0, **fields)
+
+
+@contextlib.asynccontextmanager
+async def run_verified_load(cluster: LocalCluster) -> AsyncIterator[LedgerLoad]:
+    """After the block, all three nodes must be in sync and the ledger must hold exactly what it acknowledged."""
+    load = LedgerLoad(cluster, OPERATIONS_PER_SECOND)
+    async with load.run():
+        await load.wait_for_progress()
+        yield load
+        await wait_until_fully_replicated(cluster)
+        await load.wait_for_progress(0.2)
+    assert await load.find_violations() == []
+
+
+async def assert_ledger_is_unavailable(cluster: LocalCluster, duration_seconds: float) -> None:
+    with pytest.raises(LedgerUnavailableError):
+        await cluster.ledger_client.execute(GetWallets([]), timeout_seconds=duration_seconds)
+
+
+def list_descendants(pid: int) -> list[psutil.Process]:
+    return psutil.Process(pid).children(recursive=True)
+
+
+async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_nothing(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster) as load:
+        primary, _, _ = await wait_until_fully_replicated(cluster)
+        await cluster.save_snapshot(primary)
+        await load.wait_for_progress()
+        primary_pid = primary.pid
+        processes = list_descendants(primary_pid)
+
+        os.killpg(primary_pid, signal.SIGKILL)
+        await wait_until(lambda: not any(process.is_running() for process in processes))
+        # It returns at once, with a disk that lacks acknowledged commits, and may still hold the leader lock.
+        await cluster.restart(primary, disk="snapshot")
+        await load.wait_for_progress()
+
+
+async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resumes(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster) as load:
+        primary, _, _ = await wait_until_fully_replicated(cluster)
+
+        os.killpg(primary.pid, signal.SIGSTOP)
+
+        async def has_new_primary() -> bool:
+            return any(status.role == "primary" for status in (await fetch_node_statuses(cluster)).values())
+
+        await wait_until(has_new_primary)
+        await load.wait_for_progress()
+        servers = [process for process in list_descendants(primary.pid) if process.name() == "postgres"]
+        assert {process.status() for process in servers} - {psutil.STATUS_ZOMBIE} == {psutil.STATUS_STOPPED}
+        os.killpg(primary.pid, signal.SIGCONT)
+        await load.wait_for_progress()
+
+
+async def test_partition_and_power_loss_of_the_primary_lose_nothing(start_cluster: ClusterFactory) -> None:
+    cluster = await start_ledger(start_cluster, network_faults=True, disk_faults=True)
+    async with run_verified_load(cluster) as load:
+        primary, _, _ = await wait_until_fully_replicated(cluster)
+        partition = await cluster.partition([primary], "peers")
+        await load.wait_for_progress(2)
+        await partition.heal()
+
+        primary, _, _ = await wait_until_fully_replicated(cluster)
+        await cluster.kill([primary], power_loss=True)
+        await load.wait_for_progress()
+        await cluster.restart(primary)
+
+
+async def test_rolled_back_standby_is_not_promoted_while_the_other_standby_is_late(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster) as load:
+        primary, rolled_back, late = await wait_until_fully_replicated(cluster)
+        await cluster.save_snapshot(rolled_back)
+        await load.wait_for_progress()
+
+        await cluster.kill(cluster.ledger_nodes)
+        await cluster.restart(rolled_back, disk="snapshot")
+        await cluster.restart(primary)
+        await assert_ledger_is_unavailable(cluster, 6)
+        assert [status.role for status in (await fetch_node_statuses(cluster)).values()] == ["waiting"] * 2
+        await cluster.restart(late)
+
+
+async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluster: ClusterFactory) -> None:
+    """The stale node never restarted, and both disks still list it as a synchronous standby."""
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster) as load:
+        primary, rolled_back, stale = await wait_until_fully_replicated(cluster)
+        await cluster.save_snapshot(rolled_back)
+        stale.pause()
+        await load.wait_for_progress()
+
+        await cluster.kill([primary, rolled_back])
+        stale.resume()
+        await cluster.restart(rolled_back, disk="snapshot")
+        await assert_ledger_is_unavailable(cluster, 6)
+        await cluster.restart(primary)
+
+
+async def test_empty_nodes_never_create_a_second_cluster(start_cluster: ClusterFactory) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster):
+        *emptied, survivor = cluster.ledger_nodes
+
+        await cluster.kill(cluster.ledger_nodes)
+        for node in emptied:
+            await cluster.restart(node, disk="empty")
+        await assert_ledger_is_unavailable(cluster, 4)
+        assert not [path for node in emptied for path in node.data_directory.rglob("PG_VERSION")]
+        await cluster.restart(survivor)
+
+
+async def test_standby_is_cloned_again_if_the_primary_no_longer_has_its_wal(start_cluster: ClusterFactory) -> None:
+    parameters = ["wal_keep_size=16MB", "min_wal_size=32MB", "max_wal_size=32MB"]
+    cluster = await start_ledger(start_cluster, ledger_options={"postgres_parameter": parameters})
+    async with run_verified_load(cluster):
+        primary, standby, _ = await wait_until_fully_replicated(cluster)
+        await cluster.kill([standby])
+        wal_directories = [node.data_directory / "servers/postgres/pg_wal" for node in (standby, primary)]
+        needed_segments = {path.name for path in wal_directories[0].glob("0" * 7 + "?" * 17)}
+
+        batch_index = 0
+        while needed_segments & set(os.listdir(wal_directories[1])):
+            batch_index += 1
+            await cluster.ledger_client.create_wallets([f"{batch_index}-{index:050}" for index in range(20_000)], 0)
+            await asyncio.sleep(0.1)
+        await cluster.restart(standby)
+    assert "cloning it again" in standby.read_log()
