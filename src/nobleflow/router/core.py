@@ -156,7 +156,10 @@ class RouterCore:
             for stream in self._streams.values():
                 stream.handoff.handle_stall(now)
         self.journal.check_timeouts()
+        had_quorum = self._opener.has_quorum
         self._opener.review_followers(now)
+        if self._opener.has_quorum != had_quorum:
+            self._publish_load()
         self._home.check_timeouts(read_at, now)
         self._edge.check_timeouts(now)
         for handoff in list(self._handoffs.watched):

@@ -1,0 +1,62 @@
+"""Fixed seeds of the random scenario, and defects that those seeds must expose."""
+
+import pytest
+
+from nobleflow.journal.leadership import Leadership
+from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.worker import ClaimResult
+from nobleflow.streams import gateway, leader, reader
+from tests.simulation.cluster.scenario import run_scenario
+
+SEEDS_PER_TEST = 25
+
+
+@pytest.mark.parametrize("first_seed", range(0, 400, SEEDS_PER_TEST))
+def test_promises_hold_under_random_faults(first_seed):
+    token_count = 0
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        try:
+            token_count += run_scenario(seed)["tokens"]
+        except Exception as error:
+            error.add_note(f"Reproduce: python -m tests.simulation.cluster.scenario {seed} 1")
+            raise
+    assert token_count > 0
+
+
+def test_a_seed_reproduces_its_run():
+    assert run_scenario(7) == run_scenario(7)
+
+
+def commit_without_followers(self):
+    if self._log.get_durable_index() >= self.first_index:
+        self._replica.commit_index = self._log.get_durable_index()
+
+
+def pay_last_worker_for_all_tokens(self):
+    return (self.assignments[-1].worker_id, self.token_count) if self.assignments else (None, 0)
+
+
+def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=leader.read_tokens):
+    run = read_tokens(log, offset, max_bytes)
+    run.token_ids.reverse()
+    return run
+
+
+@pytest.mark.parametrize(
+    ("target", "name", "defect"),
+    [
+        (Leadership, "advance_commit", commit_without_followers),
+        (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
+        (leader, "read_tokens", read_reversed_tokens),
+        (leader.StreamLeader, "_settle_credits", lambda self: None),
+        (reader.Reader, "check_silence", lambda self, now: None),
+        (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),
+        (gateway, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1)),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_simulator_catches_a_defect(monkeypatch, target, name, defect):
+    monkeypatch.setattr(target, name, defect)
+    with pytest.raises(AssertionError):
+        for seed in range(100):
+            run_scenario(seed)
