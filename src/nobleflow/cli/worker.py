@@ -4,6 +4,9 @@ import asyncio
 import os
 import re
 import time
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Annotated, Any
@@ -12,25 +15,40 @@ from urllib.parse import urlsplit
 import msgspec
 import typer
 
-from nobleflow.cli.common import AllowPlaintextOption, CommandError, JsonOption, escape_control_characters, split_list
+from nobleflow.cli.common import (
+    AllowPlaintextOption,
+    CommandError,
+    JsonOption,
+    escape_control_characters,
+    print_json,
+    split_list,
+)
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.tls import create_client_context
-from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.worker.interface import GeneratorProfile
-from nobleflow.worker.runner import WorkerRejectedError, serve_jobs
+from nobleflow.worker.interface import Generator, GeneratorProfile, WorkerError
+from nobleflow.worker.runner import serve_jobs
+from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.status import Event
 from nobleflow.worker.websocket import WebSocketDialer
 
 CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
+
+_ServeJobs = Callable[[Generator], Awaitable[None]]
 
 app = typer.Typer()
 
 
 def _declare_option(name: str, help_text: str, **limits: Any) -> Any:
     return typer.Option(f"--{name}", envvar=f"NOBLEFLOW_{name.upper().replace('-', '_')}", help=help_text, **limits)
+
+
+_LLAMA_SERVER_OPTION = _declare_option("llama-server", "URL of a llama.cpp server, instead of the simulated model.")
+_MODEL_OPTION = _declare_option("model", "The name of that server's model at the routers.")
+_MODEL_FILE_OPTION = _declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
 
 
 @app.command("worker")
@@ -42,7 +60,7 @@ def run_worker(
         Path | None,
         _declare_option("credential-file", f"Holds the volunteer's credential. Default: ${CREDENTIAL_VARIABLE}."),
     ] = None,
-    slots: Annotated[int, _declare_option("slots", "Answers at a time.", min=1, max=MAX_SLOTS)] = 4,
+    slots: Annotated[int, _declare_option("slots", "Simulated answers at a time.", min=1, max=MAX_SLOTS)] = 4,
     prefill_tokens_per_second: Annotated[
         float, _declare_option("prefill-tokens-per-second", "Simulated prefill speed.", min=0.01, max=1e9)
     ] = 4000.0,
@@ -61,6 +79,9 @@ def run_worker(
     ca_file: Annotated[
         Path | None, _declare_option("ca-file", "PEM authorities for wss. Default: the system's.")
     ] = None,
+    llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
+    model: Annotated[str | None, _MODEL_OPTION] = None,
+    model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
     allow_plaintext: AllowPlaintextOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -72,30 +93,73 @@ def run_worker(
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
         print(line if as_json else escape_control_characters(line), flush=True)
 
-    async def serve() -> None:
-        from nobleflow.worker.simulated import SimulatedGenerator
+    serve = partial(
+        serve_jobs,
+        dialer=dialer,
+        router_urls=router_urls,
+        uses_discovery=not no_discovery,
+        notice_seconds=notice_seconds,
+        print_event=print_event,
+    )
+    if llama_server is None:
+        if model or model_file:
+            raise ConfigError("--model and --model-file need --llama-server")
+        speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
+        profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slots, *speeds)
+        run_event_loop(_report_errors(_serve_simulated_model(serve, profile)))
+    elif not model:
+        raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
+    else:
+        run_event_loop(_report_errors(_serve_llama_model(serve, llama_server, model, model_file)))
 
-        profile = GeneratorProfile(
-            SIMULATED_MODEL.name,
-            SIMULATED_MODEL.fingerprint,
-            slots,
-            prefill_tokens_per_second,
-            decode_tokens_per_second,
-            prefill_chunk_tokens,
-        )
-        generator = SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random())
-        await serve_jobs(
-            generator,
-            dialer,
-            router_urls=router_urls,
-            uses_discovery=not no_discovery,
-            notice_seconds=notice_seconds,
-            print_event=print_event,
-        )
 
+@app.command("fingerprint")
+def print_fingerprint(
+    llama_server: Annotated[str, _LLAMA_SERVER_OPTION],
+    model: Annotated[str, _MODEL_OPTION],
+    model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print the entry of the routers' `models` setting that admits workers with this llama-server."""
+    from nobleflow.worker.llama_client import LlamaClient, compute_fingerprint
+
+    async def print_model_config() -> None:
+        async with aclosing(LlamaClient(llama_server)) as client:
+            properties = await client.get_properties()
+        config = ModelConfig(model, await compute_fingerprint(properties, model_file), properties.context_tokens)
+        if as_json:
+            print_json(config)
+            return
+        print("[[models]]")
+        for name, value in msgspec.structs.asdict(config).items():
+            print(f"{name} = {msgspec.json.encode(value).decode()}")
+
+    run_event_loop(_report_errors(print_model_config()))
+
+
+async def _serve_simulated_model(serve: _ServeJobs, profile: GeneratorProfile) -> None:
+    await serve(SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random()))
+
+
+async def _serve_llama_model(serve: _ServeJobs, url: str, model: str, model_file: Path | None) -> None:
+    # Imported here because aiohttp doubles the start-up time of a simulated worker.
+    from nobleflow.worker.llama import create_llama_generator
+    from nobleflow.worker.llama_client import LlamaClient
+
+    async with aclosing(LlamaClient(url)) as client, asyncio.TaskGroup() as tasks:
+        generator = await create_llama_generator(client, model, model_file)
+        generator_task = tasks.create_task(generator.run())
+        await serve(generator)
+        generator_task.cancel()
+
+
+async def _report_errors(work: Awaitable[None]) -> None:
     try:
-        run_event_loop(serve())
-    except WorkerRejectedError as error:
+        await work
+    except* WorkerError as group:
+        error: BaseException = group
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
         raise CommandError(str(error)) from error
 
 

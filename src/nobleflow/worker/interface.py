@@ -15,6 +15,10 @@ RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "
 ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
 
 
+class WorkerError(Exception):
+    """The worker cannot continue: a router rejected it permanently, or its generator is unusable."""
+
+
 class Timer(Protocol):
     def cancel(self) -> None: ...
 

@@ -9,15 +9,11 @@ from random import Random
 import msgspec
 
 from nobleflow.worker.agent import WorkerAgent
-from nobleflow.worker.interface import Dialer, Generator
+from nobleflow.worker.interface import Dialer, Generator, WorkerError
 from nobleflow.worker.status import Departing, Event, StatusObserver
 
 STATUS_INTERVAL_SECONDS = 10.0
 POLL_INTERVAL_SECONDS = 0.1
-
-
-class WorkerRejectedError(Exception):
-    """A router refused the worker's credential, model or protocol version."""
 
 
 async def serve_jobs(
@@ -68,7 +64,7 @@ async def serve_jobs(
         while time.monotonic() < departure_deadline and (agent.jobs or not agent.is_departing):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             if observer.rejection_message is not None:
-                raise WorkerRejectedError(observer.rejection_message)
+                raise WorkerError(observer.rejection_message)
             if time.monotonic() >= next_status_time and (totals := get_totals()) != printed_totals:
                 print_event(totals)
                 printed_totals, next_status_time = totals, time.monotonic() + STATUS_INTERVAL_SECONDS

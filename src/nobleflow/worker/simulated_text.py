@@ -1,9 +1,9 @@
 """What the simulated generator writes: token ids from a hash, and a readable word for each id."""
 
 import hashlib
+import struct
 
 import msgspec
-import numpy as np
 
 from nobleflow.protocol.generation import GenerationRequest
 
@@ -17,7 +17,7 @@ _WORDS = (
     "quiet bright distant silver golden gentle narrow ancient patient warm clear deep slowly softly again always "
     "café naïve jalapeño smörgåsbord façade Zürich São 東京 море θάλασσα"
 )
-_TEXTS = np.array([f" {word}" for word in _WORDS.split()] + [",", ",", ",", ",", ";", " —"], dtype=object)
+_TEXTS = [f" {word}" for word in _WORDS.split()] + [",", ",", ",", ",", ";", " —"]
 _TWO_TOKEN_CHARACTERS = (" 🌊", " 🌙", " ⛵", " 🦉", " 𝄞")
 _TWO_TOKEN_CHARACTER_PERIOD = 61
 
@@ -44,12 +44,12 @@ def generate_tokens(
     """Return the ids and texts of the `token_count` tokens that an assignment with `nonce` adds to the prefix."""
     context = encode_prompt(request) + msgspec.msgpack.encode((prefix_token_ids, nonce))
     digest = hashlib.shake_128(hashlib.sha256(context).digest()).digest(4 * token_count)
-    token_ids = np.frombuffer(digest, dtype="<u4") % VOCABULARY_SIZE
-    texts: list[str] = _TEXTS[token_ids % len(_TEXTS)].tolist()
+    token_ids = [value % VOCABULARY_SIZE for value in struct.unpack(f"<{token_count}I", digest)]
+    texts = [_TEXTS[token_id % len(_TEXTS)] for token_id in token_ids]
     # The first half of a character waits a step for the second, which would distort a workload's latencies.
     if request.messages:
-        for index in np.flatnonzero(token_ids[:-1] % _TWO_TOKEN_CHARACTER_PERIOD == 0):
-            if texts[index] not in _TWO_TOKEN_CHARACTERS:
+        for index in range(token_count - 1):
+            if token_ids[index] % _TWO_TOKEN_CHARACTER_PERIOD == 0 and texts[index] not in _TWO_TOKEN_CHARACTERS:
                 character = _TWO_TOKEN_CHARACTERS[token_ids[index + 1] % len(_TWO_TOKEN_CHARACTERS)]
                 texts[index : index + 2] = "", character
-    return token_ids.tolist(), texts
+    return token_ids, texts
