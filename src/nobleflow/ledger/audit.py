@@ -27,7 +27,7 @@ _WORKER_DIFFERENCES = f"""
     HAVING sum(earned) <> 0 ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 _SUMS = """
     SELECT * FROM
-        (SELECT deposits, operator_revenue FROM totals) AS stored,
+        (SELECT sum(deposits), sum(operator_revenue) FROM totals) AS stored,
         (SELECT sum(amount) FROM deposits) AS deposited,
         (SELECT count(*), sum(balance), sum(reserved) FROM wallets) AS balances,
         (SELECT sum(earned) FROM earnings) AS earned,

@@ -18,7 +18,14 @@ from pathlib import Path
 import msgspec
 
 from nobleflow.ledger.rules import describe_receipt
-from nobleflow.ledger.state import PARTITION_SECONDS, ReceiptRecord, get_partition_range, get_partition_time
+from nobleflow.ledger.state import (
+    PARTITION_SECONDS,
+    LedgerState,
+    ReceiptRecord,
+    StateKeys,
+    get_partition_range,
+    get_partition_time,
+)
 from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query, StorageUnavailableError
 
 DEFAULT_RETENTION_DAYS = 7
@@ -36,16 +43,33 @@ class RetentionPolicy:
     export_directory: Path
 
 
-async def compute_expiry_time(storage: LedgerStorage, policy: RetentionPolicy) -> int:
-    """Return the next value of `Totals.expired_before`."""
+async def enforce_retention(storage: LedgerStorage, policy: RetentionPolicy, write_lock: asyncio.Lock) -> None:
+    """Run until cancelled. `write_lock` is held by whoever calls `storage.run_transaction`."""
+    while True:
+        try:
+            await expire_partitions(storage, policy.retention_seconds, write_lock)
+            await delete_expired_partitions(storage, policy.export_directory)
+        except (StorageUnavailableError, OSError) as error:
+            logger.warning("retention pass failed", extra={"reason": str(error)})
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def expire_partitions(storage: LedgerStorage, retention_seconds: int, write_lock: asyncio.Lock) -> None:
     (((newest_time,),),) = await storage.read_snapshot(Query("SELECT max(partition_time) FROM partitions"))
     # The value never decreases, so one wrong clock, here or on a router, must not move it past the present.
-    return get_partition_time(min(int(time.time()), newest_time or 0) - policy.retention_seconds)
+    expired_before = get_partition_time(min(int(time.time()), newest_time or 0) - retention_seconds)
+
+    def advance_expiry(state: LedgerState) -> None:
+        state.totals.expired_before = max(state.totals.expired_before, expired_before)
+
+    async with write_lock:
+        await storage.run_transaction(StateKeys(), advance_expiry)
 
 
 async def delete_expired_partitions(storage: LedgerStorage, export_directory: Path) -> None:
-    sql = f"""SELECT partition_time FROM partitions, totals
-              WHERE partition_time + {PARTITION_SECONDS} <= expired_before ORDER BY partition_time"""
+    sql = f"""SELECT partition_time FROM partitions
+              WHERE partition_time + {PARTITION_SECONDS} <= (SELECT max(expired_before) FROM totals)
+              ORDER BY partition_time"""
     (partitions,) = await storage.read_snapshot(Query(sql))
     for (partition_time,) in partitions:
         await _delete_partition(storage, partition_time, export_directory)
@@ -67,7 +91,7 @@ async def _delete_partition(storage: LedgerStorage, partition_time: int, export_
         logger.warning("expired partition has open reservations", extra={"hour": hour, "open_count": open_count})
         return
     ((is_exported,),) = partition_rows
-    if not is_exported:
+    if settled_count and not is_exported:
         pages = _read_settled_receipts(storage, partition_time, settled_count)
         await _write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
     await storage.delete_partition(partition_time)

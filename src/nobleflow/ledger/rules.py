@@ -46,7 +46,10 @@ _KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + 120
 
 
 def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -> StateKeys:
-    """Return the keys of all rows that `apply_operation` may read for `operations`."""
+    """Return the keys of all rows that `apply_operation` may read for `operations`.
+
+    An idempotency key expires by no longer being loaded.
+    """
     keys = StateKeys(key_bindings_since=int(unix_time) - _KEY_RETENTION_SECONDS)
     for operation in operations:
         match operation:
@@ -58,12 +61,11 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                 keys.revocation_subjects.add(_format_segment_subject(receipt))
                 if operation.idempotency_key is not None and not operation.replaces_idempotency_key:
                     keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
+                    # A reservation that an outage delayed is judged at the time of its request.
                     since = get_segment_time(receipt) - _KEY_RETENTION_SECONDS
                     keys.key_bindings_since = min(keys.key_bindings_since, since)
             case Settle():
                 keys.receipts.add(decode_receipt(operation.receipt))
-                if operation.worker_id is not None:
-                    keys.worker_ids.add(operation.worker_id)
             case FindIdempotencyKey():
                 keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
             case GetWallets() | CreateWallets():
@@ -90,16 +92,16 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
     return keys
 
 
-def apply_operation(state: LedgerState, operation: TransactionOperation, unix_time: float) -> Result:
+def apply_operation(state: LedgerState, operation: TransactionOperation) -> Result:
     """Apply `operation`, whose fields were validated when it was decoded, and record the changed rows."""
     match operation:
         case Reserve():
-            return _reserve_credits(state, operation, unix_time)
+            return _reserve_credits(state, operation)
         case Settle():
             return _settle_receipt(state, operation)
         case FindIdempotencyKey():
             key_digest = _compute_key_digest(operation.idempotency_key)
-            return _find_key(state, operation, key_digest, unix_time) or ReserveResult("unknown_key")
+            return _find_key(state, operation, key_digest) or ReserveResult("unknown_key")
         case GetWallets():
             wallets = map(state.wallets.get, operation.wallet_ids)
             return WalletList([_describe_wallet(wallet) if wallet else None for wallet in wallets])
@@ -151,7 +153,7 @@ def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocat
     return revocations
 
 
-def _reserve_credits(state: LedgerState, operation: Reserve, unix_time: float) -> ReserveResult:
+def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
     receipt = decode_receipt(operation.receipt)
     # The stored answer comes before every check: the key may have been revoked or rebound, or the receipt expired.
     record = state.receipts.get(receipt)
@@ -161,8 +163,8 @@ def _reserve_credits(state: LedgerState, operation: Reserve, unix_time: float) -
             or _format_segment_subject(receipt) in state.revocation_subjects
         ):
             return ReserveResult("too_old")  # Both conditions are permanent, so this answer needs no row.
-        record = _decide_reservation(state, operation, receipt, unix_time)
-        state.receipts[receipt] = state.changes.receipts[receipt] = record
+        record = _decide_reservation(state, operation, receipt)
+        state.receipts[receipt] = state.changes.new_receipts[receipt] = record
     elif record.wallet_id != operation.wallet_id:
         return ReserveResult("invalid")
     return ReserveResult(
@@ -172,7 +174,7 @@ def _reserve_credits(state: LedgerState, operation: Reserve, unix_time: float) -
     )
 
 
-def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes, unix_time: float) -> ReceiptRecord:
+def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) -> ReceiptRecord:
     wallet_id = operation.wallet_id
     wallet = state.wallets.get(wallet_id)
     if wallet is None or _format_key_subject(wallet_id, operation.key_id) in state.revocation_subjects:
@@ -180,8 +182,7 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes, 
 
     key_digest = None if operation.idempotency_key is None else _compute_key_digest(operation.idempotency_key)
     if key_digest and not operation.replaces_idempotency_key:
-        # A reservation that an outage delayed is judged at the time of its request.
-        known = _find_key(state, operation, key_digest, min(unix_time, get_segment_time(receipt)))
+        known = _find_key(state, operation, key_digest)
         if known:
             earlier_receipt = decode_receipt(known.earlier_receipt) if known.earlier_receipt else None
             return ReceiptRecord(receipt, wallet_id, known.status, earlier_receipt=earlier_receipt)
@@ -203,15 +204,11 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes, 
     return record
 
 
-def _find_key(
-    state: LedgerState, operation: Reserve | FindIdempotencyKey, key_digest: bytes, unix_time: float
-) -> ReserveResult | None:
+def _find_key(state: LedgerState, operation: Reserve | FindIdempotencyKey, key_digest: bytes) -> ReserveResult | None:
     binding = state.key_bindings.get((operation.wallet_id, key_digest))
     if binding is None:
         return None
     receipt, request_hash = binding
-    if get_segment_time(receipt) < int(unix_time) - _KEY_RETENTION_SECONDS:
-        return None
     if request_hash != operation.request_hash:
         return ReserveResult("idempotency_conflict")
     return ReserveResult("duplicate", earlier_receipt=encode_receipt(receipt))
@@ -220,7 +217,7 @@ def _find_key(
 def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     record = state.receipts.get(decode_receipt(operation.receipt))
     charged, worker_id, paid = operation.token_count, operation.worker_id, operation.worker_token_count
-    if record is None or not record.is_accepted:
+    if record is None or not record.is_accepted or operation.wallet_id not in (record.wallet_id, None):
         return SettleResult("conflict")
     if record.state == "settled":
         is_repeat = (record.charged, record.worker_id, record.paid) == (charged, worker_id, paid)
@@ -235,13 +232,15 @@ def _close_reservation(
     state: LedgerState, record: ReceiptRecord, charged: int, worker_id: str | None, paid: int
 ) -> None:
     record.state, record.charged, record.worker_id, record.paid = "settled", charged, worker_id, paid
-    state.changes.receipts[record.receipt] = record
+    if record.receipt not in state.changes.new_receipts:
+        state.changes.settled_receipts.append(record)
     wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
     wallet.balance -= charged
     wallet.reserved -= record.reserved
     wallet.open_count -= 1
     if worker_id is not None and paid:
-        state.earnings[worker_id] = state.changes.earnings[worker_id] = state.earnings.get(worker_id, 0) + paid
+        state.earnings[worker_id] = state.earnings.get(worker_id, 0) + paid
+        state.changes.payments[worker_id] = state.changes.payments.get(worker_id, 0) + paid
     state.totals.operator_revenue += charged - paid
 
 

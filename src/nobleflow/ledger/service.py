@@ -1,4 +1,4 @@
-"""The ledger service: merges the requests of all clients into one transaction at a time.
+"""The ledger service: merges the requests of all clients into one batch at a time.
 
 Nothing is cached across transactions, so a second service on the same database is slower but safe.
 """
@@ -7,21 +7,14 @@ import asyncio
 import logging
 import time
 from collections import deque
-from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
-from nobleflow.ledger.retention import (
-    CHECK_INTERVAL_SECONDS,
-    RetentionPolicy,
-    compute_expiry_time,
-    delete_expired_partitions,
-)
-from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.batch_writer import BatchWriter
+from nobleflow.ledger.retention import RetentionPolicy, enforce_retention
 from nobleflow.ledger.scans import run_scan
-from nobleflow.ledger.state import LedgerState
-from nobleflow.ledger.storage import ConstraintError, LedgerStorage, StorageUnavailableError
+from nobleflow.ledger.storage import LedgerStorage, StorageUnavailableError
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
 from nobleflow.protocol.ledger import (
@@ -33,10 +26,10 @@ from nobleflow.protocol.ledger import (
     TransactionOperation,
 )
 
-TRANSACTION_INTERVAL_SECONDS = 0.02
-"""The least time between the starts of two transactions. An idle service commits at once."""
-MAX_TRANSACTION_BYTES = 256 * 1024
-"""A transaction takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
+BATCH_INTERVAL_SECONDS = 0.02
+"""The least time between the starts of two batches. An idle service commits at once."""
+MAX_BATCH_BYTES = 256 * 1024
+"""A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
 OPEN_RETRY_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
@@ -66,7 +59,8 @@ async def serve_ledger(
 class _QueuedRequest(NamedTuple):
     session: "_Session"
     request_id: int
-    operations: list[TransactionOperation | OperationError]
+    items: list[TransactionOperation | OperationError]
+    """An error stands for an operation that could not be decoded."""
     byte_count: int
 
 
@@ -78,8 +72,8 @@ class LedgerService:
         self._requests: deque[_QueuedRequest] = deque()
         self._has_work = asyncio.Event()
         self._is_active = False
-        self._revocation_sequence = 0
-        self._expired_before = 0
+        self._writer = BatchWriter(storage)
+        self._write_lock = asyncio.Lock()
 
     def accept_link(self, link: Link) -> "_Session":
         session = _Session(self, link)
@@ -133,7 +127,9 @@ class LedgerService:
 
     async def _run_while_active(self) -> None:
         self._is_active = True
-        retention_task = asyncio.create_task(self._enforce_retention(self._retention)) if self._retention else None
+        retention_task = None
+        if self._retention:
+            retention_task = asyncio.create_task(enforce_retention(self._storage, self._retention, self._write_lock))
         try:
             while True:
                 await self._has_work.wait()
@@ -141,7 +137,7 @@ class LedgerService:
                 await self._commit_requests()
                 if not self._requests:
                     self._has_work.clear()
-                await asyncio.sleep(max(0.0, start_time + TRANSACTION_INTERVAL_SECONDS - time.monotonic()))
+                await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
             self._is_active = False
             if retention_task:
@@ -157,57 +153,22 @@ class LedgerService:
         for request in self._requests:
             requests.append(request)
             byte_count += request.byte_count
-            if byte_count >= MAX_TRANSACTION_BYTES:
+            if byte_count >= MAX_BATCH_BYTES:
                 break
-        operations = [operation for request in requests for operation in request.operations]
-        results = iter(await self._commit_operations(operations))
+        operations = [item for request in requests for item in request.items if not isinstance(item, OperationError)]
+        async with self._write_lock:
+            results = iter(await self._writer.commit_batch(operations))
         for request in requests:
             self._requests.popleft()
-            request_results = list(islice(results, len(request.operations)))
-            request.session.send_response(request.request_id, request_results, self._revocation_sequence)
-
-    async def _commit_operations(self, operations: list[TransactionOperation | OperationError]) -> list[Result]:
-        unix_time = time.time()
-
-        def apply_operations(state: LedgerState) -> tuple[list[Result], int]:
-            state.totals.expired_before = max(state.totals.expired_before, self._expired_before)
-            results = [
-                operation if isinstance(operation, OperationError) else apply_operation(state, operation, unix_time)
-                for operation in operations
-            ]
-            return results, state.totals.revocation_count
-
-        keys = collect_keys((item for item in operations if not isinstance(item, OperationError)), unix_time)
-        try:
-            results, self._revocation_sequence = await self._storage.run_transaction(keys, apply_operations)
-        except ConstraintError as error:
-            # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
-            if len(operations) > 1:
-                middle = len(operations) // 2
-                first_results = await self._commit_operations(operations[:middle])
-                return first_results + await self._commit_operations(operations[middle:])
-            logger.error("operation violates a constraint", extra={"reason": str(error)})
-            return [OperationError("conflict", f"the database refused the operation; run an audit: {error}")]
-        return results
+            request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]
+            request.session.send_response(request.request_id, request_results, self._writer.revocation_count)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:
-            session.send_response(request_id, [await run_scan(self._storage, operation)], self._revocation_sequence)
+            session.send_response(request_id, [await run_scan(self._storage, operation)], self._writer.revocation_count)
         except StorageUnavailableError as error:
             logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
             session.send_response(request_id, None)
-
-    async def _enforce_retention(self, policy: RetentionPolicy) -> None:
-        while True:
-            try:
-                # The writer stores the new value with its next transaction, which a later pass then sees.
-                self._expired_before = await compute_expiry_time(self._storage, policy)
-                self._has_work.set()
-                await asyncio.sleep(10 * TRANSACTION_INTERVAL_SECONDS)
-                await delete_expired_partitions(self._storage, policy.export_directory)
-            except (StorageUnavailableError, OSError) as error:
-                logger.warning("retention pass failed", extra={"reason": str(error)})
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
 
 class _Session:

@@ -22,9 +22,6 @@ from nobleflow.ledger.state import (
 from nobleflow.ledger.storage import (
     ARCHIVE_STATEMENTS,
     RECEIPT_COLUMNS,
-    SELECT_OPEN_RECEIPTS,
-    TOTALS_COLUMNS,
-    UPDATE_EARNINGS,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     WALLET_COLUMNS,
@@ -41,10 +38,13 @@ DATABASE_FILE_NAME = "ledger.sqlite3"
 DELETE_CHUNK_ROWS = 500
 DELETE_INTERVAL_SECONDS = 0.02
 _CACHE_KIBIBYTES = 256 * 1024
+_TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 
 
 class SqliteStorage:
     """Writes run on the event loop: the service has nothing else to do while its one transaction is open."""
+
+    shard_count = 1
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / DATABASE_FILE_NAME
@@ -66,13 +66,15 @@ class SqliteStorage:
             # answer reveals it.
             connection.execute(f"PRAGMA user_version = {version}")
 
-    async def run_transaction(self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT]) -> OutcomeT:
+    async def run_transaction(
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shard: int | None = None
+    ) -> OutcomeT:
         with self._open_transaction() as connection:
             state = _load_state(connection, keys)
             earlier_totals = astuple(state.totals)
             outcome = apply(state)
             if astuple(state.totals) != earlier_totals:
-                connection.execute(f"UPDATE totals SET ({TOTALS_COLUMNS}) = (?, ?, ?, ?)", astuple(state.totals))
+                connection.execute(f"UPDATE totals SET ({_TOTALS_COLUMNS}) = (?, ?, ?, ?)", astuple(state.totals))
             _store_changes(connection, state)
         return outcome
 
@@ -136,10 +138,12 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         for parameters in parameter_rows:
             yield from connection.execute(sql, parameters)
 
-    state = LedgerState(Totals(*connection.execute(f"SELECT {TOTALS_COLUMNS} FROM totals").fetchone()))
+    state = LedgerState(Totals(*connection.execute(f"SELECT {_TOTALS_COLUMNS} FROM totals").fetchone()))
     receipt_rows = list(find_rows(f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt = ?", zip(keys.receipts)))
-    for segment_id in keys.segment_ids:
-        receipt_rows += _execute_query(connection, SELECT_OPEN_RECEIPTS, get_segment_range(segment_id))
+    receipt_rows += find_rows(
+        f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt >= ? AND receipt < ? AND state = 'reserved'",
+        map(get_segment_range, keys.segment_ids),
+    )
     state.receipts = {row[0]: ReceiptRecord(*row) for row in receipt_rows}
 
     wallet_ids = keys.wallet_ids.union(record.wallet_id for record in state.receipts.values())
@@ -170,10 +174,13 @@ def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
             connection.executemany(f"INSERT INTO {target} VALUES ({placeholders}) {conflict_clause}", rows)
 
     changes = state.changes
-    partition_times = {get_partition_time(get_segment_time(receipt)) for receipt in changes.receipts}
+    partition_times = {get_partition_time(get_segment_time(receipt)) for receipt in changes.new_receipts}
     insert_rows("partitions (partition_time)", list(zip(partition_times)), "ON CONFLICT DO NOTHING")
     insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
-    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.receipts.values())), UPDATE_RECEIPT)
-    insert_rows("earnings", list(changes.earnings.items()), UPDATE_EARNINGS)
+    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.new_receipts.values())))
+    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
+    insert_rows(
+        "earnings", list(changes.payments.items()), "ON CONFLICT DO UPDATE SET earned = earned + excluded.earned"
+    )
     insert_rows("deposits (wallet_id, deposit_id, amount)", changes.deposits)
     insert_rows("revocations", changes.revocations)

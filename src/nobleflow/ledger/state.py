@@ -72,8 +72,11 @@ class StateChanges:
     """The rows that a storage must write."""
 
     wallets: dict[str, Wallet] = field(default_factory=dict)
-    receipts: dict[bytes, ReceiptRecord] = field(default_factory=dict)
-    earnings: dict[str, int] = field(default_factory=dict)
+    new_receipts: dict[bytes, ReceiptRecord] = field(default_factory=dict)
+    settled_receipts: list[ReceiptRecord] = field(default_factory=list)
+    """Without those in `new_receipts`."""
+    payments: dict[str, int] = field(default_factory=dict)
+    """Increments of workers' earnings, which a settlement does not load."""
     deposits: list[tuple[str, str, int]] = field(default_factory=list)
     revocations: list[tuple[int, str]] = field(default_factory=list)
 

@@ -4,13 +4,12 @@ from collections.abc import Callable, Sequence
 from importlib import resources
 from typing import Any, NamedTuple, Protocol, TypeVar
 
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Wallet
 from nobleflow.network.errors import ConfigError
 
 OutcomeT = TypeVar("OutcomeT")
 Row = Sequence[Any]
 
-TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
 RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
 
@@ -19,11 +18,6 @@ UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
 )
 UPDATE_RECEIPT = "ON CONFLICT (receipt) DO UPDATE SET " + ", ".join(
     f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid")
-)
-UPDATE_EARNINGS = "ON CONFLICT (worker_id) DO UPDATE SET earned = excluded.earned"
-
-SELECT_OPEN_RECEIPTS = (
-    f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt >= $1 AND receipt < $2 AND state = 'reserved'"
 )
 ARCHIVE_STATEMENTS = (
     """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts
@@ -53,11 +47,19 @@ class Query(NamedTuple):
 class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
+    shard_count: int
+
     async def open(self) -> None:
         """Connect and migrate. Call it again after an error of `run_transaction`."""
 
-    async def run_transaction(self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT]) -> OutcomeT:
-        """Under the ledger's lock, load the rows of `keys`, call `apply` once and commit its changes."""
+    async def run_transaction(
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shard: int | None = None
+    ) -> OutcomeT:
+        """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
+
+        With a `shard`, it may change only that shard's wallets and receipts, earnings and revenue. Calls may overlap
+        only if their shards differ.
+        """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         """Return the rows of each query, all from one snapshot, without blocking `run_transaction`."""

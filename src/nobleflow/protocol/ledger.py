@@ -94,6 +94,8 @@ class Settle(Operation[SettleResult], tag="settle"):
     token_count: TokenCount
     worker_id: Identifier | None
     worker_token_count: TokenCount
+    wallet_id: Identifier | None = None
+    """The receipt's wallet. Without it, the settlement cannot run in parallel with those of other wallets."""
 
 
 class WalletInfo(LedgerMessage, tag="wallet"):

@@ -1,13 +1,16 @@
 -- Identifiers use the "C" collation: comparisons are cheap, and indexes survive an upgrade of the C library.
 
--- One row. Every transaction updates it first, which makes it the ledger's lock.
+-- One row for each shard of the wallets. A transaction commits only if the versions of its shards are those it loaded.
+-- The ledger's deposits and revenue are the sums of these rows. The last two columns are the same in every row.
 CREATE TABLE totals (
-    deposits bigint NOT NULL CHECK (deposits >= 0),
-    operator_revenue bigint NOT NULL CHECK (operator_revenue >= 0),
-    revocation_count bigint NOT NULL,
-    expired_before bigint NOT NULL
+    shard integer PRIMARY KEY,
+    version bigint NOT NULL DEFAULT 0,
+    deposits bigint NOT NULL DEFAULT 0 CHECK (deposits >= 0),
+    operator_revenue bigint NOT NULL DEFAULT 0 CHECK (operator_revenue >= 0),
+    revocation_count bigint NOT NULL DEFAULT 0,
+    expired_before bigint NOT NULL DEFAULT 0
 ) WITH (vacuum_truncate = false);
-INSERT INTO totals VALUES (0, 0, 0, 0);
+INSERT INTO totals VALUES (0), (1), (2), (3);
 
 -- The free space lets an update stay on its page and leave the indexes alone.
 CREATE TABLE wallets (
@@ -47,10 +50,15 @@ CREATE TABLE receipts (
 CREATE INDEX receipts_by_wallet ON receipts (wallet_id, key_digest, wallet_sequence);
 
 CREATE TABLE partitions (partition_time bigint PRIMARY KEY, is_exported boolean NOT NULL DEFAULT false);
+
+-- A worker's earnings are the sum of its rows, so that shards do not wait for each other.
 CREATE TABLE earnings (
-    worker_id text COLLATE "C" PRIMARY KEY,
-    earned bigint NOT NULL CHECK (earned >= 0)
+    worker_id text COLLATE "C",
+    shard integer,
+    earned bigint NOT NULL CHECK (earned >= 0),
+    PRIMARY KEY (worker_id, shard)
 ) WITH (fillfactor = 70, vacuum_truncate = false);
+
 CREATE TABLE revocations (sequence bigint PRIMARY KEY, subject text COLLATE "C" NOT NULL UNIQUE);
 
 -- The sums of the receipts that were exported and deleted.

@@ -1,0 +1,294 @@
+"""Measures reservations and settlements per second through the real client, service and PostgreSQL.
+
+    python benchmarks/ledger_throughput.py DIRECTORY --rates 8000 16000 40000 --standbys 2
+
+Arrivals are open-loop, and latency counts from the scheduled time. Every reservation carries a new idempotency key
+and is settled 15 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import heapq
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import asyncpg
+import numpy
+import psutil
+
+from nobleflow.bench.cluster import PortAllocator
+from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
+from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.node.standalone import run_standalone_postgres
+from nobleflow.ledger.state import PARTITION_SECONDS
+from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.link import LinkOptions
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.identifiers import build_receipt, build_segment_id
+from nobleflow.protocol.ledger import Audit, GetWallets, Reserve, Settle
+
+HOT_WALLET_SHARE = 0.2
+WORKER_COUNT = 30_000
+INITIAL_BALANCE = 10**11
+MAX_TOKENS, CHARGED_TOKENS = 2000, 600
+STREAM_SECONDS = 15
+WARM_UP_SECONDS = STREAM_SECONDS + 3
+SEGMENT_SECONDS = 30
+PEAK_RECEIPTS_PER_SECOND = 4000
+LOAD_PROCESS_COUNT = 4
+
+PRELOAD_RECEIPTS = f"""
+    INSERT INTO receipts
+    SELECT int4send(($3 + number / {PEAK_RECEIPTS_PER_SECOND})::int4) || int8send(number) || substr(digest, 1, 23),
+           'wallet-' || CASE WHEN random() < {HOT_WALLET_SHARE} THEN 0 ELSE floor(random() * $4::int8)::int8 END,
+           'settled', {MAX_TOKENS}, {CHARGED_TOKENS}, 'worker-' || number % {WORKER_COUNT}, {CHARGED_TOKENS},
+           NULL, substr(digest, 17), substr(digest, 1, 16), 0
+    FROM generate_series($1::int8, $2::int8 - 1) AS number, sha256(int8send(number)) AS digest"""
+APPLY_PRELOADED_RECEIPTS = """
+    UPDATE wallets SET balance = balance - charged
+    FROM (SELECT wallet_id, sum(charged) AS charged FROM receipts GROUP BY 1) AS sums
+    WHERE sums.wallet_id = wallets.wallet_id;
+    INSERT INTO earnings SELECT worker_id, 0, sum(paid) FROM receipts WHERE paid > 0 GROUP BY 1"""
+
+
+@dataclass(frozen=True)
+class Step:
+    address: str
+    link_options: LinkOptions
+    client_count: int
+    wallet_count: int
+    operations_per_second: float
+    start_time: float
+    measured_seconds: float
+
+
+@dataclass
+class StepResult:
+    latencies: list[float]
+    """Of the operations that were scheduled in the measured interval."""
+    completed_count: int = 0
+    """Of the operations that were answered in it."""
+    charged: int = 0
+
+
+async def offer_load(step: Step) -> StepResult:
+    random = Random()
+    result = StepResult([])
+    window_start = step.start_time + WARM_UP_SECONDS
+    window_end = window_start + step.measured_seconds
+    due_settlements: list[tuple[float, str, str, int]] = []
+    open_count = 0
+
+    def record_latency(scheduled_time: float) -> None:
+        now = time.monotonic()
+        result.completed_count += window_start <= now < window_end
+        if window_start <= scheduled_time < window_end:
+            result.latencies.append(now - scheduled_time)
+
+    def handle_reserve(scheduled_time, reserve, client_index, answer) -> None:
+        assert answer.status == "reserved", answer
+        record_latency(scheduled_time)
+        heapq.heappush(
+            due_settlements, (time.monotonic() + STREAM_SECONDS, reserve.receipt, reserve.wallet_id, client_index)
+        )
+
+    def handle_settle(scheduled_time, answer) -> None:
+        nonlocal open_count
+        assert answer.status == "settled", answer
+        record_latency(scheduled_time)
+        result.charged += CHARGED_TOKENS
+        open_count -= 1
+
+    async with contextlib.AsyncExitStack() as stack:
+        clients = [
+            await stack.enter_async_context(LedgerClient([step.address], step.link_options))
+            for _ in range(step.client_count)
+        ]
+        segments = [(0.0, b"")] * len(clients)
+        arrival_time, stream_index = step.start_time, 0
+        while arrival_time < window_end or open_count:
+            now = time.monotonic()
+            while arrival_time <= now and arrival_time < window_end:
+                client_index = random.randrange(len(clients))
+                if now - segments[client_index][0] > SEGMENT_SECONDS:
+                    segments[client_index] = now, build_segment_id((1, 2, 3), time.time(), random)
+                wallet_id = f"wallet-{0 if random.random() < HOT_WALLET_SHARE else random.randrange(step.wallet_count)}"
+                receipt = build_receipt(segments[client_index][1], stream_index, wallet_id)
+                reserve = Reserve(receipt, wallet_id, "key", MAX_TOKENS, False, receipt, random.randbytes(16), False)
+                clients[client_index].reserve(reserve, partial(handle_reserve, arrival_time, reserve, client_index))
+                arrival_time += random.expovariate(step.operations_per_second / 2)
+                stream_index += 1
+                open_count += 1
+            while due_settlements and due_settlements[0][0] <= now:
+                due_time, receipt, wallet_id, client_index = heapq.heappop(due_settlements)
+                settle = Settle(
+                    receipt, CHARGED_TOKENS, f"worker-{random.randrange(WORKER_COUNT)}", CHARGED_TOKENS, wallet_id
+                )
+                clients[client_index].settle(settle, partial(handle_settle, due_time))
+            await asyncio.sleep(0.002)
+    return result
+
+
+def run_load_process(step: Step) -> StepResult:
+    configure_server_process()
+    return run_event_loop(offer_load(step))
+
+
+async def preload_database(client: LedgerClient, dsn: str, wallet_count: int, receipt_count: int) -> None:
+    """Store the receipts as if the peak had lasted until now, so the current partition has a realistic size."""
+    start = time.monotonic()
+    await client.create_wallets([f"wallet-{index}" for index in range(wallet_count)], INITIAL_BALANCE)
+    print(f"created {wallet_count:,} wallets in {time.monotonic() - start:.1f} s")
+    now = int(time.time())
+    first_time = now - receipt_count // PEAK_RECEIPTS_PER_SECOND
+    # One stored refusal makes the service create a partition. There are as many as a week of retention has.
+    for unix_time in range(now, now - 7 * 86400, -PARTITION_SECONDS):
+        receipt = build_receipt(build_segment_id((1, 2, 3), unix_time, Random()), 0, "missing")
+        await client.execute(Reserve(receipt, "missing", "key", 1, False, None, b"", False))
+    async with asyncpg.create_pool(dsn, min_size=1, max_size=8, server_settings={"work_mem": "256MB"}) as pool:
+        await asyncio.gather(
+            *(
+                pool.execute(PRELOAD_RECEIPTS, first, min(first + 500_000, receipt_count), first_time, wallet_count)
+                for first in range(0, receipt_count, 500_000)
+            )
+        )
+        for sql in (APPLY_PRELOADED_RECEIPTS, "VACUUM ANALYZE", "CHECKPOINT"):
+            await pool.execute(sql)
+        byte_count = await pool.fetchval("SELECT sum(pg_total_relation_size(relid)) FROM pg_partition_tree('receipts')")
+    print(f"stored {receipt_count:,} receipts, {byte_count / receipt_count:.0f} bytes each")
+
+
+@contextlib.contextmanager
+def run_standby(directory: Path, primary_directory: Path, primary_dsn: str, port: int) -> Iterator[None]:
+    directory.mkdir()
+    try:
+        options = ["--write-recovery-conf", "--checkpoint=fast", f"--pgdata={directory / 'data'}"]
+        subprocess.run([find_postgres_directory() / "pg_basebackup", f"--dbname={primary_dsn}", *options], check=True)
+        shutil.copy(primary_directory / "password", directory)
+        with run_standalone_postgres(directory, port):
+            yield
+    finally:
+        shutil.rmtree(directory)
+
+
+async def require_standbys(dsn: str, standby_count: int) -> None:
+    connection = await asyncpg.connect(dsn)
+    await connection.execute("SET synchronous_commit = local")
+    names = f"FIRST {standby_count} (*)" if standby_count else ""
+    await connection.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+    await connection.execute("SELECT pg_reload_conf()")
+    while (
+        await connection.fetchval("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'") < standby_count
+    ):
+        await asyncio.sleep(0.1)
+    await connection.close()
+
+
+def read_cpu_seconds(process: psutil.Process) -> float:
+    """Return the CPU time of `process` and of its children, also those that have exited."""
+    cpu_seconds = 0.0
+    for member in (process, *process.children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            cpu_seconds += sum(member.cpu_times()[:4])
+    return cpu_seconds
+
+
+def find_postmaster(directory: Path) -> psutil.Process:
+    return psutil.Process(int((directory / "data/postmaster.pid").read_text().split()[0]))
+
+
+async def measure_step(step: Step, servers: dict[str, psutil.Process], auditor: LedgerClient | None) -> int:
+    """Print the figures of one rate, and return the credits that the clients saw charged."""
+    with ProcessPoolExecutor(LOAD_PROCESS_COUNT, multiprocessing.get_context("spawn")) as pool:
+        futures = [asyncio.wrap_future(pool.submit(run_load_process, step)) for _ in range(LOAD_PROCESS_COUNT)]
+        await asyncio.sleep(step.start_time + WARM_UP_SECONDS - time.monotonic())
+        audit_task = asyncio.create_task(auditor.execute(Audit(), None)) if auditor else None
+        cpu_before = {name: read_cpu_seconds(process) for name, process in servers.items()}
+        await asyncio.sleep(step.measured_seconds)
+        cores = {
+            name: (read_cpu_seconds(servers[name]) - cpu) / step.measured_seconds for name, cpu in cpu_before.items()
+        }
+        results = await asyncio.gather(*futures)
+    assert audit_task is None or not (await audit_task).violations
+    p50, p99, worst = 1000 * numpy.quantile(numpy.concatenate([row.latencies for row in results]), [0.5, 0.99, 1])
+    print(
+        f"offered {step.operations_per_second * LOAD_PROCESS_COUNT:,.0f}/s,"
+        f" completed {sum(row.completed_count for row in results) / step.measured_seconds:,.0f}/s,"
+        f" p50/p99/max {p50:.0f}/{p99:.0f}/{worst:.0f} ms,"
+        f" cores: {', '.join(f'{name} {value:.2f}' for name, value in cores.items())},"
+        f" load average {os.getloadavg()[0]:.0f}"
+    )
+    return sum(row.charged for row in results)
+
+
+async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+    directory = arguments.directory.resolve()
+    ports = stack.enter_context(contextlib.closing(PortAllocator()))
+    dsn = stack.enter_context(run_standalone_postgres(directory / "primary", ports.allocate_ports(1)))
+    await require_standbys(dsn, 0)
+    link_options = LinkOptions(LEDGER_SERVICE, generate_secrets())
+    write_secrets(directory / "secrets.json", link_options.secrets)
+    port = ports.allocate_ports(1)
+    command = ["-m", "nobleflow", "ledger", "serve", f"--port={port}", f"--secrets-file={directory / 'secrets.json'}"]
+    service = stack.enter_context(psutil.Popen([sys.executable, *command], env=os.environ | {"NOBLEFLOW_DSN": dsn}))
+    stack.callback(service.terminate)
+    servers = {"service": service, "primary": find_postmaster(directory / "primary")}
+    address = f"127.0.0.1:{port}"
+
+    async with LedgerClient([address], link_options) as client:
+        if (await client.execute(GetWallets(["wallet-0"]), 30)).wallets == [None]:
+            await preload_database(client, dsn, arguments.wallets, arguments.receipts)
+        for index in range(arguments.standbys):
+            standby_directory = directory / f"standby-{index}"
+            stack.enter_context(run_standby(standby_directory, directory / "primary", dsn, ports.allocate_ports(1)))
+            servers[standby_directory.name] = find_postmaster(standby_directory)
+        await require_standbys(dsn, arguments.standbys)
+
+        start = time.monotonic()
+        before = await client.execute(Audit(), None)
+        print(f"audited {before.settled_receipt_count:,} receipts in {time.monotonic() - start:.1f} s")
+        charged = 0
+        for rate in arguments.rates:
+            client_count, process_rate = arguments.clients // LOAD_PROCESS_COUNT, rate / LOAD_PROCESS_COUNT
+            start = time.monotonic() + 3
+            step = Step(address, link_options, client_count, arguments.wallets, process_rate, start, arguments.seconds)
+            charged += await measure_step(step, servers, client if arguments.audit_under_load else None)
+        after = await client.execute(Audit(), None)
+        assert not after.violations, after
+        assert (before.balances - after.balances, before.reserved) == (charged, after.reserved), (
+            before,
+            after,
+            charged,
+        )
+        print(f"the audit balances, and the wallets lost exactly the {charged:,} credits that the clients settled")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--rates", type=int, nargs="+", default=[16_000], help="operations per second")
+    parser.add_argument("--seconds", type=float, default=30, help="the measured time at each rate")
+    parser.add_argument("--clients", type=int, default=64)
+    parser.add_argument("--wallets", type=int, default=1_000_000)
+    parser.add_argument("--receipts", type=int, default=20_000_000)
+    parser.add_argument("--standbys", type=int, default=0, help="synchronous standbys")
+    parser.add_argument("--audit-under-load", action="store_true", help="start an audit in each measured interval")
+    sys.stdout.reconfigure(line_buffering=True)
+    with contextlib.ExitStack() as stack:
+        run_event_loop(run_benchmark(parser.parse_args(), stack))
+
+
+if __name__ == "__main__":
+    main()

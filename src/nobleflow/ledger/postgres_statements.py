@@ -1,0 +1,169 @@
+"""A transaction on PostgreSQL is two statements: one loads the rows, and one stores the changes and commits.
+
+The second fails if another transaction committed in one of its shards since the first. No lock is held between
+them, so a paused service blocks nobody.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from msgspec.structs import astuple, replace
+
+from nobleflow.ledger.state import (
+    LedgerState,
+    ReceiptRecord,
+    StateKeys,
+    Totals,
+    Wallet,
+    get_partition_time,
+    get_segment_range,
+    get_time_bound,
+)
+from nobleflow.ledger.storage import RECEIPT_COLUMNS, UPDATE_RECEIPT, UPDATE_WALLET, WALLET_COLUMNS, Query, Row
+from nobleflow.protocol.identifiers import get_segment_time
+
+_WALLET_TYPES = ("text", "int8", "int8", "int8", "int8", "int8", "int4")
+_RECEIPT_TYPES = ("bytea", "text", "text", "int4", "int4", "text", "int4", "bytea", "bytea", "bytea", "int8")
+
+
+class Snapshot(NamedTuple):
+    state: LedgerState
+    totals: Totals
+    """A copy that the rules do not change."""
+    versions: list[int]
+    """By shard."""
+    partition_times: list[int]
+    """The existing partitions among those of the requested receipts."""
+
+
+class _Parameters(list[object]):
+    def add_value(self, value: object, type_name: str) -> str:
+        """Return the placeholder of `value`."""
+        self.append(value)
+        return f"${len(self)}::{type_name}"
+
+    def add_rows(self, rows: Iterable[Row], type_names: Sequence[str]) -> str:
+        """Return a table expression of `rows`, which must not be empty."""
+        columns = zip(zip(*rows, strict=True), type_names, strict=True)
+        return f"unnest({', '.join(self.add_value(column, f'{name}[]') for column, name in columns)})"
+
+
+def build_load_query(keys: StateKeys) -> Query:
+    """Return a query for one row of arrays. It names only the tables that `keys` needs, since each has a fixed cost."""
+    parameters = _Parameters()
+    selections = {
+        "totals": "SELECT ROW(version, deposits, operator_revenue, revocation_count, expired_before) FROM totals"
+        " ORDER BY shard"
+    }
+    receipt_selections = []
+    if keys.receipts:
+        first, last = min(keys.receipts), max(keys.receipts)
+        # The bounds let the executor skip all other partitions before it starts.
+        receipt_selections.append(
+            f"""SELECT found.* FROM unnest({parameters.add_value(list(keys.receipts), "bytea[]")}) AS key, LATERAL (
+                    SELECT * FROM receipts WHERE receipt = key
+                    AND receipt BETWEEN {parameters.add_value(first, "bytea")} AND {parameters.add_value(last, "bytea")}
+                    LIMIT 1
+                ) AS found"""
+        )
+        selections["partitions"] = f"""
+            SELECT partition_time FROM partitions WHERE partition_time
+            BETWEEN {parameters.add_value(get_partition_time(get_segment_time(first)), "int8")}
+            AND {parameters.add_value(get_segment_time(last), "int8")}"""
+    if keys.segment_ids:
+        ranges = parameters.add_rows(map(get_segment_range, keys.segment_ids), ("bytea", "bytea"))
+        receipt_selections.append(
+            f"""SELECT found.* FROM {ranges} AS key (low, high), LATERAL (
+                    SELECT * FROM receipts WHERE receipt >= low AND receipt < high AND state = 'reserved' OFFSET 0
+                ) AS found"""
+        )
+    prefix, wallet_ids = "", parameters.add_value(list(keys.wallet_ids), "text[]")
+    if receipt_selections:
+        prefix = f"WITH loaded AS ({' UNION ALL '.join(receipt_selections)}) "
+        selections["receipts"] = f"SELECT ROW({RECEIPT_COLUMNS}) FROM loaded"
+        wallet_ids += " || ARRAY(SELECT wallet_id FROM loaded)"
+    selections["wallets"] = f"SELECT ROW({WALLET_COLUMNS}) FROM wallets WHERE wallet_id = ANY({wallet_ids})"
+    if keys.key_bindings:
+        selections["key_bindings"] = f"""
+            SELECT ROW(key.wallet_id, key.key_digest, receipt, request_hash)
+            FROM {parameters.add_rows(keys.key_bindings, ("text", "bytea"))} AS key (wallet_id, key_digest), LATERAL (
+                SELECT receipt, request_hash FROM receipts WHERE wallet_id = key.wallet_id
+                AND key_digest = key.key_digest
+                AND receipt >= {parameters.add_value(get_time_bound(keys.key_bindings_since), "bytea")}
+                ORDER BY wallet_sequence DESC LIMIT 1
+            ) AS found"""
+    if keys.worker_ids:
+        selections["earnings"] = f"""
+            SELECT ROW(worker_id, sum(earned)::int8) FROM earnings
+            WHERE worker_id = ANY({parameters.add_value(list(keys.worker_ids), "text[]")}) GROUP BY worker_id"""
+    if keys.deposit_ids:
+        selections["deposits"] = f"""
+            SELECT ROW(key.wallet_id, key.deposit_id, amount)
+            FROM {parameters.add_rows(keys.deposit_ids, ("text", "text"))} AS key (wallet_id, deposit_id), LATERAL (
+                SELECT amount FROM deposits WHERE wallet_id = key.wallet_id AND deposit_id = key.deposit_id LIMIT 1
+            ) AS found"""
+    if keys.revocation_subjects:
+        subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
+        selections["revocations"] = f"SELECT subject FROM revocations WHERE subject = ANY({subjects})"
+    arrays = ", ".join(f"ARRAY({sql}) AS {name}" for name, sql in selections.items())
+    return Query(f"{prefix}SELECT {arrays}", tuple(parameters))
+
+
+def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
+    versions, deposits, revenues, revocation_counts, expiry_times = zip(*arrays["totals"], strict=True)
+    totals = Totals(sum(deposits), sum(revenues), revocation_counts[0], expiry_times[0])
+    state = LedgerState(
+        totals=replace(totals),
+        wallets={row[0]: Wallet(*row) for row in arrays["wallets"]},
+        receipts={row[0]: ReceiptRecord(*row) for row in arrays.get("receipts", ())},
+        key_bindings={row[:2]: row[2:] for row in arrays.get("key_bindings", ())},
+        earnings=dict(arrays.get("earnings", ())),
+        deposits={row[:2]: row[2] for row in arrays.get("deposits", ())},
+        revocation_subjects=set(arrays.get("revocations", ())),
+    )
+    return Snapshot(state, totals, list(versions), arrays.get("partitions", []))
+
+
+def build_store_query(snapshot: Snapshot, shard: int | None) -> Query:
+    """Return a statement that writes WAL even without changes, and sets `totals.version` to NULL on a conflict."""
+    parameters = _Parameters()
+    totals, changes = snapshot.state.totals, snapshot.state.changes
+    insertions = []
+
+    def add_insertion(target: str, type_names: Sequence[str], rows: Collection[Row], conflict_clause: str = "") -> None:
+        if rows:
+            insertions.append(
+                f"INSERT INTO {target} SELECT * FROM {parameters.add_rows(rows, type_names)} {conflict_clause}"
+            )
+
+    own_shard = shard or 0
+    add_insertion(
+        f"wallets ({WALLET_COLUMNS})", _WALLET_TYPES, list(map(astuple, changes.wallets.values())), UPDATE_WALLET
+    )
+    receipts = f"receipts ({RECEIPT_COLUMNS})"
+    add_insertion(receipts, _RECEIPT_TYPES, list(map(astuple, changes.new_receipts.values())))
+    # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
+    add_insertion(receipts, _RECEIPT_TYPES, list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
+    add_insertion(
+        "earnings",
+        ("text", "int4", "int8"),
+        [(worker_id, own_shard, amount) for worker_id, amount in changes.payments.items()],
+        "ON CONFLICT (worker_id, shard) DO UPDATE SET earned = earnings.earned + excluded.earned",
+    )
+    add_insertion("deposits (wallet_id, deposit_id, amount)", ("text", "text", "int8"), changes.deposits)
+    add_insertion("revocations", ("int8", "text"), changes.revocations)
+
+    prefix = "WITH " * bool(insertions) + ", ".join(f"rows_{index} AS ({sql})" for index, sql in enumerate(insertions))
+    shards = list(range(len(snapshot.versions))) if shard is None else [shard]
+    is_own_shard = f"(shard = {parameters.add_value(own_shard, 'int4')})::int4"
+    deposited = parameters.add_value(totals.deposits - snapshot.totals.deposits, "int8")
+    retained = parameters.add_value(totals.operator_revenue - snapshot.totals.operator_revenue, "int8")
+    sql = f"""{prefix} UPDATE totals SET
+        version = CASE WHEN version = ({parameters.add_value(snapshot.versions, "int8[]")})[shard + 1]
+                  THEN version + 1 END,
+        deposits = deposits + {is_own_shard} * {deposited},
+        operator_revenue = operator_revenue + {is_own_shard} * {retained},
+        revocation_count = {parameters.add_value(totals.revocation_count, "int8")},
+        expired_before = {parameters.add_value(totals.expired_before, "int8")}
+        WHERE shard = ANY({parameters.add_value(shards, "int4[]")})"""
+    return Query(sql, tuple(parameters))

@@ -1,0 +1,45 @@
+"""Runs each test that uses `database` or `ledger` on both storage adapters."""
+
+import contextlib
+import uuid
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from nobleflow.bench.cluster import PortAllocator
+from nobleflow.ledger.node.standalone import run_standalone_postgres
+from tests.integration.ledger.support import SMALL_SERVER, Client, Database, run_ledger
+
+
+@pytest.fixture(scope="package")
+def superuser_dsn(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    with (
+        contextlib.closing(PortAllocator()) as ports,
+        run_standalone_postgres(tmp_path_factory.mktemp("postgres"), ports.allocate_ports(1), SMALL_SERVER) as dsn,
+    ):
+        yield dsn
+
+
+@pytest.fixture
+async def postgres_database(superuser_dsn: str, tmp_path: Path) -> AsyncIterator[Database]:
+    """An empty database whose owner has no special privileges, as with a managed service."""
+    server, name = Database(tmp_path, superuser_dsn), f"test_{uuid.uuid4().hex}"
+    await server.run_sql(f"CREATE USER {name} PASSWORD '{name}'")
+    await server.run_sql(f"CREATE DATABASE {name} OWNER {name}")
+    address = superuser_dsn.partition("@")[2].partition("/")[0]
+    yield Database(tmp_path, f"postgresql://{name}:{name}@{address}/{name}")
+    await server.run_sql(f"DROP DATABASE {name} WITH (FORCE)")
+
+
+@pytest.fixture(params=["sqlite", "postgres"])
+def database(request: pytest.FixtureRequest, tmp_path: Path) -> Database:
+    return request.getfixturevalue("postgres_database") if request.param == "postgres" else Database(tmp_path)
+
+
+@pytest.fixture
+async def ledger(database: Database, allocate_port: Callable[..., int]) -> AsyncIterator[Client]:
+    """A client of a ledger in which the wallet `alice` holds 100 credits."""
+    async with run_ledger(database.create_storage(), allocate_port()) as client:
+        await client.create_wallets(["alice"], 100)
+        yield client

@@ -1,0 +1,97 @@
+"""A ledger service in the test's process, and builders for its operations."""
+
+import asyncio
+import contextlib
+import sqlite3
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import asyncpg
+
+from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
+from nobleflow.ledger.postgres import PostgresStorage
+from nobleflow.ledger.retention import RetentionPolicy
+from nobleflow.ledger.service import serve_ledger
+from nobleflow.ledger.sqlite import DATABASE_FILE_NAME, SqliteStorage
+from nobleflow.ledger.storage import LedgerStorage
+from nobleflow.network.link import LinkOptions
+from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.identifiers import build_receipt, build_segment_id
+from nobleflow.protocol.ledger import Operation, Reserve, ResultT
+
+LINK_OPTIONS = LinkOptions(LEDGER_SERVICE, generate_secrets())
+SMALL_SERVER = {"shared_buffers": "32MB", "wal_buffers": "4MB"}
+
+_random = Random(1)
+
+
+@dataclass
+class Database:
+    """SQLite in `directory`, or PostgreSQL if `dsn` is set."""
+
+    directory: Path
+    dsn: str | None = None
+
+    def create_storage(self) -> LedgerStorage:
+        return PostgresStorage(self.dsn) if self.dsn else SqliteStorage(self.directory)
+
+    async def run_sql(self, sql: str) -> list[tuple[Any, ...]]:
+        if self.dsn is None:
+            with contextlib.closing(sqlite3.connect(self.directory / DATABASE_FILE_NAME)) as connection, connection:
+                return connection.execute(sql).fetchall()
+        connection = await asyncpg.connect(self.dsn, server_settings={"synchronous_commit": "local"})
+        try:
+            return [tuple(row) for row in await connection.fetch(sql)]
+        finally:
+            await connection.close()
+
+
+class Client(LedgerClient):
+    """Has a default timeout that suits a busy machine."""
+
+    async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 60) -> ResultT:
+        return await super().execute(operation, timeout_seconds)
+
+
+@contextlib.asynccontextmanager
+async def run_service(
+    storage: LedgerStorage, port: int, retention: RetentionPolicy | None = None
+) -> AsyncIterator[str]:
+    address = f"127.0.0.1:{port}"
+    task = asyncio.create_task(serve_ledger(storage, address, LINK_OPTIONS, retention))
+    try:
+        yield address
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+@contextlib.asynccontextmanager
+async def run_ledger(
+    storage: LedgerStorage, port: int, retention: RetentionPolicy | None = None
+) -> AsyncIterator[Client]:
+    async with run_service(storage, port, retention) as address, Client([address], LINK_OPTIONS) as client:
+        yield client
+
+
+def create_segment_id(age_seconds: float = 0) -> bytes:
+    return build_segment_id((1, 2, 3), time.time() - age_seconds, _random)
+
+
+def build_reserve(
+    max_tokens: int = 10, *, wallet_id: str = "alice", age_seconds: float = 0, segment_id: bytes = b"", **fields: Any
+) -> Reserve:
+    receipt = build_receipt(segment_id or create_segment_id(age_seconds), _random.randrange(1 << 24), wallet_id)
+    defaults = {
+        "key_id": "key",
+        "allows_partial": False,
+        "idempotency_key": None,
+        "request_hash": b"hash",
+        "replaces_idempotency_key": False,
+    }
+    return Reserve(receipt=receipt, wallet_id=wallet_id, max_tokens=max_tokens, **defaults | fields)

@@ -1,0 +1,226 @@
+"""What each storage adapter owes to the rules: the right rows, isolation, migrations and retention."""
+
+import asyncio
+import gzip
+import json
+import time
+from random import Random
+
+import pytest
+
+from nobleflow.ledger import sqlite, storage
+from nobleflow.ledger.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
+from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.state import LedgerState
+from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.ledger import (
+    Audit,
+    CreateWallets,
+    Deposit,
+    FindIdempotencyKey,
+    GetEarnings,
+    GetReceipts,
+    GetWallets,
+    ListReceipts,
+    ReleaseSegment,
+    RevokeKey,
+    RevokeWorker,
+    SetConcurrencyLimit,
+    Settle,
+)
+from tests.integration.ledger.support import build_reserve, create_segment_id, run_ledger
+from tests.support import wait_until
+
+DAY_SECONDS = 86400
+
+
+def generate_operations(random, operation_count):
+    wallet_ids, worker_ids = ["a", "b", "c", "d"], ["x", "y"]
+    segment_ids = [create_segment_id(age_seconds=random.randrange(3600)) for _ in range(40)]
+    reserves, operations = [build_reserve()], [CreateWallets(wallet_ids[:3], 500)]
+    while len(operations) < operation_count:
+        wallet_id, receipt = random.choice(wallet_ids), random.choice(reserves[-20:]).receipt
+        reserve = build_reserve(
+            random.randint(1, 40),
+            wallet_id=wallet_id,
+            segment_id=random.choice(segment_ids),
+            key_id=f"key-{random.randrange(20)}",
+            allows_partial=random.random() < 0.3,
+            idempotency_key=random.choice([None, None, "k1", "k2"]),
+            request_hash=random.choice([b"1", b"1", b"2"]),
+            replaces_idempotency_key=random.random() < 0.5,
+        )
+        weighted_operations = [
+            (60, reserve),
+            (90, Settle(receipt, random.randint(0, 12), random.choice(worker_ids), random.randint(0, 3))),
+            (30, random.choice(operations)),
+            (10, FindIdempotencyKey(wallet_id, "k1", b"1")),
+            (5, Deposit(wallet_id, f"payment-{random.randrange(30)}", random.randint(60, 61))),
+            (5, GetWallets(wallet_ids)),
+            (5, GetReceipts([receipt])),
+            (5, GetEarnings(worker_ids)),
+            (2, SetConcurrencyLimit(wallet_id, random.choice([None, 5]))),
+            (1, RevokeKey(wallet_id, reserve.key_id)),
+            (1, RevokeWorker(random.choice(worker_ids))),
+            (1, ReleaseSegment(random.choice(segment_ids))),
+        ]
+        weights, choices = zip(*weighted_operations, strict=True)
+        operations += random.choices(choices, weights)
+        if operations[-1] is reserve:
+            reserves.append(reserve)
+    return operations
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(database, allocate_port, seed):
+    random, now, complete_state = Random(seed), time.time(), LedgerState()
+    operations = generate_operations(random, 2000)
+    adapter = database.create_storage()
+    await adapter.open()
+    while operations:
+        batch_size = random.choice([1, 2, 10, 40])
+        batch, operations = operations[:batch_size], operations[batch_size:]
+
+        def apply_batch(state, batch=batch):
+            return [apply_operation(state, operation) for operation in batch]
+
+        assert await adapter.run_transaction(collect_keys(batch, now), apply_batch) == apply_batch(complete_state)
+    async with run_ledger(adapter, allocate_port()) as ledger:
+        report = await ledger.execute(Audit())
+    assert report.violations == []
+    assert report.operator_revenue == complete_state.totals.operator_revenue > 0
+
+
+async def test_two_services_on_one_database_never_overdraw_or_charge_twice(ledger, database, allocate_port):
+    async def spend_credit(clients, reserve):
+        results = await asyncio.gather(*(client.execute(reserve) for client in clients))
+        assert results[0] == results[1]
+        await asyncio.gather(*(client.execute(Settle(reserve.receipt, 1, "worker", 1)) for client in clients))
+
+    async def spend_credits(clients):
+        for _ in range(15):
+            await spend_credit(clients, build_reserve(1))
+
+    async with run_ledger(database.create_storage(), allocate_port()) as other:
+        await asyncio.gather(*(spend_credits([ledger, other]) for _ in range(10)))
+    report = await ledger.execute(Audit())
+    assert (report.balances, report.worker_earnings, report.settled_receipt_count) == (0, 100, 100)
+    assert report.violations == []
+
+
+async def test_migrations_upgrade_once_and_an_older_release_refuses_the_result(ledger, database, monkeypatch):
+    def read_later_migrations(dialect, current_version):
+        return [(999, "CREATE TABLE added (value integer); INSERT INTO added VALUES (1)")] * (current_version < 999)
+
+    adapter = database.create_storage()
+    with monkeypatch.context() as patch:
+        patch.setattr(f"{type(adapter).__module__}.read_migrations", read_later_migrations)
+        await adapter.open()
+        await adapter.open()
+    assert await database.run_sql("SELECT value, balance FROM added, wallets") == [(1, 100)]
+    with pytest.raises(ConfigError, match="schema version 999"):
+        await adapter.open()
+    adapter.close()
+
+
+def test_both_dialects_have_the_same_schema_versions():
+    sqlite_versions, postgres_versions = (
+        [version for version, _ in storage.read_migrations(dialect, 0)] for dialect in ("sqlite", "postgres")
+    )
+    assert sqlite_versions == postgres_versions == list(range(1, len(sqlite_versions) + 1))
+
+
+async def settle_old_receipts(ledger, receipt_count):
+    await ledger.create_wallets(["bob"], 10**6)
+    segment_id = create_segment_id(age_seconds=9 * DAY_SECONDS)
+    reserves = [build_reserve(wallet_id="bob", segment_id=segment_id) for _ in range(receipt_count)]
+    await asyncio.gather(*map(ledger.execute, [*reserves, build_reserve()]))
+    await asyncio.gather(*(ledger.execute(Settle(reserve.receipt, 5, "worker", 2)) for reserve in reserves))
+    return reserves
+
+
+async def open_with_expired_receipts(database, policy):
+    adapter = database.create_storage()
+    await adapter.open()
+    await expire_partitions(adapter, policy.retention_seconds, asyncio.Lock())
+    return adapter
+
+
+def read_exported_receipts(directory):
+    return [json.loads(line) for path in sorted(directory.iterdir()) for line in gzip.open(path)]
+
+
+async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balances(
+    ledger, database, allocate_port, tmp_path
+):
+    policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "exports")
+    old_reserves = await settle_old_receipts(ledger, 1200)
+    still_open = build_reserve(age_seconds=10 * DAY_SECONDS)
+    await ledger.execute(still_open)
+    before = await ledger.execute(Audit())
+
+    async def is_deleted():
+        report = await ledger.execute(Audit())
+        assert report.violations == []
+        return report.settled_receipt_count == 0
+
+    async with run_ledger(database.create_storage(), allocate_port(), policy):
+        await wait_until(is_deleted, interval_seconds=0.3)
+    after = await ledger.execute(Audit())
+    assert (after.balances, after.worker_earnings, after.reserved) == (before.balances, 2400, 20)
+    exported = read_exported_receipts(policy.export_directory)
+    assert [row["receipt"] for row in exported] == sorted(reserve.receipt for reserve in old_reserves)
+    assert {(row["wallet_id"], row["charged"], row["paid_worker_id"], row["paid_amount"]) for row in exported} == {
+        ("bob", 5, "worker", 2)
+    }
+
+    # A deleted receipt cannot be reserved and charged again, and an older open one is unaffected.
+    assert (await ledger.execute(old_reserves[0])).status == "too_old"
+    assert (await ledger.execute(Settle(old_reserves[0].receipt, 5, "worker", 2))).status == "conflict"
+    assert (await ledger.execute(still_open)).status == "reserved"
+    assert (await ledger.execute(Settle(still_open.receipt, 3, None, 0))).status == "settled"
+    adapter = await open_with_expired_receipts(database, policy)
+    await delete_expired_partitions(adapter, policy.export_directory)
+    adapter.close()
+    assert len(read_exported_receipts(policy.export_directory)) == 1201
+    assert await is_deleted()
+
+
+async def test_nothing_is_deleted_if_the_export_fails(ledger, database, tmp_path):
+    await settle_old_receipts(ledger, 3)
+    (tmp_path / "file").touch()
+    policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "file/exports")
+    adapter = await open_with_expired_receipts(database, policy)
+    with pytest.raises(NotADirectoryError):
+        await delete_expired_partitions(adapter, policy.export_directory)
+    adapter.close()
+    assert len((await ledger.execute(ListReceipts(wallet_id="bob"))).receipts) == 3
+
+
+async def test_receipt_from_a_wrong_clock_expires_nothing(ledger, database, tmp_path):
+    await ledger.execute(build_reserve(age_seconds=-365 * DAY_SECONDS))
+    (await open_with_expired_receipts(database, RetentionPolicy(DAY_SECONDS, tmp_path))).close()
+    assert (await ledger.execute(build_reserve())).status == "reserved"
+
+
+@pytest.mark.parametrize("database", ["sqlite"], indirect=True)
+async def test_interrupted_deletion_balances_and_keeps_the_complete_export(ledger, database, tmp_path, monkeypatch):
+    await settle_old_receipts(ledger, 1200)
+    policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "exports")
+    adapter = await open_with_expired_receipts(database, policy)
+
+    async def is_partly_deleted():
+        report = await ledger.execute(Audit())
+        assert report.violations == []
+        return report.settled_receipt_count == 1200 - sqlite.DELETE_CHUNK_ROWS
+
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite, "DELETE_INTERVAL_SECONDS", 3600)
+        task = asyncio.create_task(delete_expired_partitions(adapter, policy.export_directory))
+        await wait_until(is_partly_deleted)
+        task.cancel()
+    await delete_expired_partitions(adapter, policy.export_directory)
+    adapter.close()
+    report = await ledger.execute(Audit())
+    assert (report.settled_receipt_count, report.violations) == (0, [])
+    assert len(read_exported_receipts(policy.export_directory)) == 1200
