@@ -21,15 +21,15 @@ DetectionSeconds = Annotated[float, Meta(gt=0, le=4)]
 class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
     models: tuple[ModelConfig, ...] = (SIMULATED_MODEL,)
     """The models that workers may serve."""
-    predictive_handoff: bool = False
+    predictive_handoff: bool = True
     """Choose a replacement by predicted time to first token instead of at random."""
-    speculative_standby: bool = False
+    speculative_standby: bool = True
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
-    interference_limit: bool = False
+    interference_limit: bool = True
     """Place new streams within max_interference_seconds and max_first_token_seconds."""
-    slow_worker_replacement: bool = False
+    slow_worker_replacement: bool = True
     """Replace a live worker that has become far slower than its pool."""
-    reserve_share: Share = 0.0
+    reserve_share: Share = 0.05
     """The share of workers, fastest prefill first, that new streams use last."""
     headroom_share: Share = 0.03
     """The share of slots that admission leaves free for handoffs."""
