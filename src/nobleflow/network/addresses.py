@@ -1,7 +1,6 @@
 """`host:port` addresses."""
 
 import ipaddress
-import socket
 from urllib.parse import urlsplit
 
 from nobleflow.network.errors import ConfigError
@@ -27,12 +26,3 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
-
-
-def bind_socket(host: str, port: int, *, is_shared: bool) -> socket.socket:
-    """Return a listening socket. The kernel spreads connections over the processes whose sockets are shared."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        return socket.create_server((host, port), family=family, reuse_port=is_shared)
-    except OSError as error:
-        raise ConfigError(f"cannot listen on {format_address(host, port)}: {error}") from error

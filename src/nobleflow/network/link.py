@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Protocol, cast
 
 from nobleflow.network.addresses import parse_address
+from nobleflow.network.listener import LINK_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.protocol.credentials import Secrets
 
 CONNECT_TIMEOUT_SECONDS = 1.0
@@ -191,11 +192,10 @@ def set_tcp_timeout(tcp_socket: socket.socket, timeout_seconds: int) -> None:
 
 
 async def serve_links(host: str, port: int, options: LinkOptions, create_handler: HandlerFactory) -> asyncio.Server:
-    """Listen for links. Closing the returned server leaves its links open."""
+    """Listen for links, or raise ConfigError. Closing the returned server leaves its links open."""
     return await asyncio.get_running_loop().create_server(
         lambda: Link(options, create_handler, is_server=True),
-        host,
-        port,
+        sock=create_listener(host, port, LINK_RESERVED_DESCRIPTORS),
         backlog=1024,
         ssl=options.tls_context,
         ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else None,

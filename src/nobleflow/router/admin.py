@@ -27,7 +27,7 @@ from nobleflow.router.peer_calls import (
     SegmentCopy,
     StartDrain,
 )
-from nobleflow.router.process_status import PROCESSES_CHECK, ProcessStatus
+from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 
 
 class AdminApi:
@@ -49,7 +49,9 @@ class AdminApi:
 
     async def _check_health(self, request: web.Request) -> web.Response:
         statuses = await self._collect_statuses(self._local_ids)
-        return _build_check_response([PROCESSES_CHECK] if None in statuses else [])
+        # The processes of a draining router exit one by one, which must not trigger a restart.
+        is_draining = any(status and DRAIN_CHECK in status.failed_checks for status in statuses)
+        return _build_check_response([PROCESSES_CHECK] if None in statuses and not is_draining else [])
 
     async def _check_readiness(self, request: web.Request) -> web.Response:
         statuses = await self._collect_statuses(self._local_ids)
@@ -98,10 +100,10 @@ class AdminApi:
         copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
         if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
             return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
-        has_quorum = len(copies) == 3 or sum(copy.phase == "active" for copy in copies.values()) >= 2
-        if has_quorum or any(copy.is_leader for copy in copies.values()):
-            raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
         positions = {member_id: copy.log_position for member_id, copy in copies.items() if copy.log_position}
+        # An election needs two members that are not recovering, or all three.
+        if sum(copy.phase == "active" for copy in copies.values()) >= 2 or (len(copies) == 3 and positions):
+            raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
         if positions:
             best_id = max(positions, key=positions.__getitem__)
             if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:

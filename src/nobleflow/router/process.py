@@ -16,9 +16,10 @@ from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.records import FormatVersionError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
-from nobleflow.network.addresses import bind_socket, format_address
+from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import Link, LinkOptions
+from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.protocol.identifiers import build_process_id
@@ -133,15 +134,15 @@ class RouterProcess:
         self._storage.start(loop, self._core.handle_storage_completion)
         secrets_watcher = asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets))
         async with self._ledger:
-            try:
-                await self._driver.network.start_server(config.host, self._peer_port)
-            except OSError as error:
-                raise ConfigError(f"cannot listen on peer port {self._peer_port}: {error}") from error
+            await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
             tls_context = self._security.public_server_context
-            worker_socket = bind_socket(config.host, config.worker_port, is_shared=True)
+            client_socket, worker_socket = (
+                create_listener(config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
+                for port in (config.port, config.worker_port)
+            )
             worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
-            await self._api_server.start(bind_socket(config.host, config.port, is_shared=True), tls_context)
+            await self._api_server.start(client_socket, tls_context)
             logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
             await self._drain_requested.wait()

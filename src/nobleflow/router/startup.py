@@ -8,9 +8,9 @@ from functools import partial
 from pathlib import Path
 from typing import IO
 
-from nobleflow.network.addresses import bind_socket
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.listener import create_listener
 from nobleflow.network.logs import configure_logging, install_handler
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
@@ -36,7 +36,7 @@ def run_router(config: RouterConfig) -> int:
     with _lock_data_directory(Path(config.data_dir), config.router_id):
         for port in (config.port, config.worker_port):
             # With SO_REUSEPORT alone, a second router on the same port would silently take half the connections.
-            bind_socket(config.host, port, is_shared=False).close()
+            create_listener(config.host, port, reserved_descriptors=0).close()
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
         stop_timeout_seconds = config.drain_timeout_seconds + EXIT_TIMEOUT_SECONDS
         return Supervisor(config.processes, partial(_run_process, config), stop_timeout_seconds).run()

@@ -1,0 +1,91 @@
+# Sample Prometheus alert rules. They assume a scrape job named "nobleflow" with one target per router.
+groups:
+  - name: nobleflow
+    rules:
+      - alert: NobleflowRouterDown
+        expr: up{job="nobleflow"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#a-router-is-down
+      - alert: NobleflowRouterNotReady
+        expr: nobleflow_process_failed_check{check!="not_draining"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails the {{ $labels.check }} check."
+          runbook: docs/runbook.md#a-router-is-not-ready
+      - alert: NobleflowProcessRestarting
+        expr: resets(nobleflow_process_cpu_seconds_total[15m]) > 2 or avg_over_time(nobleflow_process_up[5m]) < 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Process {{ $labels.process }} of {{ $labels.instance }} keeps failing."
+          runbook: docs/runbook.md#a-router-process-restarts
+      - alert: NobleflowSegmentWithoutLeader
+        expr: nobleflow_journal_leaderless_segments > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds streams that have no quorum."
+          runbook: docs/runbook.md#a-segment-has-no-quorum
+      - alert: NobleflowJournalDiskFault
+        expr: increase(nobleflow_journal_storage_errors_total[10m]) > 0 or increase(nobleflow_journal_corruptions_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returns errors or damaged records."
+          runbook: docs/runbook.md#a-disk-is-slow-full-or-damaged
+      - alert: NobleflowJournalSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(nobleflow_journal_commit_duration_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits of {{ $labels.instance }} take over 100 ms at p99."
+          runbook: docs/runbook.md#a-disk-is-slow-full-or-damaged
+      - alert: NobleflowLedgerUnreachable
+        expr: max(nobleflow_ledger_outage_seconds) > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "Routers cannot reach the ledger and refuse new requests."
+          runbook: docs/runbook.md#the-ledger-is-unreachable
+      - alert: NobleflowSettlementBacklog
+        expr: sum(nobleflow_ledger_settlements_pending) > 10000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ended streams are not settled."
+          runbook: docs/runbook.md#the-ledger-is-unreachable
+      - alert: NobleflowSettlementConflict
+        expr: increase(nobleflow_ledger_settlement_conflicts_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger refused a settlement."
+          runbook: docs/runbook.md#a-settlement-conflicts
+      - alert: NobleflowStreamsInterrupted
+        expr: sum(rate(nobleflow_stream_ended_total{reason=~"no_replacement|journal_lost"}[5m])) / sum(rate(nobleflow_stream_ended_total[5m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 0.1% of the streams end as interrupted."
+          runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowStallsHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(nobleflow_stream_stall_seconds_bucket[5m]))) > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 stall is over 3 s."
+          runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowRequestsRefused
+        expr: sum(rate(nobleflow_stream_refused_total{code="overloaded"}[5m])) > 0.05 * sum(rate(nobleflow_stream_accepted_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5 requests are refused with 429 for every 100 accepted."
+          runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowRouterSaturated
+        expr: rate(nobleflow_process_cpu_seconds_total[5m]) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Process {{ $labels.process }} of {{ $labels.instance }} is near its CPU limit."
+          runbook: docs/runbook.md#routers-are-saturated

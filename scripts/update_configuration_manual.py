@@ -1,0 +1,40 @@
+"""Regenerate the tables of docs/configuration.md: `.venv/bin/python scripts/update_configuration_manual.py`."""
+
+from pathlib import Path
+
+import msgspec
+
+from nobleflow.router.config_sources import Setting, format_toml_value, list_settings
+
+MANUAL_FILE = Path(__file__).parents[1] / "docs/configuration.md"
+SECTION_STARTS = {
+    "data_dir": "Identity and storage",
+    "host": "Addresses",
+    "tls_cert_file": "TLS",
+    "cors_origins": "Connections",
+    "member_retention_seconds": "Operation",
+    "retention_seconds": "Journal and streams",
+    "models": "Scheduling",
+}
+
+
+def build_manual() -> str:
+    introduction, _ = MANUAL_FILE.read_text().split(f"\n## {SECTION_STARTS['data_dir']}\n")
+    lines = [introduction.rstrip()]
+    for setting in list_settings():
+        if setting.name in SECTION_STARTS:
+            lines += ["", f"## {SECTION_STARTS[setting.name]}", "", "| Setting | Default | Meaning |", "|---|---|---|"]
+        lines.append(f"| `{setting.name}` | {format_default(setting)} | {setting.description} |")
+    return "\n".join(lines) + "\n"
+
+
+def format_default(setting: Setting) -> str:
+    if setting.is_required:
+        return "Required"
+    if setting.name == "models":
+        return "The simulated model"
+    return "" if setting.default in (msgspec.NODEFAULT, "", ()) else f"`{format_toml_value(setting.default)}`"
+
+
+if __name__ == "__main__":
+    MANUAL_FILE.write_text(build_manual())

@@ -1,0 +1,39 @@
+"""Listening sockets that cannot exhaust the file descriptors of their process."""
+
+import resource
+import socket
+from typing import Any
+
+from nobleflow.network.addresses import format_address
+from nobleflow.network.errors import ConfigError
+
+PUBLIC_RESERVED_DESCRIPTORS = 512
+"""What clients and workers leave for links between nodes, and for files."""
+LINK_RESERVED_DESCRIPTORS = 128
+
+
+class _Listener(socket.socket):
+    descriptor_limit: int
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        connection, address = super().accept()
+        # The kernel assigns the lowest free descriptor, so its number shows how full the table is.
+        if connection.fileno() >= self.descriptor_limit:
+            connection.close()
+            raise ConnectionAbortedError
+        return connection, address
+
+
+def create_listener(host: str, port: int, reserved_descriptors: int, *, is_shared: bool = False) -> socket.socket:
+    """Return a socket that drops new connections while fewer than `reserved_descriptors` are free.
+
+    The kernel spreads connections over the processes whose listeners for a port are shared.
+    """
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = _Listener(fileno=socket.create_server((host, port), family=family, reuse_port=is_shared).detach())
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {format_address(host, port)}: {error}") from error
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    listener.descriptor_limit = max(soft_limit - reserved_descriptors, soft_limit // 2)
+    return listener

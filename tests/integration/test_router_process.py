@@ -1,0 +1,126 @@
+"""The supervisor, start-up checks and resource limits of `nobleflow router`."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import psutil
+
+from nobleflow.bench.cluster import RouterNode
+from nobleflow.bench.cluster.process_tree import has_exited
+from tests.conftest import ClusterFactory
+from tests.integration.commands import run_command
+from tests.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support import wait_until
+
+
+def list_children(router: RouterNode) -> list[psutil.Process]:
+    return psutil.Process(router.pid).children()
+
+
+async def test_killed_processes_are_restarted_and_their_streams_continue(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(processes_per_router=2, worker_count=2)
+    router = probe.cluster.routers[0]
+    stream = await probe.start_stream(ENDLESS, router=router)
+    children = list_children(router)
+    assert [os.getpgid(child.pid) for child in children] == [router.pid] * 2
+    for child in children:
+        child.kill()
+    await wait_until(lambda: len(set(list_children(router)) - set(children)) == 2)
+    await probe.cluster.wait_until_ready([router])
+    await stream.wait_for_new_tokens()
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+
+
+async def test_processes_die_with_their_supervisor(start_cluster: ClusterFactory) -> None:
+    router = (await start_cluster(processes_per_router=2)).routers[0]
+    children = list_children(router)
+    router.send_signal(signal.SIGKILL)
+    await wait_until(lambda: all(map(has_exited, children)))
+
+
+async def test_draining_router_is_unready_but_healthy_and_a_second_signal_ends_it(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_options={"drain_delay_seconds": 1000, "drain_timeout_seconds": 2000})
+    router = probe.cluster.routers[0]
+    os.killpg(router.pid, signal.SIGINT)
+
+    async def is_draining() -> bool:
+        async with probe.session.get(f"{router.url}/readyz") as response:
+            return bool((await response.json())["failed_checks"] == ["not_draining"] and response.status == 503)
+
+    await wait_until(is_draining)
+    assert await probe.get_document("/healthz") == {"status": "ok", "failed_checks": []}
+    router.send_signal(signal.SIGTERM)
+    assert await router.wait_for_exit() == 1
+
+
+async def test_conflicting_start_is_refused_with_exit_code_2(probe: Probe) -> None:
+    cluster = probe.cluster
+    running, stopped = cluster.routers[0], cluster.routers[1]
+    await cluster.kill([stopped])
+    arguments = stopped.command[stopped.command.index("router") :]
+    for flags, expected_message in [
+        (["--port", running.port], "cannot listen"),
+        (["--peer-port", running.peer_port], "cannot listen"),
+        (["--data-dir", running.data_directory], "in use by another router"),
+        (["--router-id", "renamed"], "belongs to router_id='router-1'"),
+        (["--secrets-file", "missing.json"], "cannot read secrets_file"),
+    ]:
+        assert expected_message in (await run_command(*arguments, *flags, expected_code=2)).stderr
+    result = subprocess.run([sys.executable, "-O", "-m", "nobleflow", *arguments], capture_output=True, text=True)
+    assert result.returncode == 2 and "python -O" in result.stderr
+
+
+async def test_every_port_closes_a_connection_that_sends_nothing(start_probe: ProbeFactory) -> None:
+    cluster = (await start_probe(router_options={"request_timeout_seconds": 2})).cluster
+    router = cluster.routers[0]
+
+    async def wait_for_close(port: int) -> None:
+        reader, writer = await asyncio.open_connection(router.host, port)
+        with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+            await reader.read()
+
+    ports = [router.port, router.worker_port, router.peer_port, cluster.ledger_nodes[0].port]
+    await asyncio.wait_for(asyncio.gather(*map(wait_for_close, ports)), 60)
+    assert "router process failed" not in router.read_log()
+
+
+async def test_more_connections_than_file_descriptors_do_not_disturb_open_streams(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_options={"segment_duration_seconds": 1})
+    router = probe.cluster.routers[0]
+    router.command = ["prlimit", "--nofile=200", *router.command]
+    await probe.cluster.restart(router)
+    await probe.cluster.wait_until_ready()
+    await probe.add_scripted_worker(router)
+    stream = await probe.start_stream(ENDLESS, router=router)
+
+    with contextlib.ExitStack() as connections:
+        for port in [router.port, router.worker_port] * 150:
+            connections.enter_context(socket.create_connection((router.host, port)))
+            await asyncio.sleep(0)
+        await stream.wait_for_new_tokens(50)
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+    assert "router process exited" not in router.read_log()
+
+
+async def test_logs_are_json_lines_without_prompts_tokens_or_secrets(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1, router_options={"log_level": "debug"})
+    cluster = probe.cluster
+    messages = [{"role": "user", "content": "confidential prompt"}]
+    stream = probe.create_stream(20, messages=messages, prompt_token_ids=None)
+    await probe.verify_streams(stream)
+    await probe.send_request("GET", f"/v1/streams/nf_unknown?resume_token={stream.resume_token}")
+
+    secrets = [*cluster.secrets.cluster_secrets, *cluster.secrets.signing_secrets, cluster.admin_token]
+    for router in cluster.routers:
+        log = router.read_log()
+        assert {json.loads(line)["router_id"] for line in log.splitlines()} == {router.node_id}
+        for text in ["confidential", "".join(stream.texts[:4]), probe.wallet.api_key, stream.resume_token, *secrets]:
+            assert text not in log

@@ -1,0 +1,97 @@
+import re
+from pathlib import Path
+
+import pytest
+
+from nobleflow.network.errors import ConfigError
+from nobleflow.router.config import RouterConfig
+from nobleflow.router.config_sources import build_sample_config, list_settings, list_unknown_variables, load_config
+from scripts.update_configuration_manual import MANUAL_FILE, build_manual
+
+REPOSITORY = Path(__file__).parents[3]
+REQUIRED = {"data_dir": "data", "secrets_file": "secrets.json", "ledger_addresses": "127.0.0.1:8430", "router_id": "r0"}
+TLS = {"tls_cert_file": "node.pem", "tls_key_file": "node.key", "tls_ca_file": "ca.pem"}
+
+
+def load_flags(**flags: str) -> RouterConfig:
+    return load_config(None, {}, {name: [value] for name, value in (REQUIRED | flags).items()})
+
+
+def test_flag_overrides_variable_which_overrides_file_which_overrides_default(tmp_path: Path) -> None:
+    config_file = tmp_path / "router.toml"
+    config_file.write_text(build_sample_config() + 'router_id = "r0"\nzone = "file"\nport = 1\nworker_port = 2\n')
+    environment = {"NOBLEFLOW_ZONE": "variable", "NOBLEFLOW_PORT": "3", "NOBLEFLOW_ALLOW_PLAINTEXT": "true"}
+    config = load_config(config_file, environment, {"zone": ["flag"], "seeds": ["a:1, b:2", "c:3"]})
+    assert (config.zone, config.port, config.worker_port, config.peer_port) == ("flag", 3, 2, 8500)
+    assert config.seeds == ("a:1", "b:2", "c:3")
+
+
+def test_sample_shows_the_real_defaults(tmp_path: Path) -> None:
+    config_file = tmp_path / "router.toml"
+    config_file.write_text(re.sub(r"(?m)^# ", "", build_sample_config()))
+    config = load_config(config_file, {}, {})
+    assert config == load_flags(
+        data_dir=config.data_dir, secrets_file=config.secrets_file, router_id="router-1", processes="4"
+    )
+
+
+def test_models_can_be_given_as_json() -> None:
+    (model,) = load_flags(models='[{"name": "small", "fingerprint": "f", "context_tokens": 2048}]').models
+    assert (model.name, model.context_tokens) == ("small", 2048)
+
+
+def test_unknown_key_is_an_error_and_unknown_variable_is_reported(tmp_path: Path) -> None:
+    config_file = tmp_path / "router.toml"
+    config_file.write_text(build_sample_config() + "prot = 8400\n")
+    with pytest.raises(ConfigError, match="unknown field `prot`"):
+        load_config(config_file, {}, {})
+    assert list_unknown_variables({"NOBLEFLOW_PROT": "", "NOBLEFLOW_PORT": "", "HOME": ""}) == ["NOBLEFLOW_PROT"]
+
+
+def test_missing_setting_names_its_flag_and_variable() -> None:
+    with pytest.raises(ConfigError, match="--data-dir, NOBLEFLOW_DATA_DIR"):
+        load_config(None, {}, {})
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected_message"),
+    [
+        ({"port": "http"}, r"Expected `int`.*\$\.port"),
+        ({"port": "8502", "processes": "4"}, "must be distinct"),
+        ({"peer_port": "65535", "processes": "2"}, "at most 65535"),
+        ({"router_id": "a/b"}, "router_id='a/b' must match"),
+        ({"seeds": "no-port"}, "address='no-port' must be host:port"),
+        ({"resume_window_seconds": "0"}, "resume_window_seconds"),
+        ({"drain_timeout_seconds": "nan"}, "drain_timeout_seconds"),
+        ({"drain_delay_seconds": "30"}, "must be less than drain_timeout_seconds"),
+        ({"models": "small"}, "models must be a JSON array"),
+        ({"host": "0.0.0.0", **TLS}, "advertise_host must name this machine"),
+        ({"tls_cert_file": "node.pem"}, "must be set together"),
+        ({"public_url": "chat.example"}, "must start with http"),
+    ],
+)
+def test_invalid_setting_is_named(flags: dict[str, str], expected_message: str) -> None:
+    with pytest.raises(ConfigError, match=expected_message):
+        load_flags(**flags)
+
+
+@pytest.mark.parametrize("flags", [{"host": "192.0.2.1"}, {"seeds": "peer:8500"}, {"ledger_addresses": "ledger:8430"}])
+def test_address_outside_loopback_needs_tls_or_the_explicit_flag(flags: dict[str, str]) -> None:
+    with pytest.raises(ConfigError, match="--allow-plaintext"):
+        load_flags(**flags)
+    assert load_flags(**flags, allow_plaintext="true").get_client_url().startswith("http://")
+    assert load_flags(**flags, **TLS).get_worker_url().startswith("wss://")
+
+
+def test_every_setting_has_help() -> None:
+    assert {setting.name for setting in list_settings() if setting.description} == set(RouterConfig.__struct_fields__)
+
+
+def test_manual_lists_the_current_settings_and_defaults() -> None:
+    assert MANUAL_FILE.read_text() == build_manual(), "run .venv/bin/python scripts/update_configuration_manual.py"
+
+
+def test_deployment_example_is_valid() -> None:
+    assert (
+        load_config(REPOSITORY / "deploy/router.toml", {}, {}).get_client_url() == "https://router-1.example.com:8400"
+    )
