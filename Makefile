@@ -3,6 +3,8 @@ BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint requirements.lock
 # Tests with real processes mostly wait, so even two cores run three of them.
 TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
+# The tests start hundreds of interpreters, which must not compile the package again each time.
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: demo dev test lint format install lock clean
 
