@@ -3,7 +3,7 @@
     python benchmarks/ledger_throughput.py DIRECTORY --rates 8000 16000 40000 --standbys 2
 
 Arrivals are open-loop, and latency counts from the scheduled time. Every reservation carries a new idempotency key
-and is settled 15 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
+and is settled 10 to 20 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
 """
 
 import argparse
@@ -43,8 +43,8 @@ HOT_WALLET_SHARE = 0.2
 WORKER_COUNT = 30_000
 INITIAL_BALANCE = 10**11
 MAX_TOKENS, CHARGED_TOKENS = 2000, 600
-STREAM_SECONDS = 15
-WARM_UP_SECONDS = STREAM_SECONDS + 3
+MIN_STREAM_SECONDS, MAX_STREAM_SECONDS = 10, 20
+WARM_UP_SECONDS = MAX_STREAM_SECONDS
 SEGMENT_SECONDS = 30
 PEAK_RECEIPTS_PER_SECOND = 4000
 LOAD_PROCESS_COUNT = 4
@@ -100,9 +100,8 @@ async def offer_load(step: Step) -> StepResult:
     def handle_reserve(scheduled_time, reserve, client_index, answer) -> None:
         assert answer.status == "reserved", answer
         record_latency(scheduled_time)
-        heapq.heappush(
-            due_settlements, (time.monotonic() + STREAM_SECONDS, reserve.receipt, reserve.wallet_id, client_index)
-        )
+        due_time = time.monotonic() + random.uniform(MIN_STREAM_SECONDS, MAX_STREAM_SECONDS)
+        heapq.heappush(due_settlements, (due_time, reserve.receipt, reserve.wallet_id, client_index))
 
     def handle_settle(scheduled_time, answer) -> None:
         nonlocal open_count

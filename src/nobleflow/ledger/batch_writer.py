@@ -45,6 +45,7 @@ class BatchWriter:
         results: dict[int | None, Iterator[Result]] = {}
         if global_operations := groups.pop(None, None):
             results[None] = iter(await self._commit_transaction(global_operations, None))
+        groups = dict(sorted(groups.items(), key=lambda item: -len(item[1])))  # The slowest starts first.
         transactions = (self._commit_transaction(group, shard) for shard, group in groups.items())
         for shard, outcome in zip(groups, await asyncio.gather(*transactions, return_exceptions=True), strict=True):
             if isinstance(outcome, BaseException):

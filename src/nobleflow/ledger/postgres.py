@@ -72,9 +72,11 @@ class PostgresStorage:
                 self._writers.append(await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS))
             if await self._writers[0].fetchval("SELECT pg_is_in_recovery()"):
                 raise StorageUnavailableError("the database is a standby")
+            has_migrations = bool(read_migrations("postgres", await _read_schema_version(self._writers[0])))
         # Unlike a transaction of the service, a migration may take long.
         async with _translate_errors(None, self.close):
-            await _apply_migrations(self._writers[0])
+            if has_migrations:
+                await _apply_migrations(self._writers[0])
             self._scan_pool = await asyncpg.create_pool(
                 self._dsn,
                 min_size=0,
@@ -180,14 +182,19 @@ async def _open_transaction(connection: asyncpg.Connection, begin: str = "BEGIN"
         raise
 
 
+async def _read_schema_version(connection: asyncpg.Connection) -> int:
+    if await connection.fetchval("SELECT to_regclass('schema_versions') IS NULL"):
+        return 0
+    return int(await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_versions"))
+
+
 async def _apply_migrations(connection: asyncpg.Connection) -> None:
     async with _open_transaction(connection):
         await connection.execute(
             f"""SELECT pg_advisory_xact_lock({_MIGRATION_LOCK_ID});
                 CREATE TABLE IF NOT EXISTS schema_versions (version integer PRIMARY KEY, applied_at timestamptz)"""
         )
-        current_version = await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_versions")
-        for version, script in read_migrations("postgres", current_version):
+        for version, script in read_migrations("postgres", await _read_schema_version(connection)):
             await connection.execute(script)
             await connection.execute("INSERT INTO schema_versions VALUES ($1, now())", version)
 

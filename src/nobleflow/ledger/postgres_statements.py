@@ -4,7 +4,7 @@ The second fails if another transaction committed in one of its shards since the
 them, so a paused service blocks nobody.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from msgspec.structs import astuple, replace
@@ -21,9 +21,6 @@ from nobleflow.ledger.state import (
 )
 from nobleflow.ledger.storage import RECEIPT_COLUMNS, UPDATE_RECEIPT, UPDATE_WALLET, WALLET_COLUMNS, Query, Row
 from nobleflow.protocol.identifiers import get_segment_time
-
-_WALLET_TYPES = ("text", "int8", "int8", "int8", "int8", "int8", "int4")
-_RECEIPT_TYPES = ("bytea", "text", "text", "int4", "int4", "text", "int4", "bytea", "bytea", "bytea", "int8")
 
 
 class Snapshot(NamedTuple):
@@ -130,28 +127,26 @@ def build_store_query(snapshot: Snapshot, shard: int | None) -> Query:
     totals, changes = snapshot.state.totals, snapshot.state.changes
     insertions = []
 
-    def add_insertion(target: str, type_names: Sequence[str], rows: Collection[Row], conflict_clause: str = "") -> None:
+    def add_insertion(table: str, rows: Sequence[Row], conflict_clause: str = "") -> None:
+        # asyncpg encodes one array of rows much faster than one array for each column.
         if rows:
-            insertions.append(
-                f"INSERT INTO {target} SELECT * FROM {parameters.add_rows(rows, type_names)} {conflict_clause}"
-            )
+            array = parameters.add_value(rows, f"{table}[]")
+            insertions.append(f"INSERT INTO {table} SELECT * FROM unnest({array}) {conflict_clause}")
 
     own_shard = shard or 0
-    add_insertion(
-        f"wallets ({WALLET_COLUMNS})", _WALLET_TYPES, list(map(astuple, changes.wallets.values())), UPDATE_WALLET
-    )
-    receipts = f"receipts ({RECEIPT_COLUMNS})"
-    add_insertion(receipts, _RECEIPT_TYPES, list(map(astuple, changes.new_receipts.values())))
+    add_insertion("wallets", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
+    add_insertion("receipts", list(map(astuple, changes.new_receipts.values())))
     # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
-    add_insertion(receipts, _RECEIPT_TYPES, list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
+    add_insertion("receipts", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
     add_insertion(
         "earnings",
-        ("text", "int4", "int8"),
         [(worker_id, own_shard, amount) for worker_id, amount in changes.payments.items()],
         "ON CONFLICT (worker_id, shard) DO UPDATE SET earned = earnings.earned + excluded.earned",
     )
-    add_insertion("deposits (wallet_id, deposit_id, amount)", ("text", "text", "int8"), changes.deposits)
-    add_insertion("revocations", ("int8", "text"), changes.revocations)
+    add_insertion("revocations", changes.revocations)
+    if changes.deposits:
+        deposits = parameters.add_rows(changes.deposits, ("text", "text", "int8"))
+        insertions.append(f"INSERT INTO deposits (wallet_id, deposit_id, amount) SELECT * FROM {deposits}")
 
     prefix = "WITH " * bool(insertions) + ", ".join(f"rows_{index} AS ({sql})" for index, sql in enumerate(insertions))
     shards = list(range(len(snapshot.versions))) if shard is None else [shard]

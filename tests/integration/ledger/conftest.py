@@ -23,9 +23,9 @@ def superuser_dsn(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
 
 @pytest.fixture
 async def postgres_database(superuser_dsn: str, tmp_path: Path) -> AsyncIterator[Database]:
-    """An empty database whose owner has no special privileges, as with a managed service."""
+    """An empty database whose owner is no superuser, as with a managed service."""
     server, name = Database(tmp_path, superuser_dsn), f"test_{uuid.uuid4().hex}"
-    await server.run_sql(f"CREATE USER {name} PASSWORD '{name}'")
+    await server.run_sql(f"CREATE USER {name} CREATEDB PASSWORD '{name}'")
     await server.run_sql(f"CREATE DATABASE {name} OWNER {name}")
     address = superuser_dsn.partition("@")[2].partition("/")[0]
     yield Database(tmp_path, f"postgresql://{name}:{name}@{address}/{name}")

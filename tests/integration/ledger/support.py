@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import sqlite3
 import time
 from collections.abc import AsyncIterator
@@ -27,6 +28,7 @@ LINK_OPTIONS = LinkOptions(LEDGER_SERVICE, generate_secrets())
 SMALL_SERVER = {"shared_buffers": "32MB", "wal_buffers": "4MB"}
 
 _random = Random(1)
+_stream_indexes = itertools.count()
 
 
 @dataclass
@@ -86,7 +88,7 @@ def create_segment_id(age_seconds: float = 0) -> bytes:
 def build_reserve(
     max_tokens: int = 10, *, wallet_id: str = "alice", age_seconds: float = 0, segment_id: bytes = b"", **fields: Any
 ) -> Reserve:
-    receipt = build_receipt(segment_id or create_segment_id(age_seconds), _random.randrange(1 << 24), wallet_id)
+    receipt = build_receipt(segment_id or create_segment_id(age_seconds), next(_stream_indexes), wallet_id)
     defaults = {
         "key_id": "key",
         "allows_partial": False,

@@ -1,0 +1,121 @@
+"""The operator's commands, and the backup procedures of docs/ledger.md."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from nobleflow.ledger.client import LEDGER_SERVICE
+from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.service import serve_ledger
+from nobleflow.ledger.sqlite import DATABASE_FILE_NAME
+from nobleflow.network.link import LinkOptions
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.protocol.credentials import verify_api_key, verify_worker_credential
+from nobleflow.protocol.ledger import Audit, ListRevocations, Settle
+from tests.certificates import create_certificates
+from tests.integration.ledger.support import LINK_OPTIONS, Client, Database, build_reserve, run_ledger
+
+
+@pytest.fixture
+async def tls_ledger(tmp_path, allocate_port):
+    """Yields a client and a function that runs a command. Both reach an SQLite ledger over TLS."""
+    secrets, address, certificates = LINK_OPTIONS.secrets, f"127.0.0.1:{allocate_port()}", create_certificates(tmp_path)
+    write_secrets(tmp_path / "secrets.json", secrets)
+    environment = os.environ | {
+        "NOBLEFLOW_SECRETS_FILE": str(tmp_path / "secrets.json"),
+        "NOBLEFLOW_LEDGER_ADDRESSES": address,
+        "NOBLEFLOW_TLS_CA_FILE": str(certificates.ca_file),
+    }
+
+    async def run_command(arguments, exit_code=0):
+        command = [sys.executable, "-m", "nobleflow", *arguments.split()]
+        result = await asyncio.to_thread(
+            subprocess.run, command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True
+        )
+        assert result.returncode == exit_code, result.stderr
+        assert "Traceback" not in result.stderr
+        return json.loads(result.stdout) if "--json" in arguments else result.stdout + result.stderr
+
+    server_context = create_server_context(certificates.cert_file, certificates.key_file)
+    storage = Database(tmp_path).create_storage()
+    task = asyncio.create_task(serve_ledger(storage, address, LinkOptions(LEDGER_SERVICE, secrets, server_context)))
+    client_options = LinkOptions(LEDGER_SERVICE, secrets, create_client_context(certificates.ca_file))
+    async with Client([address], client_options) as client:
+        yield client, run_command
+    task.cancel()
+    await asyncio.wait([task])
+
+
+async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_ledger):
+    client, run_command = tls_ledger
+    assert (await run_command("wallet create alice --balance 100 --json"))["balance"] == 100
+    for _ in range(2):
+        assert (await run_command("wallet deposit alice 50 --deposit-id payment-1 --json"))["balance"] == 150
+    assert (await run_command("wallet limit alice 3 --json"))["concurrency_limit"] == 3
+    key = await run_command("key create alice --json")
+    assert verify_api_key(LINK_OPTIONS.secrets, key["api_key"]) == ("alice", key["key_id"])
+    volunteer = await run_command("volunteer enroll laptop --json")
+    assert verify_worker_credential(LINK_OPTIONS.secrets, volunteer["credential"]) == "laptop"
+
+    reserve = build_reserve(40, key_id=key["key_id"])
+    await client.execute(reserve)
+    assert (await run_command("wallet show alice --json"))["available"] == 110
+    assert reserve.receipt in await run_command("receipt list --open")
+    await client.execute(Settle(reserve.receipt, 30, "laptop", 20))
+    assert [row["charged"] for row in await run_command("receipt list --wallet-id alice --json")] == [30]
+    assert (await run_command("volunteer earnings laptop --json"))["earnings"] == 20
+
+    await run_command(f"key revoke alice {key['key_id']} --force")
+    await run_command("volunteer revoke laptop --force")
+    revocations = await client.execute(ListRevocations())
+    assert (revocations.keys, revocations.worker_ids) == ([("alice", key["key_id"])], ["laptop"])
+    report = await run_command("ledger audit --json")
+    assert (report["is_balanced"], report["operator_revenue"]) == (True, 10)
+
+
+async def test_commands_report_errors_with_their_exit_codes(tls_ledger, tmp_path, allocate_port):
+    client, run_command = tls_ledger
+    await client.create_wallets(["alice"], 100)
+    assert "does not exist" in await run_command("key create bob", 1)
+    assert "must match" in await run_command("wallet show a.b", 2)
+    assert "sum of all deposits" in await run_command(f"wallet deposit alice {10**18} --deposit-id x", 2)
+    assert "exactly one of" in await run_command("ledger serve", 2)
+    assert "needs TLS" in await run_command(f"ledger serve --data-dir {tmp_path} --host 0.0.0.0", 2)
+    assert "invalid dsn" in await run_command(f"ledger serve --dsn mysql://x --port {allocate_port()}", 2)
+    await run_command("volunteer revoke laptop", 1)
+    assert (await client.execute(ListRevocations())).worker_ids == []
+
+    await Database(tmp_path).run_sql("UPDATE wallets SET balance = 99")
+    assert "balance differs by -1" in await run_command("ledger audit", 4)
+
+
+async def test_restored_backup_balances_and_remembers_its_receipts(ledger, database, tmp_path, allocate_port):
+    settled, unsettled = build_reserve(idempotency_key="k"), build_reserve(age_seconds=7200)
+    await asyncio.gather(ledger.execute(settled), ledger.execute(unsettled))
+    await ledger.execute(Settle(settled.receipt, 5, "worker", 3))
+    expected = await ledger.execute(Audit())
+
+    if database.dsn:
+        binaries, dump_path = find_postgres_directory(), tmp_path / "ledger.dump"
+        await database.run_sql("CREATE DATABASE " + (name := database.dsn.rpartition("/")[2] + "_restored"))
+        restored = Database(tmp_path, f"{database.dsn.rpartition('/')[0]}/{name}")
+        for command in (
+            [binaries / "pg_dump", "--format=custom", f"--file={dump_path}", database.dsn],
+            [binaries / "pg_restore", "--no-owner", "--single-transaction", f"--dbname={restored.dsn}", dump_path],
+        ):
+            await asyncio.to_thread(subprocess.run, command, check=True)
+    else:
+        restored = Database(tmp_path / "restored")
+        restored.directory.mkdir()
+        await database.run_sql(f"VACUUM INTO '{restored.directory / DATABASE_FILE_NAME}'")
+
+    async with run_ledger(restored.create_storage(), allocate_port()) as client:
+        assert await client.execute(Audit()) == expected
+        assert (await client.execute(build_reserve(idempotency_key="k"))).earlier_receipt == settled.receipt
+        assert (await client.execute(Settle(unsettled.receipt, 1, None, 0))).status == "settled"
+        assert (await client.execute(build_reserve(age_seconds=86400))).status == "reserved"

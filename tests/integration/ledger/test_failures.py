@@ -1,0 +1,273 @@
+"""Services that die, pause or lose their database, and commits that no standby has."""
+
+import asyncio
+import contextlib
+import signal
+import subprocess
+import sys
+
+import asyncpg
+import pytest
+
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.ledger.node.standalone import run_standalone_postgres
+from nobleflow.ledger.state import StateKeys
+from nobleflow.ledger.storage import Query, StorageUnavailableError
+from nobleflow.network.link import LinkOptions
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.ledger import Audit, Deposit, GetWallets, ListReceipts, RevokeKey, RevokeWorker, Settle
+from tests.integration.ledger.support import (
+    LINK_OPTIONS,
+    SMALL_SERVER,
+    Client,
+    Database,
+    build_reserve,
+    run_ledger,
+    run_service,
+)
+from tests.support import wait_until
+
+WAITING_FOR_STANDBY = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+@pytest.fixture
+def start_service(database, tmp_path):
+    write_secrets(tmp_path / "secrets.json", LINK_OPTIONS.secrets)
+    storage_option = f"--dsn={database.dsn}" if database.dsn else f"--data-dir={database.directory}"
+    with contextlib.ExitStack() as stack:
+
+        def start(port):
+            options = [storage_option, f"--port={port}", f"--secrets-file={tmp_path / 'secrets.json'}"]
+            process = stack.enter_context(
+                subprocess.Popen([sys.executable, "-m", "nobleflow", "ledger", "serve", *options])
+            )
+            stack.callback(process.kill)
+            return process
+
+        yield start
+
+
+class Traffic:
+    """Keeps 400 streams going through the callback interface, which makes batches large enough to be sharded."""
+
+    def __init__(self, client):
+        self._client = client
+        self._is_running = True
+        self.started_count = self.settled_count = 0
+        self.statuses = set()
+
+    async def start(self):
+        wallet_ids = [f"wallet-{index}" for index in range(20)]
+        await self._client.create_wallets(wallet_ids, 10**9)
+        for wallet_id in wallet_ids * 20:
+            self._start_stream(wallet_id)
+
+    async def wait_for_progress(self):
+        expected_count = self.settled_count + 1000
+        await wait_until(lambda: self.settled_count >= expected_count)
+
+    async def stop_and_audit(self):
+        self._is_running = False
+        await wait_until(lambda: self.settled_count >= self.started_count)
+        report = await self._client.execute(Audit())
+        assert self.statuses == {"reserved", "settled"}
+        assert (report.violations, report.reserved) == ([], 0)
+        assert report.settled_receipt_count == self.started_count == self.settled_count
+        assert (report.worker_earnings, report.operator_revenue) == (2 * self.settled_count, self.settled_count)
+
+    def _start_stream(self, wallet_id):
+        def handle_reserve(result):
+            self.statuses.add(result.status)
+            self._client.settle(Settle(reserve.receipt, 3, "worker", 2, wallet_id), handle_settle)
+
+        def handle_settle(result):
+            self.statuses.add(result.status)
+            self.settled_count += 1
+            if self._is_running:
+                self._start_stream(wallet_id)
+
+        self.started_count += 1
+        reserve = build_reserve(wallet_id=wallet_id)
+        self._client.reserve(reserve, handle_reserve)
+
+
+async def test_killed_service_loses_and_doubles_nothing(start_service, allocate_port):
+    port = allocate_port()
+    service = start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        traffic = Traffic(client)
+        await traffic.start()
+        for _ in range(3):
+            await traffic.wait_for_progress()
+            service.kill()
+            service.wait()
+            await wait_until(lambda: client.get_outage_seconds() > 0)
+            service = start_service(port)
+        await traffic.stop_and_audit()
+        await wait_until(lambda: client.get_outage_seconds() == 0)
+
+
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_client_leaves_a_paused_service_whose_late_commits_change_nothing(start_service, allocate_port):
+    ports = [allocate_port(), allocate_port()]
+    services = [start_service(port) for port in ports]
+    async with Client([f"127.0.0.1:{port}" for port in ports], LINK_OPTIONS) as client:
+        traffic = Traffic(client)
+        await traffic.start()
+        await traffic.wait_for_progress()
+        for service in services * 2:
+            service.send_signal(signal.SIGSTOP)
+            await traffic.wait_for_progress()
+            service.send_signal(signal.SIGCONT)
+            await traffic.wait_for_progress()
+        await traffic.stop_and_audit()
+
+
+async def test_competing_services_commit_sharded_batches_serializably(postgres_database, allocate_port):
+    wallet_ids = [f"wallet-{index}" for index in range(8)]
+
+    async def reserve_credits(client):
+        operations = [build_reserve(1, wallet_id=wallet_id) for wallet_id in wallet_ids * 100]
+        operations += [Deposit(wallet_id, "payment", 20) for wallet_id in wallet_ids]
+        return await asyncio.gather(*map(client.execute, operations))
+
+    async with (
+        run_ledger(postgres_database.create_storage(), allocate_port()) as first,
+        run_ledger(postgres_database.create_storage(), allocate_port()) as second,
+    ):
+        await first.create_wallets(wallet_ids, 500)
+        await second.get_wallets(wallet_ids)
+        for _ in range(3):
+            await asyncio.gather(reserve_credits(first), reserve_credits(second))
+        report = await first.execute(Audit())
+    assert report.violations == []
+    assert report.deposits == report.reserved == report.open_receipt_count == 8 * 520
+
+
+async def test_terminated_database_connections_lose_and_double_nothing(postgres_database, allocate_port):
+    async with run_ledger(postgres_database.create_storage(), allocate_port()) as client:
+        traffic = Traffic(client)
+        await traffic.start()
+        for shard in range(4):
+            await traffic.wait_for_progress()
+            await postgres_database.run_sql(
+                f"""SELECT pg_terminate_backend(pid) FROM (
+                        SELECT pid FROM pg_stat_activity WHERE usename = user AND pid <> pg_backend_pid()
+                        ORDER BY backend_start LIMIT 1 OFFSET {shard}
+                    ) AS writer"""
+            )
+        await traffic.stop_and_audit()
+
+
+async def test_idle_client_notices_an_outage_and_learns_every_revocation(database, allocate_port):
+    port, keys, worker_ids = allocate_port(), [], []
+
+    def record_revocations(revocations):
+        keys.extend(revocations.keys)
+        worker_ids.extend(revocations.worker_ids)
+
+    async with run_ledger(database.create_storage(), port) as operator:
+        await operator.create_wallets(["alice"], 0)
+        await operator.execute(RevokeWorker("earlier"))
+    addresses = [f"127.0.0.1:{allocate_port()}", f"127.0.0.1:{port}"]
+    async with Client(addresses, LINK_OPTIONS, record_revocations) as router:
+        async with run_ledger(database.create_storage(), port) as operator:
+            await wait_until(lambda: worker_ids and router.get_outage_seconds() == 0)
+            for operation in (RevokeWorker("later"), RevokeWorker("later"), RevokeKey("alice", "key")):
+                await operator.execute(operation)
+            await wait_until(lambda: keys)
+        await wait_until(lambda: router.get_outage_seconds() > 0.5)
+    assert (keys, worker_ids) == ([("alice", "key")], ["earlier", "later"])
+
+
+async def test_client_without_the_cluster_secret_gets_no_answer(tmp_path, allocate_port):
+    async with (
+        run_service(Database(tmp_path).create_storage(), allocate_port()) as address,
+        Client([address], LinkOptions(LINK_OPTIONS.service, generate_secrets())) as client,
+    ):
+        with pytest.raises(LedgerUnavailableError, match=address):
+            await client.execute(GetWallets([]), 1)
+
+
+@pytest.fixture
+def private_database(tmp_path, allocate_port):
+    with run_standalone_postgres(tmp_path / "postgres", allocate_port(), SMALL_SERVER) as dsn:
+        yield Database(tmp_path, dsn)
+
+
+async def set_standby_names(database, names):
+    await database.run_sql(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+    await database.run_sql("SELECT pg_reload_conf()")
+
+    async def is_in_effect():
+        # The checkpointer publishes the setting, and a checkpoint makes it reload first.
+        await database.run_sql("CHECKPOINT")
+        return await database.run_sql("SHOW synchronous_standby_names") == [(names,)]
+
+    await wait_until(is_in_effect)
+
+
+@pytest.mark.parametrize("kind", ["transaction", "snapshot"])
+async def test_even_a_read_waits_for_the_standbys_and_a_cancelled_wait_is_a_failure(private_database, kind):
+    storage = private_database.create_storage()
+    await storage.open()
+    await set_standby_names(private_database, "missing")
+    if kind == "transaction":
+        task = asyncio.create_task(storage.run_transaction(StateKeys(), lambda state: None))
+    else:
+        task = asyncio.create_task(storage.read_snapshot(Query("SELECT 1")))
+    await wait_until(lambda: private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}"))
+    with pytest.raises(StorageUnavailableError, match="may not be replicated"):
+        await task
+    storage.close()
+
+
+async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, allocate_port):
+    async with run_ledger(private_database.create_storage(), allocate_port()) as client:
+        await client.create_wallets(["alice"], 100)
+        await set_standby_names(private_database, "missing")
+        deposit = asyncio.create_task(client.execute(Deposit("alice", "payment", 1)))
+
+        async def is_visible_locally():
+            await private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}")
+            return await private_database.run_sql("SELECT balance FROM wallets") == [(101,)]
+
+        await wait_until(is_visible_locally)
+        operations = (Deposit("alice", "payment", 1), GetWallets(["alice"]), ListReceipts(), Audit())
+        tasks = [deposit, *(asyncio.create_task(client.execute(operation)) for operation in operations)]
+        answered, _ = await asyncio.wait(tasks, timeout=2)
+        assert not answered
+
+        await set_standby_names(private_database, "")
+        first, repeat, wallets, _, report = await asyncio.gather(*tasks)
+        assert first.balance == repeat.balance == wallets.wallets[0].balance == report.balances == 101
+
+
+async def test_service_beside_a_standby_becomes_active_at_the_promotion(tmp_path, allocate_port):
+    directory, database_port = tmp_path / "postgres", allocate_port()
+    with run_standalone_postgres(directory, database_port, SMALL_SERVER) as dsn:
+        database = Database(tmp_path, dsn)
+    (directory / "data/standby.signal").touch()
+
+    async with run_ledger(database.create_storage(), allocate_port()) as client:
+        with run_standalone_postgres(directory, database_port, SMALL_SERVER):
+
+            async def is_refused():
+                with pytest.raises(LedgerUnavailableError) as error:
+                    await client.execute(GetWallets([]), 0.5)
+                return "not active" in str(error.value)
+
+            await wait_until(is_refused)
+            await database.run_sql("SELECT pg_promote()")
+            await client.create_wallets(["alice"], 1)
+
+
+async def test_backup_in_progress_does_not_block_a_new_partition(postgres_database, allocate_port):
+    async with run_ledger(postgres_database.create_storage(), allocate_port()) as client:
+        await client.create_wallets(["alice"], 100)
+        await client.execute(build_reserve(age_seconds=7200))
+        backup = await asyncpg.connect(postgres_database.dsn)
+        await backup.execute("BEGIN; LOCK TABLE receipts, wallets, partitions IN ACCESS SHARE MODE")
+        assert (await client.execute(build_reserve())).status == "reserved"
+        await backup.close()
