@@ -16,8 +16,12 @@ MAX_OPEN_SEGMENTS = 4
 
 class FaultRun:
     def __init__(self, seed: int) -> None:
-        retention_seconds = (4, 600)[seed % 2]
-        config = JournalConfig(retention_seconds=retention_seconds, journal_file_bytes=4096, journal_window_bytes=1024)
+        config = JournalConfig(
+            retention_seconds=(4, 600)[seed % 2],
+            journal_file_bytes=4096,
+            journal_window_bytes=1024,
+            journal_buffer_bytes=256 if seed % 5 == 0 else 1 << 20,
+        )
         self.cluster = cluster = JournalCluster(node_count=3 + (seed % 3 == 0), seed=seed, config=config)
         self.random = random = cluster.random
         self.snapshots = {node: [node.disk.copy()] for node in cluster.nodes}
@@ -142,15 +146,20 @@ class FaultRun:
             disk = node.disk
             if self.random.random() < 0.6 and self._start_loss(node):
                 disk = self.random.choice([MemoryDisk(), self.random.choice(self.snapshots[node]).copy()])
-            self.corrupt_nodes.discard(node)
+            if node in self.corrupt_nodes:
+                # A corrupt record header also hides what was appended to its file later, for newer segments too.
+                self.lost_segment_ids[node] = self._list_segments(node)
+                self.corrupt_nodes.remove(node)
             node.start(disk)
 
         self.repairs.append((restart_time, start_node))
 
+    def _list_segments(self, node: Node) -> list[SegmentId]:
+        return [key for key in self.cluster.committed if node in self.cluster.list_members(key)]
+
     def _start_loss(self, node: Node) -> bool:
         """Record a loss of synced state, unless another member of one of the node's segments has an open one."""
-        cluster = self.cluster
-        segment_ids = [key for key in cluster.committed if node in cluster.list_members(key)]
+        segment_ids = self._list_segments(node)
         for other, lost_ids in self.lost_segment_ids.items():
             if other is not node and (other in self.corrupt_nodes or set(lost_ids) & set(segment_ids)):
                 return False

@@ -3,6 +3,7 @@
 import pytest
 
 from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.messages import Append, Entry, EntryKind, SegmentClosed
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
@@ -269,3 +270,33 @@ def test_forced_leader_replicates_to_a_recovering_member(cluster: JournalCluster
 
     cluster.run_until(lambda: replaced.journal.get_phase(segment_id) == "closed")
     assert replaced.read_archive(segment_id) == [*PAYLOADS, b"forced"]
+
+
+def test_log_of_an_expired_segment_is_deleted_on_a_full_disk(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster)
+    node = cluster.nodes[1]
+    node.restart()
+    cluster.advance_time(1)
+    node.disk.free_bytes = 0
+    close_segment(cluster, segment_id)
+    cluster.advance_time(RETENTION_SECONDS + 4)
+
+    assert not has_log_payload(node, PAYLOADS[0])
+
+
+def test_stale_leader_cannot_truncate_a_log_that_is_known_to_be_closed() -> None:
+    """The closing entry of term 1 commits in term 3. The leader of term 2 lacks it."""
+    cluster = JournalCluster(config=JournalConfig(journal_buffer_bytes=1))
+    node, stale_leader, peer = cluster.nodes
+    segment_id = node.open_segment(stale_leader, peer)
+    node.journal.write_archive_item(segment_id, 1, b"keeps the archive queue congested")
+    node.stalled_queues.add("archive")
+    cluster.isolate(node)
+    node.journal.close_segment(segment_id)
+    cluster.advance_time(1.5)
+
+    node.journal.receive_message(peer.process_id, SegmentClosed(segment_id, 1, 1, 0, 600))
+    conflict = Append(segment_id, (0, 0, 0), 0, 2, 0, 0, [Entry(2, EntryKind.NO_OP)], 0, None, 0)
+    node.journal.receive_message(stale_leader.process_id, conflict)
+    node.stalled_queues.clear()
+    cluster.run_until(lambda: node.journal.get_phase(segment_id) == "closed")

@@ -289,3 +289,26 @@ def test_statistics_count_segments_commits_and_bytes() -> None:
     assert statistics.segment_counts == {"recovering": 0, "active": 1, "closed": 1, "deleted": 0}
     assert statistics.led_segment_count == 1 and sum(statistics.commit_durations.bucket_counts) == 2
     assert statistics.log_bytes > 0 and statistics.archive_bytes > 0
+
+
+def test_election_completes_when_every_sync_takes_longer_than_the_timeout() -> None:
+    cluster = JournalCluster()
+    segment_id = start_segment(cluster)
+    cluster.draw_write_delay = lambda: 1.3
+    cluster.nodes[0].crash()
+
+    cluster.commit_entry(segment_id, b"second")
+
+
+def test_follower_with_a_failed_disk_buffers_a_bounded_amount_over_many_segments() -> None:
+    cluster = JournalCluster(config=JournalConfig(journal_buffer_bytes=20_000))
+    follower = cluster.nodes[1]
+    follower.stalled_queues.add("log")
+    segment_ids = []
+    for _ in range(10):
+        segment_ids.append(start_segment(cluster))
+        for index in range(10):
+            cluster.commit_entry(segment_ids[-1], bytes([index]) * 1000)
+
+    assert sum(follower.journal.get_log_position(key).last_index for key in segment_ids) < 25
+    cluster.assert_convergence(segment_ids[-1])

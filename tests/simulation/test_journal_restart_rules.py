@@ -219,14 +219,14 @@ def test_member_does_not_vote_twice_in_a_term_after_losing_its_disk(cluster: Sce
     cluster.campaign(c)
     a.restart(MemoryDisk())
     if has_term_exchange:
-        # The request introduces the segment, and a duplicate of it arrives after the exchange.
-        cluster.packets.append(Packet(c, a, cluster.packets[0].message, cluster.now + 0.2))
+        # The first request introduces the segment, and the candidate repeats it after the exchange.
         cluster.is_dropped = lambda packet: not (is_term_exchange(packet) or is_vote(packet))
     cluster.is_held = lambda packet: isinstance(packet.message, VoteReply)
     cluster.advance_time(0.25)
 
     replies = [packet.message for packet in cluster.packets if isinstance(packet.message, VoteReply)]
-    assert [(reply.term, reply.is_granted) for reply in replies] == [(2, False)] * (1 + has_term_exchange)
+    assert {(reply.term, reply.is_granted) for reply in replies} == {(2, False)}
+    assert a.journal._replicas[cluster.segment_id].has_adopted_term() == has_term_exchange
     cluster.assert_convergence(cluster.segment_id)
 
 

@@ -13,8 +13,6 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import SegmentId
 
 WRITE_INTERVAL_SECONDS = 1.0
-WRITE_THRESHOLD_BYTES = 2 << 20
-MAX_BUFFERED_BYTES = 16 << 20
 
 
 @dataclass(slots=True)
@@ -69,7 +67,7 @@ class ArchiveStore:
 
     def is_congested(self) -> bool:
         """Return whether work that produces items and can wait should wait."""
-        return self._buffered_bytes > MAX_BUFFERED_BYTES
+        return self._buffered_bytes > self._context.config.journal_buffer_bytes
 
     def write_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
         self._get_archive(segment_id).write_item(item_index, data)
@@ -129,7 +127,8 @@ class ArchiveStore:
             for segment_id in [key for key, marker in self.catalog.markers.items() if not marker.remaining_seconds]:
                 self.delete_segment(segment_id)
             self._pending.deleted_names += self._write_ahead_log.remove_unused_files()
-        if is_due or self._pending.has_catalog or self._buffered_bytes >= WRITE_THRESHOLD_BYTES:
+        is_filling = self._buffered_bytes >= self._context.config.journal_buffer_bytes // 8
+        if is_due or is_filling or self._pending.has_catalog:
             self._start_write()
 
     def finish_write(self, *, is_successful: bool) -> None:
@@ -138,6 +137,10 @@ class ArchiveStore:
             self._pending.deleted_names += batch.deleted_names
             self._pending.finished_segment_ids += batch.finished_segment_ids
             self._pending.has_catalog |= batch.has_catalog
+            # On a full disk, the log of an expired segment may hold the space that its tombstone needs.
+            for segment_id in batch.finished_segment_ids:
+                if segment_id in self.catalog.tombstones:
+                    self._write_ahead_log.release_segment(segment_id)
             return
         for archive, size_bytes in batch.writes:
             archive.finish_write(size_bytes)

@@ -12,6 +12,8 @@ class JournalConfig(msgspec.Struct, kw_only=True, frozen=True):
     """The size to which each file of the write-ahead log is preallocated."""
     journal_window_bytes: int = 4 << 20
     """The most entry bytes that a follower may leave unacknowledged in one segment."""
+    journal_buffer_bytes: int = 16 << 20
+    """The unwritten bytes, of the log or of archives, above which a follower stops taking more."""
     journal_slow_write_seconds: float = 0.5
     """A log write that takes longer marks the disk as unhealthy."""
     journal_min_free_bytes: int = 256 << 20

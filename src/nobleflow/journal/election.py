@@ -34,9 +34,12 @@ class Election:
         self._ranking_deadline: float | None = None
 
     def check_timeout(self) -> None:
+        replica = self._replica
+        if not replica.log.is_term_durable():
+            # This member's messages are still waiting for its disk, so the silence is its own.
+            self._deadline = self._clock.now + self._timeout_seconds
         if self._clock.now < self._deadline:
             return
-        replica = self._replica
         if replica.leader_id is not None:
             replica.context.peers.record_failure(replica.leader_id)
         self.start_pre_vote()
@@ -62,8 +65,14 @@ class Election:
         election = replica.election
         election.voted_for = replica.process_id
         election._votes = {replica.process_id: replica.is_recovering()}
-        for peer_id in replica.peer_ids:
-            election._request_vote(peer_id, is_pre_vote=False)
+        election.repeat_vote_requests()
+
+    def repeat_vote_requests(self) -> None:
+        """Ask for the missing votes, until the campaign times out."""
+        if self._votes is not None and self._ranking_deadline is None:
+            for peer_id in self._replica.peer_ids:
+                if peer_id not in self._votes:
+                    self._request_vote(peer_id, is_pre_vote=False)
 
     def abandon_campaign(self) -> None:
         """Another member leads this term."""

@@ -196,6 +196,8 @@ class Journal:
         self._context.storage.record_completion(completion)
         if completion.queue == "archive":
             self._store.finish_write(is_successful=completion.error is None)
+            if any(map(self._can_apply, self._replicas.values())):
+                self._context.request_flush()
         elif completion.error is None:
             for segment_id in self._write_ahead_log.finish_write():
                 if (replica := self._replicas.get(segment_id)) is not None:
@@ -284,10 +286,11 @@ class Journal:
     def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
         if isinstance(message, TermQuery):
             self._context.peers.record_success(sender)  # The peer has restarted.
+        notice = self._store.build_notice(message.segment_id) if replica is None else replica.close_notice
+        if notice is not None:
+            self._context.send_message(sender, notice)
+            return
         if replica is None:
-            if (notice := self._store.build_notice(message.segment_id)) is not None:
-                self._context.send_message(sender, notice)
-                return
             replica = self._create_replica(message.segment_id, message.header_boot_ids)
         replica.receive_message(sender, message)
         self._apply_eagerly(replica)
@@ -297,6 +300,7 @@ class Journal:
             if self._store.get_phase(notice.segment_id) == "unknown":
                 self._store.adopt_closed_segment(notice, keeps_items=False)
         elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
+            replica.close_notice = notice
             replica.commit_index = max(replica.commit_index, notice.close_index)
             self._apply_eagerly(replica)
         else:

@@ -143,13 +143,13 @@ class Leadership:
             return
         if reply.matched_index >= progress.next_index - 1:
             progress.next_index = reply.matched_index + 1
-            progress.is_probing = False
+            progress.is_probing = reply.is_congested
         progress.acknowledged_index = reply.durable_index
         progress.is_serving = reply.is_serving and reply.is_storage_healthy
         if not reply.is_recovering and reply.durable_index > progress.counted_index:
             progress.counted_index = reply.durable_index
             self.advance_commit()
-        if progress.next_index <= self._log.last_index:
+        if progress.next_index <= self._log.last_index and not progress.is_probing:
             self._context.request_flush()
 
     def _receive_rejection(self, sender: ProcessId, progress: Progress, reply: AppendRejected) -> None:

@@ -63,6 +63,8 @@ class AppendAccepted(AppendReply, tag="jk"):
     matched_index: Index
     durable_index: Index
     is_serving: bool
+    is_congested: bool
+    """The follower's disk is too far behind to take entries."""
 
 
 class AppendRejected(AppendReply, tag="jn"):

@@ -15,6 +15,7 @@ from nobleflow.journal.messages import (
     HeaderBootIds,
     JournalMessage,
     ReplicaMessage,
+    SegmentClosed,
     TermQuery,
     TermReport,
     TransferLeadership,
@@ -45,6 +46,8 @@ class Replica:
         self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
         self.commit_index = 0
         self.applied_index = 0
+        self.close_notice: SegmentClosed | None = None
+        """A peer's word that the closing entry, which this log holds, is committed. The log is final from then on."""
         self.close_position: LogPosition | None = None
         """Set once the closing entry has been applied."""
         self.is_diverged = False
@@ -58,7 +61,7 @@ class Replica:
         """The log is known to equal that of the current term's leader up to here."""
         self._serving_index = 0
         """After a recovery, reads wait until this entry has been applied."""
-        self._deferred_messages: dict[tuple[ProcessId, type], JournalMessage] = {}
+        self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
 
     def is_recovering(self) -> bool:
         return self._recovery is not None
@@ -81,7 +84,8 @@ class Replica:
         if self.log.is_term_durable():
             self.context.send_message(peer_id, message)
         else:
-            self._deferred_messages[peer_id, type(message)] = message
+            is_pre_vote = isinstance(message, VoteRequest | VoteReply) and message.is_pre_vote
+            self._deferred_messages[peer_id, type(message), is_pre_vote] = message
 
     def receive_message(self, sender: ProcessId, message: ReplicaMessage) -> None:
         if message.term > self.log.term:
@@ -110,7 +114,7 @@ class Replica:
         """Act on records of this segment that have become durable."""
         if not self.log.is_term_durable():
             return
-        for (peer_id, _), message in self._deferred_messages.items():
+        for (peer_id, *_), message in self._deferred_messages.items():
             self.context.send_message(peer_id, message)
         self._deferred_messages.clear()
         if self.leadership is not None:
@@ -129,6 +133,7 @@ class Replica:
             self.leadership.check_followers()
         if self.leadership is not None:
             self.leadership.send_heartbeats()
+        self.election.repeat_vote_requests()
         self.query_terms()
 
     def query_terms(self) -> None:
@@ -185,6 +190,7 @@ class Replica:
             self.log.truncate_entries(index)
             self.boot_id = self.context.random.getrandbits(63)
             self.commit_index = min(self.commit_index, index - 1)
+            self.close_notice = None
             self.election = Election(self)
             self._recovery = Recovery()
             self._matched_index = 0
@@ -220,6 +226,8 @@ class Replica:
             rejection = AppendRejected(*self.get_envelope(), *self._get_status(), message.previous_index, *hint)
             self.send_message(sender, rejection)
             return
+        if message.entries and self._is_congested():
+            return
         for index, entry in enumerate(message.entries, message.previous_index + 1):
             if not log.has_entry(index, entry.term):
                 self._discard_conflicting_entries(index)
@@ -249,8 +257,18 @@ class Replica:
         durable_index = min(self._matched_index, self.log.get_durable_index())
         if self._recovery is not None and self._recovery.is_complete(durable_index) and self.log.is_term_durable():
             self._finish_recovery(durable_index)
-        progress = self._matched_index, durable_index, self.is_serving()
-        self.send_message(leader_id, AppendAccepted(*self.get_envelope(), *self._get_status(), *progress))
+        reply = AppendAccepted(
+            *self.get_envelope(),
+            *self._get_status(),
+            matched_index=self._matched_index,
+            durable_index=durable_index,
+            is_serving=self.is_serving(),
+            is_congested=self._is_congested(),
+        )
+        self.send_message(leader_id, reply)
+
+    def _is_congested(self) -> bool:
+        return self.log.get_unwritten_bytes() > self.context.config.journal_buffer_bytes
 
     def _get_status(self) -> tuple[bool, bool, bool]:
         """Return the fields of `AppendReply`."""

@@ -62,6 +62,10 @@ class SegmentLog:
     def get_durable_index(self) -> int:
         return bisect_left(self._positions, self._write_ahead_log.durable_position) - 1
 
+    def get_unwritten_bytes(self) -> int:
+        """Return the backlog of the write-ahead log, over all segments."""
+        return self._write_ahead_log.unwritten_bytes
+
     def get_position(self) -> LogPosition:
         return LogPosition(self._terms[-1], self.last_index)
 

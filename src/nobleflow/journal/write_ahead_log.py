@@ -49,6 +49,8 @@ class WriteAheadLog:
             if (match := _FILE_NAME_PATTERN.fullmatch(name))
         }
         self._old_file_numbers = list(self._files)
+        self.unwritten_bytes = 0
+        self._submitted_bytes = 0
         self._chunks: list[bytes] = []
         self._operations: list[StorageOperation] = []
         self._submitted_operation_count = 0
@@ -80,6 +82,7 @@ class WriteAheadLog:
         position = self._file_number << _OFFSET_BITS | self._end_offset
         self._chunks += encode_record_header(record), record.payload
         self._end_offset += size_bytes
+        self.unwritten_bytes += size_bytes
         self._files[self._file_number].segment_ids.add(record.segment_id)
         self._dirty_segment_ids[record.segment_id] = None
         return position
@@ -100,6 +103,7 @@ class WriteAheadLog:
             return
         self._collect_chunks()
         self._submitted_operation_count = len(self._operations)
+        self._submitted_bytes = self.unwritten_bytes
         self._submitted_position = self._file_number << _OFFSET_BITS | self._end_offset
         self._submitted_segment_ids |= self._dirty_segment_ids
         self._dirty_segment_ids = {}
@@ -108,6 +112,7 @@ class WriteAheadLog:
     def finish_write(self) -> list[SegmentId]:
         """Record a successful write and return its segments. A failed write is simply submitted again."""
         del self._operations[: self._submitted_operation_count]
+        self.unwritten_bytes -= self._submitted_bytes
         self.durable_position = self._submitted_position
         segment_ids, self._submitted_segment_ids = self._submitted_segment_ids, {}
         return list(segment_ids)
