@@ -62,6 +62,9 @@ sector is torn. Torn and reordered writes are left to the simulator.
 - A process group is not enough for PostgreSQL, whose processes call `setsid`. A node is its group plus all descendants.
   One scan of `/proc` takes 10 ms with 300 processes.
 - A kill stops all of a node's processes first. Otherwise a supervisor could restart a child in between.
+- The first version reaped a node's leader whenever it polled it, and could later signal that process group. With
+  `pid_max` at 32,768 and a test suite that starts thousands of processes, the id may be someone else's by then. The
+  leader now stays a zombie (`waitid` with `WNOWAIT`) until its group is gone, which also keeps its final CPU time.
 - `PR_SET_PDEATHSIG` reaches only the direct child and cannot unmount. A guardian process reads a pipe from the owner
   instead, and on end of file kills the remaining nodes and unmounts their disks.
 - Binding port 0 and passing the number on is a race: it is an ephemeral port, which any outgoing connection may take

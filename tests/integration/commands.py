@@ -4,6 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
+from pathlib import Path
 from typing import Any
 
 from nobleflow.bench.cluster import LocalCluster
@@ -11,11 +12,17 @@ from nobleflow.bench.cluster import LocalCluster
 NOBLEFLOW = [sys.executable, "-m", "nobleflow"]
 
 
-async def run_command(*arguments: object, expected_code: int = 0, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [*NOBLEFLOW, *map(str, arguments)]
-    result = await asyncio.to_thread(subprocess.run, command, input=stdin, capture_output=True, text=True, timeout=120)
+async def run_program(
+    *command: object, expected_code: int = 0, stdin: str = "", cwd: Path | None = None, timeout_seconds: float = 120
+) -> subprocess.CompletedProcess[str]:
+    options = {"input": stdin, "cwd": cwd, "capture_output": True, "text": True, "timeout": timeout_seconds}
+    result = await asyncio.to_thread(subprocess.run, list(map(str, command)), **options)
     assert result.returncode == expected_code, result
     return result
+
+
+async def run_command(*arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+    return await run_program(*NOBLEFLOW, *arguments, **options)
 
 
 async def run_json_command(cluster: LocalCluster, *arguments: object, expected_code: int = 0) -> Any:

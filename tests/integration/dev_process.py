@@ -45,12 +45,3 @@ async def run_dev(program: Sequence[str], working_directory: Path, *arguments: s
         finally:
             process.terminate()
             await dev.wait_for_exit()
-
-
-async def run_command(command: Sequence[str | Path], working_directory: Path, expected_exit_code: int = 0) -> str:
-    """Return the standard output, or the standard error if a failure is expected."""
-    result = await asyncio.to_thread(
-        subprocess.run, command, cwd=working_directory, stdin=subprocess.DEVNULL, capture_output=True, text=True
-    )
-    assert result.returncode == expected_exit_code, result.stdout + result.stderr
-    return result.stderr if expected_exit_code else result.stdout

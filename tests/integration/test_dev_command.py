@@ -4,7 +4,6 @@ import os
 import re
 import signal
 import subprocess
-import sys
 from pathlib import Path
 
 import aiohttp
@@ -13,14 +12,13 @@ import pytest
 
 from nobleflow.bench.cluster.process_tree import has_exited
 from nobleflow.client import AsyncClient
-from tests.integration.dev_process import run_command, run_dev
+from tests.integration.commands import NOBLEFLOW, run_command, run_program
+from tests.integration.dev_process import run_dev
 from tests.support import wait_until
-
-PROGRAM = [sys.executable, "-m", "nobleflow"]
 
 
 async def test_cluster_file_and_sample_request_work_and_a_restart_keeps_all_data(tmp_path: Path) -> None:
-    async with run_dev(PROGRAM, tmp_path, "--workers", "2") as dev:
+    async with run_dev(NOBLEFLOW, tmp_path, "--workers", "2") as dev:
         description = dev.read_cluster_file()
         urls = [router["url"] for router in description["routers"]]
         assert dev.cluster_file.stat().st_mode & 0o777 == 0o600
@@ -33,27 +31,31 @@ async def test_cluster_file_and_sample_request_work_and_a_restart_keeps_all_data
             receipt = await client.wait_for_settlement(stream.receipt)
             wallet = await client.get_wallet()
         assert wallet.balance >= 10**9
-        error = await run_command([*PROGRAM, "dev"], tmp_path, expected_exit_code=1)
-        assert "another cluster is running" in error
+        result = await run_command("dev", cwd=tmp_path, expected_code=1)
+        assert "another cluster is running" in result.stderr
 
-    async with run_dev(PROGRAM, tmp_path, "--workers", "2") as dev:
+    async with run_dev(NOBLEFLOW, tmp_path, "--workers", "2") as dev:
         urls = [router["url"] for router in dev.read_cluster_file()["routers"]]
         async with AsyncClient(urls, description["api_key"]) as client:
             assert await client.resume_stream(stream.receipt).read_text() == text
             assert await client.get_receipt(stream.receipt) == receipt
             assert await client.get_wallet() == wallet
         sample_request = re.search(r"curl .*", dev.output_file.read_text(), re.DOTALL)
-        assert "event: done" in await run_command(["sh", "-c", sample_request[0]], tmp_path)
+        assert "event: done" in (await run_program("sh", "-c", sample_request[0])).stdout
 
-    error = await run_command([*PROGRAM, "dev", "--ledger", "postgres"], tmp_path, expected_exit_code=2)
-    assert "ledger=sqlite" in error
+    result = await run_command("dev", "--ledger", "postgres", cwd=tmp_path, expected_code=2)
+    assert "ledger=sqlite" in result.stderr
 
 
 @pytest.mark.parametrize(
-    ("signal_number", "expected_exit_code"), [(signal.SIGINT, 0), (signal.SIGKILL, -9)], ids=["SIGINT", "SIGKILL"]
+    ("ledger", "signal_number", "expected_exit_code"),
+    [("sqlite", signal.SIGINT, 0), ("postgres", signal.SIGKILL, -9)],
+    ids=["sqlite-SIGINT", "postgres-SIGKILL"],
 )
-async def test_no_process_outlives_dev(tmp_path: Path, signal_number: signal.Signals, expected_exit_code: int) -> None:
-    async with run_dev(PROGRAM, tmp_path, "--workers", "1") as dev:
+async def test_no_process_outlives_dev(
+    tmp_path: Path, ledger: str, signal_number: signal.Signals, expected_exit_code: int
+) -> None:
+    async with run_dev(NOBLEFLOW, tmp_path, "--workers", "1", "--ledger", ledger) as dev:
         processes = psutil.Process(dev.process.pid).children(recursive=True)
         os.killpg(dev.read_cluster_file()["routers"][0]["pid"], signal.SIGSTOP)
 
@@ -64,7 +66,7 @@ async def test_no_process_outlives_dev(tmp_path: Path, signal_number: signal.Sig
 
 
 async def test_killed_node_stays_down_until_its_command_or_the_control_endpoint_starts_it(tmp_path: Path) -> None:
-    async with run_dev(PROGRAM, tmp_path, "--workers", "1") as dev, aiohttp.ClientSession() as session:
+    async with run_dev(NOBLEFLOW, tmp_path, "--workers", "1") as dev, aiohttp.ClientSession() as session:
         description = dev.read_cluster_file()
         router = description["routers"][0]
         control_url = re.search(r"control_url=([^&]+)", dev.output_file.read_text())[1]
@@ -104,14 +106,14 @@ async def test_killed_node_stays_down_until_its_command_or_the_control_endpoint_
 
 
 async def test_fewer_than_three_routers_is_an_error(tmp_path: Path) -> None:
-    error = await run_command([*PROGRAM, "dev", "--routers", "2"], tmp_path, expected_exit_code=2)
+    result = await run_command("dev", "--routers", "2", cwd=tmp_path, expected_code=2)
 
-    assert "router_count=2 must be at least 3" in error
+    assert "router_count=2 must be at least 3" in result.stderr
     assert list(tmp_path.iterdir()) == []
 
 
 async def test_demo_passes_its_checks(tmp_path: Path) -> None:
-    output = await run_command([*PROGRAM, "demo"], tmp_path)
+    output = (await run_command("demo", cwd=tmp_path)).stdout
 
     assert len(re.findall(r"^  ok ", output, re.MULTILINE)) == 6
     assert "charged 200" in output

@@ -1,9 +1,11 @@
-"""The injected faults are real. These tests run small scripts instead of the product."""
+"""The injected faults are real. Most of these tests run small scripts instead of the product."""
 
 import asyncio
 import contextlib
 import itertools
+import json
 import os
+import signal
 import socket
 import sys
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
@@ -17,7 +19,7 @@ from nobleflow.bench.cluster.disk import LoopDisk
 from nobleflow.bench.cluster.guardian import Guardian
 from nobleflow.bench.cluster.network import Network
 from nobleflow.bench.cluster.process_tree import has_exited, list_processes
-from nobleflow.bench.cluster.system import run_program
+from nobleflow.bench.cluster.system import require_privileges, run_program
 from tests.support import wait_until
 
 PORT = 9000
@@ -49,6 +51,16 @@ while time.process_time() < 0.2:
     pass
 print("ready", flush=True)
 time.sleep(300)
+"""
+CLUSTER_OWNER = """
+import asyncio, pathlib, sys
+from nobleflow.bench.cluster import ClusterConfig, LocalCluster
+async def main():
+    config = ClusterConfig(directory=pathlib.Path(sys.argv[1]), router_count=0, network_faults=True, disk_faults=True)
+    async with LocalCluster(config) as cluster:
+        print("ready", cluster.ledger_nodes[0].disk.root_directory, cluster.ledger_nodes[0].host, flush=True)
+        await asyncio.sleep(300)
+asyncio.run(main())
 """
 
 
@@ -178,6 +190,22 @@ async def test_faults_reach_processes_that_left_the_process_group(runner: Script
 
     assert await node.wait_for_exit() == -9
     assert all(map(has_exited, processes))
+
+
+async def test_nothing_outlives_the_owner_of_a_cluster(tmp_path: Path, runner: ScriptRunner) -> None:
+    require_privileges("network and power loss faults", [])
+    owner = await runner.start_script(CLUSTER_OWNER, str(tmp_path / "cluster"))
+    _, mount_point, address = owner.read_log().split()
+    [route] = json.loads(await run_program("ip", "--json", "route", "get", address))
+    processes = list_processes(owner.pid)
+    assert os.path.ismount(mount_point)
+    assert route["dev"].startswith("nobleflow")
+
+    owner.send_signal(signal.SIGKILL)
+
+    await wait_until(lambda: all(map(has_exited, processes)))
+    await wait_until(lambda: route["dev"] not in psutil.net_if_addrs())
+    assert not os.path.ismount(mount_point)
 
 
 async def test_cpu_time_accumulates_over_restarts(runner: ScriptRunner) -> None:

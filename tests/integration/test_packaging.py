@@ -7,7 +7,8 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from tests.integration.dev_process import run_command, run_dev
+from tests.integration.commands import run_program
+from tests.integration.dev_process import run_dev
 
 CHECKOUT = Path(__file__).parents[2]
 UNTRACKED_NAMES = [".git", *(line.rstrip("/") for line in (CHECKOUT / ".gitignore").read_text().splitlines())]
@@ -22,25 +23,25 @@ async def test_installed_package_runs_dev_and_chat(
     # A copy of the working tree, so that uncommitted changes are tested too.
     project = tmp_path / "project"
     shutil.copytree(CHECKOUT, project, symlinks=True, ignore=shutil.ignore_patterns(*UNTRACKED_NAMES))
-    await run_command([sys.executable, "-m", "venv", "venv"], tmp_path)
+    await run_program(sys.executable, "-m", "venv", "venv", cwd=tmp_path)
     pip, program = tmp_path / "venv/bin/pip", tmp_path / "venv/bin/nobleflow"
     if source == "wheel":
-        await run_command([pip, "wheel", "--no-deps", project], tmp_path)
+        await run_program(pip, "wheel", "--no-deps", project, cwd=tmp_path)
         requirement = str(next(tmp_path.glob("nobleflow-*.whl")))
     else:
         identity = ["-c", "user.name=test", "-c", "user.email=test@example.invalid", "-c", "commit.gpgsign=false"]
         for arguments in (["init"], ["add", "."], ["commit", "--message", "Copy the project"]):
-            await run_command(["git", *identity, *arguments], project)
+            await run_program("git", *identity, *arguments, cwd=project)
         requirement = f"git+{project.as_uri()}"
     constraints = CHECKOUT / "requirements.lock"
-    await run_command([pip, "install", "--no-compile", "--constraint", constraints, requirement], tmp_path)
+    await run_program(pip, "install", "--no-compile", "--constraint", constraints, requirement, timeout_seconds=500)
     shutil.rmtree(project)
 
     async with run_dev([str(program)], tmp_path, "--workers", "1") as dev:
-        answer = await run_command([program, "chat", "--max-tokens", "20", "--ignore-eos", "Hello"], tmp_path)
+        chat = await run_program(program, "chat", "--max-tokens", "20", "--ignore-eos", "Hello", cwd=tmp_path)
         for path in ("/", "/static/nobleflow.js"):
             async with aiohttp.request("GET", dev.read_cluster_file()["routers"][0]["url"] + path) as response:
                 assert response.status == 200, path
 
-    assert len(answer.split()) >= 5
-    assert "bench" in await run_command([program, "--help"], tmp_path)
+    assert len(chat.stdout.split()) >= 5
+    assert "bench" in (await run_program(program, "--help")).stdout

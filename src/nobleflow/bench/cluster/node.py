@@ -13,12 +13,12 @@ from typing import ClassVar, NamedTuple
 import psutil
 
 from nobleflow.bench.cluster.disk import Disk
-from nobleflow.bench.cluster.errors import ClusterError
 from nobleflow.bench.cluster.guardian import Guardian
 from nobleflow.bench.cluster.process_tree import freeze_processes, has_exited, list_processes, signal_processes
 from nobleflow.protocol.worker import WORKER_PATH
 
 _EXIT_POLL_INTERVAL_SECONDS = 0.01
+_PEEK_EXIT_OPTIONS = os.WEXITED | os.WNOHANG | os.WNOWAIT
 
 
 class Usage(NamedTuple):
@@ -40,7 +40,6 @@ class Node:
         self.is_paused = False
         self._leader: subprocess.Popen[bytes] | None = None
         self._exiting_processes: list[psutil.Process] = []
-        self._is_guarded = False
         self._log_offset = 0
         self._earlier_cpu_seconds = 0.0
         self._cpu_seconds = 0.0
@@ -58,12 +57,11 @@ class Node:
     @property
     def is_running(self) -> bool:
         """Also true while the node is paused."""
-        return self._leader is not None and not self._exiting_processes and self._leader.poll() is None
+        return not self._exiting_processes and not self._has_leader_exited()
 
     def start(self, command_prefix: Sequence[str] = ()) -> None:
         """`command_prefix` must execute the command in its own process, as nsenter and taskset do."""
-        if self.is_running:
-            raise ClusterError(f"node_id={self.node_id} is already running")
+        assert not self._owns_process_group(), f"node_id={self.node_id}: wait_for_exit must precede another start"
         # Settings meant for the user's own deployment must not reach these nodes.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("NOBLEFLOW_")}
         with self.log_file.open("ab") as log:
@@ -77,7 +75,6 @@ class Node:
                 start_new_session=True,
             )
         self.guardian.add_process_group(self.pid)
-        self._is_guarded = True
         self._earlier_cpu_seconds = self._cpu_seconds
         self.is_paused = False
 
@@ -93,7 +90,7 @@ class Node:
 
     def kill(self) -> None:
         """Send SIGKILL. All processes are stopped first, so that none of them reacts to the death of another."""
-        if self._is_guarded:
+        if self._owns_process_group():
             processes = freeze_processes(self.pid)
             self._measure_usage(processes)
             signal_processes(processes, signal.SIGKILL)
@@ -103,23 +100,22 @@ class Node:
     def send_signal(self, signal_number: signal.Signals) -> None:
         """Signal only the leader of the process group, as a service manager does."""
         if self.is_running:
-            self.read_usage()
             os.kill(self.pid, signal_number)
 
     async def wait_for_exit(self) -> int:
         """Return the leader's exit code once all processes are gone. Those that outlive the leader are killed."""
         assert self._leader is not None, f"node_id={self.node_id} was never started"
         leader = self._leader
-        while leader.poll() is None:
+        while leader is self._leader and not self._has_leader_exited():
             await asyncio.sleep(_EXIT_POLL_INTERVAL_SECONDS)
-        if leader is self._leader and self._is_guarded:
+        if leader.returncode is None:
             self.kill()
-            self._is_guarded = False
-            self.guardian.remove_process_group(self.pid)
+            self.guardian.remove_process_group(leader.pid)
+            leader.wait()
         while not all(map(has_exited, self._exiting_processes)):
             await asyncio.sleep(_EXIT_POLL_INTERVAL_SECONDS)
         self._exiting_processes = []
-        return leader.returncode
+        return leader.wait()
 
     def read_usage(self) -> Usage:
         return self._measure_usage(list_processes(self.pid) if self.is_running else [])
@@ -136,6 +132,13 @@ class Node:
     def build_description(self) -> dict[str, object]:
         """Return the node's entry in cluster.json."""
         return {"id": self.node_id, "pid": self.pid, "command": self.command, "log_file": str(self.log_file)}
+
+    def _owns_process_group(self) -> bool:
+        """Only `wait_for_exit` reaps the leader. Until then no other process can get its id, so signals are safe."""
+        return self._leader is not None and self._leader.returncode is None
+
+    def _has_leader_exited(self) -> bool:
+        return not self._owns_process_group() or bool(os.waitid(os.P_PID, self.pid, _PEEK_EXIT_OPTIONS))
 
     def _measure_usage(self, processes: list[psutil.Process]) -> Usage:
         cpu_seconds, rss_bytes = self._earlier_cpu_seconds, 0
