@@ -23,14 +23,19 @@ from nobleflow.bench.cluster.node import LedgerNode
 from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
 from nobleflow.network.event_loop import run_event_loop
 
-ACTIONS = ("kill", "pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
+ACTIONS = ("kill", "pause", "short_pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
 FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")] + ["kill:all"]
 FAULT_SECONDS = 6.0
 
 
 @contextlib.asynccontextmanager
 async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNode]) -> AsyncIterator[None]:
-    if action == "pause":
+    if action == "short_pause":  # The node resumes while the others are replacing it.
+        nodes[0].pause()
+        await asyncio.sleep(random.uniform(0.9, 1.5))
+        nodes[0].resume()
+        yield
+    elif action == "pause":
         nodes[0].pause()
         yield
         nodes[0].resume()

@@ -120,7 +120,7 @@ def _describe_node(member: Member, status: NodeStatus | None) -> dict[str, objec
     return {
         "address": member.service_address,
         "role": status.role if status else "unreachable",
-        "certificates": status and ("outdated" if status.has_outdated_certificates else "current"),
+        "pending_rotations": status and status.pending_rotation_count,
         "waiting_reason": status and status.waiting_reason,
     }
 

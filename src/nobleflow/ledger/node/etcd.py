@@ -103,8 +103,9 @@ class EtcdClient:
         await self._call("cluster/member/add", {"peerURLs": peer_urls}, _MEMBERSHIP_TIMEOUT_SECONDS)
 
     async def has_cluster_version(self) -> bool:
+        """A new cluster reports a placeholder until all members have responded, and Patroni exits on reading it."""
         async with asyncio.timeout(1), self._session.get(f"{self._url}/version") as response:
-            return bool((await response.json())["etcdcluster"] != "not_decided")
+            return bool((await response.json())["etcdcluster"] not in ("not_decided", "3.0.0"))
 
     async def _call(self, method: str, request: Mapping[str, object], timeout_seconds: float) -> Any:
         url = f"{self._url}/v3/{method}"

@@ -1,8 +1,7 @@
 """PostgreSQL parameters for the ledger's workload: one writer, batches of small rows, recent rows updated once."""
 
 PERFORMANCE_PARAMETERS: dict[str, str] = {
-    "shared_buffers": "2GB",
-    "wal_buffers": "64MB",
+    "shared_buffers": "1GB",
     "wal_compression": "lz4",
     "max_wal_size": "4GB",
     "checkpoint_timeout": "5min",

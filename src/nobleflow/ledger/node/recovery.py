@@ -58,7 +58,8 @@ class NodeStatus(Struct, kw_only=True):
     """Set if the node is a founder of its etcd cluster."""
     waiting_reason: str | None = None
     has_primary_contact: bool = False
-    has_outdated_certificates: bool = False
+    pending_rotation_count: int = 0
+    """The changes of the cluster secrets that the servers have not loaded yet."""
 
 
 class FormationError(Exception):

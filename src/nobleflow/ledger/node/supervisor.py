@@ -20,8 +20,9 @@ from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
 from nobleflow.ledger.node.gate import StartGate
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
 from nobleflow.ledger.node.patroni_state import ClusterState, create_cluster_state, read_cluster_state
-from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason, is_fully_replicated
+from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason
 from nobleflow.ledger.node.repair import repair_stalled_standby
+from nobleflow.ledger.node.rotation import SecretRotation
 from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
     build_dsn,
@@ -30,13 +31,10 @@ from nobleflow.ledger.node.server_config import (
 )
 from nobleflow.ledger.node.status import REQUEST_ERRORS, create_session, fetch_statuses, serve_status
 from nobleflow.ledger.node.watchdog import Watchdog
-from nobleflow.network.secrets_file import read_secrets, watch_secrets
-from nobleflow.protocol.credentials import Secrets
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.2
 _STOP_TIMEOUT_SECONDS = 8.0
-_ROTATION_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +45,7 @@ class RestartRequiredError(Exception):
 
 async def run_node(config: NodeConfig) -> None:
     """Run until SIGTERM or SIGINT. A second signal skips the clean shutdown of PostgreSQL."""
-    secrets = read_secrets(config.secrets_file)
+    rotation = SecretRotation(config)
     stop_requested = asyncio.Event()
     loop = asyncio.get_running_loop()
 
@@ -63,26 +61,29 @@ async def run_node(config: NodeConfig) -> None:
         launcher = Launcher(config, lock_descriptor)
         while not stop_requested.is_set():
             try:
-                await Attempt(config, secrets, launcher).run(stop_requested)
+                await Attempt(config, rotation, launcher).run(stop_requested)
             except* (RestartRequiredError, ServerError) as errors:
-                logger.warning("restarting the servers", extra={"reason": str(errors.exceptions[0])})
+                logger.warning("restarting the servers", extra={"reason": _describe_error(errors)})
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+
+def _describe_error(error: BaseException) -> str:
+    return _describe_error(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)
 
 
 class Attempt:
     """One passage through the start gate, and the life of the servers that follows it."""
 
-    def __init__(self, config: NodeConfig, secrets: Secrets, launcher: Launcher) -> None:
+    def __init__(self, config: NodeConfig, rotation: SecretRotation, launcher: Launcher) -> None:
         self._config = config
-        self._secrets = secrets
+        self._rotation = rotation
         self._launcher = launcher
         self._status = NodeStatus(attempt_id=token_hex(8))
         self._patroni: Process | None = None
 
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
         shutil.rmtree(config.etcd_directory, ignore_errors=True)
-        self._certified_secrets = secrets.cluster_secrets
-        self._tls = write_certificates(config.tls_directory, secrets.cluster_secrets, config.member.host)
+        self._tls = write_certificates(config.tls_directory, rotation.get_cluster_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
         self._database = LocalDatabase(config, self._tls, launcher)
         self._database.discard_incomplete_clone()
@@ -97,14 +98,14 @@ class Attempt:
         ):
             stop_conditions = [
                 group.create_task(stop_requested.wait()),
-                group.create_task(self._wait_until_rotation_is_due(session)),
+                group.create_task(self._rotation.wait_for_next_step(self._status, session)),
             ]
             tasks = [
-                group.create_task(watch_secrets(self._config.secrets_file, self._secrets)),
                 group.create_task(_run_service(self._config, self._tls)),
                 group.create_task(self._run_servers(session)),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
+            logger.info("stopping the servers", extra={"reason": "signal" if stop_requested.is_set() else "rotation"})
             await self._stop_patroni()
             for task in (*stop_conditions, *tasks):
                 task.cancel()
@@ -136,7 +137,7 @@ class Attempt:
             if self._status.formation:
                 await create_cluster_state(etcd, self._status.formation, build_dynamic_configuration(self._config))
             await read_cluster_state(etcd, is_linearizable=True)
-            return await etcd.has_cluster_version()  # Patroni fails to parse the version "not_decided".
+            return await etcd.has_cluster_version()
         return False
 
     async def _stop_patroni(self) -> None:
@@ -168,22 +169,6 @@ class Attempt:
             ):
                 raise RestartRequiredError(reason)
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
-
-    async def _wait_until_rotation_is_due(self, session: aiohttp.ClientSession) -> None:
-        """etcd reads its authorities only at its start, so the nodes restart one at a time when the secrets change."""
-        while self._secrets.cluster_secrets == self._certified_secrets:
-            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
-        self._status.has_outdated_certificates = True
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ROTATION_TIMEOUT_SECONDS):
-                while self._status.role != "waiting":
-                    await asyncio.sleep(2)  # Lets the peers notice the change, so that all agree on the order.
-                    statuses = await fetch_statuses(session, self._config.members)
-                    outdated = [name for name, status in statuses.items() if status.has_outdated_certificates]
-                    first = min(outdated, key=lambda name: (statuses[name].role == "primary", name), default=None)
-                    if first == self._config.member.name and is_fully_replicated(statuses):
-                        break
-        logger.info("restarting the servers", extra={"reason": "cluster_secrets have changed"})
 
 
 async def _run_service(config: NodeConfig, tls: TlsFiles) -> None:

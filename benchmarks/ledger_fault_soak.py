@@ -1,0 +1,83 @@
+"""Injects overlapping random faults into the ledger nodes, also during their recovery. Needs root.
+
+Usage: python benchmarks/ledger_fault_soak.py DIRECTORY [--seed 1] [--rounds 10]
+
+In each round at most one disk loses data. After it, the cluster must recover by itself. At the end the ledger must
+hold exactly what it acknowledged.
+"""
+
+import argparse
+import asyncio
+import sys
+import time
+from pathlib import Path
+from random import Random
+
+from nobleflow.bench.cluster import ClusterConfig, LocalCluster
+from nobleflow.bench.cluster.disk import DiskState
+from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from nobleflow.network.event_loop import run_event_loop
+
+ACTIONS = ("kill", "kill", "power_loss", "pause", "partition")
+
+
+async def run_round(cluster: LocalCluster, random: Random) -> None:
+    """Give each node its own sequence of faults."""
+    unreliable_node = random.choice(cluster.ledger_nodes)
+
+    async def inject_faults(node_index: int, random: Random) -> None:
+        node = cluster.ledger_nodes[node_index]
+        for _ in range(random.randint(0, 3)):
+            await asyncio.sleep(random.uniform(0, 7))
+            action, duration_seconds = random.choice(ACTIONS), random.choice([0.1, 1.2, 2, 5])
+            disks: list[DiskState] = ["snapshot", "empty"] if node is unreliable_node else ["intact"]
+            disk = random.choice(disks)
+            print(f"{time.strftime('%X')} {node.node_id} {action} {duration_seconds=} {disk=}", flush=True)
+            if action == "pause":
+                node.pause()
+                await asyncio.sleep(duration_seconds)
+                node.resume()
+            elif action == "partition":
+                partition = await cluster.partition([node], "peers")
+                await asyncio.sleep(duration_seconds)
+                await partition.heal()
+            else:
+                await cluster.kill([node], power_loss=action == "power_loss")
+                await asyncio.sleep(duration_seconds)
+                await cluster.restart(node, disk=disk)
+
+    await asyncio.gather(*(inject_faults(index, Random(random.random())) for index in range(3)))
+
+
+async def run_soak(directory: Path, seed: int, round_count: int) -> list[str]:
+    random = Random(seed)
+    config = ClusterConfig(
+        directory=directory, ledger="postgres", router_count=0, network_faults=True, disk_faults=True
+    )
+    async with LocalCluster(config) as cluster:
+        load = LedgerLoad(cluster, operations_per_second=500)
+        async with load.run():
+            for node in cluster.ledger_nodes:
+                await cluster.save_snapshot(node)
+            for round_index in range(round_count):
+                await run_round(cluster, random)
+                start_time = time.monotonic()
+                await load.wait_for_progress(2)
+                await wait_until_fully_replicated(cluster)
+                print(f"{round_index=} recovered after {time.monotonic() - start_time:.1f} s", flush=True)
+        return await load.find_violations()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=10)
+    arguments = parser.parse_args()
+    violations = run_event_loop(run_soak(arguments.directory, arguments.seed, arguments.rounds))
+    print(f"violation_count={len(violations)}", *violations[:10], sep="\n")
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()
