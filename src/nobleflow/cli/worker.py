@@ -86,7 +86,7 @@ def run_worker(
     as_json: JsonOption = False,
 ) -> None:
     """Write answers for a cluster and earn credits. Ctrl-C gives notice and leaves."""
-    router_urls = _parse_router_urls(router, allow_plaintext=allow_plaintext)
+    router_urls = parse_router_urls(router, allow_plaintext=allow_plaintext)
     dialer = WebSocketDialer(_read_credential(credential_file), create_client_context(ca_file))
 
     def print_event(event: Event) -> None:
@@ -163,7 +163,7 @@ async def _report_errors(work: Awaitable[None]) -> None:
         raise CommandError(str(error)) from error
 
 
-def _parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
+def parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
     urls = split_list(",".join(values))
     for url in urls or [""]:
         try:

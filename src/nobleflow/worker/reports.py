@@ -63,12 +63,17 @@ class Reporter:
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         """Send now if the next step is predicted to end after a token's hold time or the next heartbeat."""
-        if has_tokens and self._flush_deadline == math.inf:
-            self._flush_deadline = min(
-                self._clock.monotonic() + self._hold_seconds, self._reported_at + REPORT_INTERVAL_SECONDS
-            )
-        if is_urgent or self._generator.step_end_time >= self._flush_deadline or not self._hold_seconds:
+        now = self._clock.monotonic()
+        if has_tokens:
+            self.hold_tokens(now)
+        if is_urgent or now >= self._flush_deadline or self._generator.step_end_time >= self._flush_deadline:
             self.send_report()
+
+    def hold_tokens(self, token_time: float) -> float:
+        """Return the time by which the unsent tokens, one of them generated at `token_time`, must be sent."""
+        if self._flush_deadline == math.inf:
+            self._flush_deadline = min(token_time + self._hold_seconds, self._reported_at + REPORT_INTERVAL_SECONDS)
+        return self._flush_deadline
 
     def send_report(self) -> None:
         """Send all unsent tokens and progress, in one frame unless a resend exceeds MAX_REPORT_TOKENS."""

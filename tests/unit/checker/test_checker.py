@@ -59,6 +59,7 @@ def build_job(worker_id, epoch, time, prefix, output, **fields):
         assigns=[AssignRecord(time + 0.1, epoch, len(prefix))] if epoch else [],
         prefix=compute_fingerprints(prefix),
         output=compute_fingerprints(output),
+        generated_token_count=len(output),
         **fields,
     )
 
@@ -222,6 +223,10 @@ LEGAL_CHANGES = {
     ),
     "abandoned stream": lambda h: h.abandon(8),
     "token before the disconnect was detected": lambda h: (h.abandon(8), update(h.new_job, emit_times=EMIT_TIMES)),
+    "finished job whose last tokens were never requested": lambda h: (
+        h.abandon(10),
+        update(h.new_job, generated_token_count=9),
+    ),
     "expired resume window": lambda h: h.abandon(8, "abandoned", 310),
     "reservation after a settlement": lambda h: h.add_second_stream(6),
 }
@@ -251,6 +256,7 @@ ILLEGAL_CHANGES = [
     ("no_end_marker", lambda h: h.add_request(503)),
     ("conflicting_end_markers", lambda h: h.add_duplicate(end=EndMarker("done", "cancelled", 10, 6))),
     ("wrong_end_reason", lambda h: update(h.new_job, finish_reason=None)),
+    ("wrong_end_reason", lambda h: update(h.new_job, generated_token_count=7)),
     ("wrong_end_reason", lambda h: update(h.resume.end, reason="length")),
     ("wrong_end_reason", lambda h: update(h.resume.end, reason="cancelled")),
     ("wrong_end_reason", lambda h: h.abandon(8, "abandoned", 200)),

@@ -2,6 +2,8 @@ from random import Random
 
 import pytest
 
+from nobleflow.cli.worker import parse_router_urls
+from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.worker import (
     ROUTER_TIMEOUT_SECONDS,
     Assign,
@@ -196,3 +198,9 @@ def test_worker_settles_on_the_connection_with_the_highest_number(seed):
     numbers = [hello.connection_number for other in worker.connections for hello in other.list_frames(Hello)]
     assert len(set(numbers)) == len(numbers)
     assert connection.list_frames(Hello)[0].connection_number == max(numbers)
+
+
+def test_plaintext_outside_loopback_needs_the_explicit_flag():
+    with pytest.raises(ConfigError, match="--allow-plaintext"):
+        parse_router_urls(["ws://127.0.0.1:1,ws://router.invalid:1"], allow_plaintext=False)
+    assert parse_router_urls(["ws://router.invalid:1"], allow_plaintext=True) == ["ws://router.invalid:1"]

@@ -4,7 +4,7 @@ from array import array
 from http import HTTPStatus
 from typing import NamedTuple
 
-from nobleflow.bench.checker.stream import StreamHistory, count_tokens
+from nobleflow.bench.checker.stream import StreamHistory, get_end_offset
 from nobleflow.bench.checker.timeline import Timeline
 from nobleflow.bench.history import EndMarker, ReceiptView
 
@@ -112,6 +112,6 @@ def _get_earliest_send_time(stream: StreamHistory, offset: int) -> float | None:
         offsets, times = array("I", job.emit_times.offsets), array("d", job.emit_times.times)
         if offset in offsets:
             return times[offsets.index(offset)]
-    if job.finished_at is not None and offset == count_tokens(job.prefix + job.output) - 1:
+    if job.finished_at is not None and offset == get_end_offset(job) - 1:
         return job.finished_at
     return job.assigns[0].received_at

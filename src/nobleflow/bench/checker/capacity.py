@@ -20,7 +20,7 @@ def count_jobs_during(directory: Path, searches: list[Search], partition_index: 
     job_counts: list[Counter[str]] = [Counter() for _ in searches]
     for job in read_stream_records(directory, partition_index):
         if isinstance(job, JobRecord) and job.accepted_at is not None:
-            end_times = (job.finished_at, job.stopped_at, job.lost_at)
+            end_times = (job.finished_at, job.stopped_at, job.lost_at, job.removed_at)
             end_time = min((time for time in end_times if time is not None), default=math.inf)
             for search, counts in zip(searches, job_counts, strict=True):
                 if job.prepared_at <= search.end_time and search.start_time <= end_time:

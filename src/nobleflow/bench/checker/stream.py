@@ -37,6 +37,11 @@ def slice_tokens(fingerprints: bytes, start_offset: int, end_offset: int) -> byt
     return fingerprints[start_offset * FINGERPRINT_BYTES : end_offset * FINGERPRINT_BYTES]
 
 
+def get_end_offset(job: JobRecord) -> int:
+    """Return the offset after the last token that `job` generated, whether or not it sent that token."""
+    return count_tokens(job.prefix) + job.generated_token_count
+
+
 def get_job_epoch(job: JobRecord) -> int:
     return job.assigns[0].epoch if job.assigns else 0
 
@@ -94,7 +99,7 @@ class StreamHistory:
     def surely_open_until(self) -> float:
         """A time at which the stream cannot have ended yet, as its last worker had not finished."""
         job = self.epochs[-1].job if self.epochs else None
-        if self.end and self.end.reason in ("stop", "length") and job and job.finished_at is not None:
+        if self.end and self.end.reason in ("stop", "length") and job and job.output and job.finished_at is not None:
             return min(job.finished_at, self.end.received_at)
         return self.requested_at
 

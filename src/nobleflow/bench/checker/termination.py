@@ -1,11 +1,10 @@
 """Promise 2: keepalives, end markers and the limits on interruption."""
 
-import math
 from http import HTTPStatus
 from typing import NamedTuple
 
 from nobleflow.bench.checker.delivery import describe_response
-from nobleflow.bench.checker.stream import CLOCK_TOLERANCE_SECONDS, StreamHistory, count_tokens, get_job_epoch
+from nobleflow.bench.checker.stream import CLOCK_TOLERANCE_SECONDS, StreamHistory, get_end_offset, get_job_epoch
 from nobleflow.bench.checker.timeline import Timeline
 from nobleflow.bench.history import EndMarker, JobRecord, ResponseRecord
 
@@ -81,9 +80,7 @@ def _is_reason_true(stream: StreamHistory, end: EndMarker, resume_window_seconds
             return end.token_count == stream.request.max_tokens
         case "done", "stop":
             job = stream.epochs[-1].job if stream.epochs else None
-            return bool(
-                job and job.finish_reason == "stop" and count_tokens(job.prefix + job.output) == end.token_count
-            )
+            return bool(job and job.finish_reason == "stop" and get_end_offset(job) == end.token_count)
         case "done", "cancelled":
             return any(cancel.sent_at <= end.received_at + CLOCK_TOLERANCE_SECONDS for cancel in stream.cancels)
         case "done", "abandoned":
@@ -151,6 +148,5 @@ def _can_continue(job: JobRecord, lost_epoch: int, loss_time: float, deadline: f
         job.accepted_at is not None
         and job.accepted_at <= deadline
         and not 0 < get_job_epoch(job) <= lost_epoch
-        and loss_time < (math.inf if job.lost_at is None else job.lost_at)
-        and loss_time < (math.inf if job.stopped_at is None else job.stopped_at)
+        and all(time is None or time > loss_time for time in (job.lost_at, job.stopped_at, job.removed_at))
     )

@@ -1,0 +1,146 @@
+"""`nobleflow worker` as a volunteer runs it."""
+
+import asyncio
+import json
+import os
+import signal
+import sys
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from nobleflow.bench.cluster import LocalCluster
+from nobleflow.client import AsyncClient
+from nobleflow.network.tls import create_server_context
+from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.worker import WORKER_PATH, Welcome, encode_frame
+from tests.certificates import create_certificates
+from tests.conftest import ClusterFactory
+from tests.support import wait_until
+
+CREDENTIAL = "nfw.volunteer.0123"
+
+
+@pytest.fixture
+async def start_worker():
+    processes = []
+
+    async def start(*arguments, credential=CREDENTIAL):
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "nobleflow", "worker", *map(str, arguments)),
+            env=os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": credential},
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        processes.append(process)
+        return process
+
+    yield start
+    for process in processes:
+        if process.returncode is None:
+            process.kill()
+        await process.communicate()
+
+
+async def read_line(process):
+    return (await asyncio.wait_for(process.stdout.readline(), 60)).decode()
+
+
+def list_events(worker, name):
+    events = [json.loads(line) for line in worker.read_log().splitlines() if line.endswith("}")]
+    return [event for event in events if event["event"] == name]
+
+
+async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: ClusterFactory) -> None:
+    cluster: LocalCluster = await start_cluster(worker_count=1)
+    [worker] = cluster.workers
+    async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
+        stream = client.create_stream(model=cluster.model, prompt_token_ids=[1, 2], max_tokens=12, ignore_eos=True)
+        await stream.read_text()
+        [claim] = await wait_until(lambda: list_events(worker, "claim"))
+        assert (await client.get_receipt(stream.receipt)).paid_amount == 12
+    assert claim == {"event": "claim", "receipt": stream.receipt, "epoch": 1, "status": "paid", "amount": 12}
+    worker.send_signal(signal.SIGINT)
+    assert await worker.wait_for_exit() == 0
+    assert list_events(worker, "status")[-1]["earned_credits"] == 12
+
+
+async def test_second_signal_ends_the_notice_period(start_cluster: ClusterFactory) -> None:
+    cluster: LocalCluster = await start_cluster(worker_count=1, worker_options={"notice_seconds": 1000})
+    [worker] = cluster.workers
+    async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
+        stream = client.create_stream(model=cluster.model, prompt_token_ids=[1], max_tokens=50_000, ignore_eos=True)
+        await anext(stream)
+        worker.send_signal(signal.SIGTERM)
+        await wait_until(lambda: list_events(worker, "departing"))
+        # No replacement exists, so the departing worker goes on writing.
+        offset = stream.next_offset
+        while stream.next_offset < offset + 40:
+            await anext(stream)
+        worker.send_signal(signal.SIGTERM)
+        assert await worker.wait_for_exit() == 0
+        await stream.aclose()
+
+
+async def test_only_a_signed_credential_is_accepted(start_cluster: ClusterFactory, start_worker) -> None:
+    cluster: LocalCluster = await start_cluster()
+    forged = await start_worker("--router", cluster.worker_urls[0])
+    _, error = await forged.communicate()
+    assert (forged.returncode, error) == (1, b"error: the router refused the credential (HTTP 401)\n")
+
+    valid = await start_worker(
+        "--router", cluster.worker_urls[0], credential=sign_worker_credential(cluster.secrets, "volunteer")
+    )
+    while "as volunteer" not in (line := await read_line(valid)):
+        assert line
+
+
+async def test_tls_is_verified_and_router_text_cannot_control_the_terminal(tmp_path, start_worker) -> None:
+    credentials = []
+
+    async def serve_worker(request):
+        credentials.append(request.headers["Authorization"])
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        async for _ in socket:
+            await socket.send_bytes(encode_frame(Welcome("volunteer", "router\x1b[2J", [])))
+        return socket
+
+    certificates = create_certificates(tmp_path)
+    application = web.Application()
+    application.router.add_get(WORKER_PATH, serve_worker)
+    server = TestServer(application)
+    await server.start_server(ssl=create_server_context(certificates.cert_file, certificates.key_file))
+    try:
+        url = f"wss://127.0.0.1:{server.port}"
+        assert "CERTIFICATE_VERIFY_FAILED" in (await read_line(await start_worker("--router", url))).upper().replace(
+            " ", "_"
+        )
+        assert not credentials
+        worker = await start_worker("--router", url, "--ca-file", certificates.ca_file)
+        while "Connected to router router\\x1b[2J" not in (line := await read_line(worker)):
+            assert line
+        assert credentials[0] == f"Bearer {CREDENTIAL}"
+        worker.terminate()
+        assert await worker.wait() == 0
+    finally:
+        await server.close()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "credential", "message"),
+    [
+        ([], "", "NOBLEFLOW_WORKER_CREDENTIAL"),
+        ([], "nfw.a\r\nHost: b", "NOBLEFLOW_WORKER_CREDENTIAL"),
+        (["--router", "http://127.0.0.1:{port}"], CREDENTIAL, "expected ws://"),
+        (["--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "needs --model"),
+    ],
+)
+async def test_invalid_option_is_explained(arguments, credential, message, start_worker, allocate_port) -> None:
+    port = allocate_port()
+    arguments = [argument.format(port=port) for argument in ["--router", "ws://127.0.0.1:{port}", *arguments]]
+    worker = await start_worker(*arguments, credential=credential)
+    _, error = await worker.communicate()
+    assert worker.returncode == 2
+    assert message in error.decode()
