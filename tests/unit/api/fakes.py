@@ -246,6 +246,18 @@ async def serve_api(
         await server.stop()
 
 
+async def break_connection(api: Api, failure: str) -> None:
+    """Fail the readers of the first stream by `reset`, `lost quorum` or `silence`."""
+    stream = api.gateway.streams[0]
+    if failure == "reset":
+        await api.server.stop()
+    elif failure == "lost quorum":
+        stream.fail_readers()
+    else:
+        for reader in list(stream.readers):
+            reader.close()
+
+
 def parse_events(body: str) -> list[dict[str, Any]]:
     """Return the fields of each event, splitting lines as eagerly as any client does."""
     events: list[dict[str, Any]] = [{}]

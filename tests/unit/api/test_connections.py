@@ -5,11 +5,15 @@ import ctypes
 import json
 import socket
 import struct
+from pathlib import Path
 
 import aiohttp
 import pytest
 
 from nobleflow.api.connection import WRITE_BUFFER_BYTES
+from nobleflow.client import AsyncClient, ClusterUnreachableError
+from nobleflow.network.tls import create_client_context, create_server_context
+from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, REQUEST, Api, FakeStream, parse_events, serve_api
 
@@ -160,3 +164,24 @@ async def test_drain_closes_idle_connections_and_finishes_open_streams(api: Api)
         await read_until_closed(idle_socket)
         stream.finish()
         assert (await read_until_closed(busy_socket)).endswith(b'"reason":"stop"}\n\n\r\n0\r\n\r\n')
+
+
+async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path: Path) -> None:
+    ca_file, cert_file, key_file = create_certificates(tmp_path)
+    texts = [f" token-{index}" for index in range(100_000)]
+    async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
+        options = {
+            "ssl_context": create_client_context(ca_file),
+            "retry_timeout_seconds": 0,
+            "idle_timeout_seconds": 60,
+        }
+        async with AsyncClient(f"https://127.0.0.1:{api.port}", API_KEY, **options) as client:
+            stream = client.create_stream(**REQUEST)
+            answer = asyncio.create_task(stream.read_text())
+            server_stream = await wait_for_reader(api)
+            server_stream.append_tokens(*texts)
+            assert server_stream.readers[0].is_paused
+            await wait_until(lambda: stream.next_offset == len(texts))
+            await api.server.stop()
+            with pytest.raises(ClusterUnreachableError):
+                await answer

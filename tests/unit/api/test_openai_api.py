@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from nobleflow.api.openai.stop_filter import StopFilter
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, PROMPT_TOKEN_COUNT, REQUEST, Api, parse_events
+from tests.unit.api.fakes import API_KEY, MODEL, PROMPT_TOKEN_COUNT, REQUEST, Api, break_connection, parse_events
 
 RESPONSE_REQUEST = {"model": MODEL.name, "input": "Hello"}
 
@@ -123,7 +123,7 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     assert api.gateway.streams == []
 
 
-@pytest.mark.parametrize("failure", ["interruption", "lost quorum", "stopped router"])
+@pytest.mark.parametrize("failure", ["interruption", "lost quorum", "reset"])
 @pytest.mark.parametrize("encoding", ["chat", "responses"])
 async def test_unfinished_stream_raises(api: Api, sdk: openai.AsyncOpenAI, encoding: str, failure: str) -> None:
     api.gateway.set_answer("a", end_reason=None)
@@ -133,10 +133,8 @@ async def test_unfinished_stream_raises(api: Api, sdk: openai.AsyncOpenAI, encod
         events = await sdk.responses.create(**RESPONSE_REQUEST, stream=True)
     if failure == "interruption":
         api.gateway.streams[0].finish("no_replacement")
-    elif failure == "lost quorum":
-        api.gateway.streams[0].fail_readers()
     else:
-        await api.server.stop()
+        await break_connection(api, failure)
     with pytest.raises(openai.APIError):
         async for _ in events:
             pass

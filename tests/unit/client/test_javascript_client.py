@@ -10,7 +10,7 @@ from nobleflow.protocol.credentials import sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from tests.javascript import run_script, stream_script
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeGateway, serve_api
+from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeGateway, break_connection, serve_api
 
 
 def read_answer(routers: list[Api], reader: str = "native", **options: float) -> AsyncGenerator[dict, None]:
@@ -21,15 +21,12 @@ def read_answer(routers: list[Api], reader: str = "native", **options: float) ->
 @pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
 async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: list[Api], failure: str) -> None:
     gateway.set_answer("a", "潮", end_reason=None)
-    async with contextlib.aclosing(read_answer(routers, idleTimeoutMs=1000)) as records:
+    async with contextlib.aclosing(
+        read_answer(routers, idleTimeoutMs=2000 if failure == "silence" else 600_000)
+    ) as records:
         assert (await anext(records))["text"] == "a潮"
         [stream] = gateway.streams
-        if failure == "reset":
-            await routers[0].server.stop()
-        elif failure == "lost quorum":
-            stream.fail_readers()
-        else:
-            stream.readers[0].close()
+        await break_connection(routers[0], failure)
         stream.append_tokens("c")
         stream.finish()
         assert [record async for record in records] == [

@@ -13,12 +13,12 @@ from nobleflow.client import ApiError, AsyncClient, Client, ClusterUnreachableEr
 from nobleflow.client.events import EventParser
 from nobleflow.protocol.errors import RequestError
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeGateway
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeGateway, break_connection
 
 
 @pytest.fixture
 async def client(routers: list[Api]) -> AsyncIterator[AsyncClient]:
-    async with AsyncClient([router.url for router in routers], API_KEY, idle_timeout_seconds=1) as running_client:
+    async with AsyncClient([router.url for router in routers], API_KEY, idle_timeout_seconds=60) as running_client:
         yield running_client
 
 
@@ -31,21 +31,17 @@ def test_events_are_parsed_at_any_chunk_boundary() -> None:
 
 
 @pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
-async def test_stream_resumes_on_the_next_router(
-    gateway: FakeGateway, routers: list[Api], client: AsyncClient, failure: str
-) -> None:
+async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: list[Api], failure: str) -> None:
     gateway.set_answer("a", "b", end_reason=None)
-    stream = client.create_stream(**REQUEST)
-    assert (await anext(stream)).text == "ab"
-    if failure == "reset":
-        await routers[0].server.stop()
-    elif failure == "lost quorum":
-        gateway.streams[0].fail_readers()
-    else:
-        gateway.streams[0].readers[0].close()
-    gateway.streams[0].append_tokens("c")
-    gateway.streams[0].finish()
-    assert await stream.read_text() == "c"
+    idle_timeout_seconds = 2 if failure == "silence" else 600
+    urls = [router.url for router in routers]
+    async with AsyncClient(urls, API_KEY, idle_timeout_seconds=idle_timeout_seconds) as client:
+        stream = client.create_stream(**REQUEST)
+        assert (await anext(stream)).text == "ab"
+        await break_connection(routers[0], failure)
+        gateway.streams[0].append_tokens("c")
+        gateway.streams[0].finish()
+        assert await stream.read_text() == "c"
     assert (stream.done, stream.router_url, len(gateway.streams)) == (Done(3, "stop"), routers[1].url, 1)
 
 

@@ -1,0 +1,46 @@
+# Telling a vanished client from a slow one
+
+## Problem
+Billing follows the reader, so a client that vanishes without a FIN must be detached within about 5 s. A slow reader
+must not be: it is served from the journal at its own pace. The plan was `TCP_USER_TIMEOUT` of 5 s on the listener.
+
+## Wrong guess: the timeout only counts unacknowledged data
+Linux also applies it to the time spent with a zero window, even when the client answers every window probe. Experiment
+on loopback (Linux 7.3, one run of 25 s each): the server writes 95 bytes 40 times a second, and the client has
+`SO_RCVBUF` 4,096 and reads once a second.
+
+| Client reads | `TCP_USER_TIMEOUT` 5 s | No timeout |
+|---|---|---|
+| Nothing | Cut off at 6.8 s | Stays connected |
+| 200 bytes/s | Cut off at 6.8 s | Stays connected |
+| 1,000 bytes/s | Cut off at 14.4 s | Not run |
+| 2,000 bytes/s | Stays connected | Not run |
+
+The receiver reopens its window only after a large part of its buffer is free, so even a steady reader holds it at zero
+for seconds. `TCP_INFO` showed the difference from a dead peer: the count of unanswered probes never exceeded 1.
+
+## Options
+| Option | Outcome |
+|---|---|
+| Raise the timeout when the transport pauses writing | Too late. The window closed after about 1.5 s, but the first `EAGAIN` came at 5.7 s even with `TCP_NOTSENT_LOWAT` of 16 KiB, 1.1 s before the cut. A slower answer would never pause in time. |
+| Poll for a zero window, raise the timeout, lower it afterwards | Not built. It needs the same polling as the next option, plus state for each connection, and a reader that vanishes while the timeout is raised needs that option's rule anyway. |
+| Only time since the last acknowledgement | Wrong: window probes back off, and the live reader showed gaps of 6.1 and 7.6 s. |
+| **Poll `TCP_INFO` once a second** | Chosen. A connection is half-open if nothing was acknowledged for 4 s and at least two retransmissions or probes are unanswered. Detection takes 4 to 5 s. |
+
+TCP keepalive (after 2 s, every second) makes the same rule cover a non-streaming request, which writes nothing.
+`TCP_USER_TIMEOUT` remains at 5 minutes, where its treatment of a zero window is what we want: it closes a client that
+never reads.
+
+The poll costs 3.5 to 6.0 ms per 1,000 readers (nine passes, AMD EPYC virtual machine, load average 28 on 32 cores),
+which is 0.09 to 0.15 µs per token at 40 tokens/s.
+
+On a three-router cluster at 45 tokens/s, three clients that went half-open were charged 191, 221 and 191 tokens beyond
+what they had received, which is 4.2 to 4.9 s. Those tokens stay readable when the client returns.
+
+## Limit
+A reader that vanishes while its window is zero is detected only after two more probes, which Linux spaces up to 120 s
+apart. `TCP_RTO_MAX_MS` would cap that, but needs Linux 6.15.
+
+## Test
+A socket filter that drops every incoming packet makes a loopback client half-open without privileges
+(`tests/unit/api/test_connections.py`). The same test keeps a stalled reader connected through two such detections.
