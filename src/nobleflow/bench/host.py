@@ -34,7 +34,8 @@ from nobleflow.network.addresses import format_address
 
 WORKERS_PER_PROCESS = 500
 """About 40,000 tokens/s with the evening peak's fleet."""
-SAMPLED_STREAM_COUNT = 3000
+SAMPLED_STREAM_COUNT = 1500
+MIN_SAMPLE_PERIOD = 8
 READY_TIMEOUT_SECONDS = 180.0
 _POLL_INTERVAL_SECONDS = 0.1
 
@@ -169,7 +170,7 @@ class _Host:
                 id_prefix=id_prefix,
                 coordinator=self._client.link,
                 history_directory=self._options.history_directory,
-                sample_period=max(1, len(schedule.requests) // SAMPLED_STREAM_COUNT),
+                sample_period=max(MIN_SAMPLE_PERIOD, len(schedule.requests) // SAMPLED_STREAM_COUNT),
                 requests=requests[index::process_count],
                 workers=workers[index::process_count],
                 initial_balances=dict(zip(own_wallet_indexes.tolist(), own_balances.tolist(), strict=True)),

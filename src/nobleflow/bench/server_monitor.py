@@ -17,7 +17,7 @@ from nobleflow.bench.cluster.process_tree import list_processes
 from nobleflow.bench.history import HistoryWriter, ServerSample
 
 SAMPLE_INTERVAL_SECONDS = 0.5
-SCAN_INTERVAL_SAMPLES = 8
+SCAN_INTERVAL_SAMPLES = 4
 """Listing processes and files is slow, so it is done once in this many samples."""
 
 

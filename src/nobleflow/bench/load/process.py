@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import os
 import signal
@@ -52,6 +53,8 @@ def run_load_process(plan: ProcessPlan) -> None:
     # The host ends this process when it is interrupted.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     configure_server_process()
+    # A collection walks every prompt and takes long enough to distort stalls. Finished streams leave no cycles.
+    gc.disable()
     run_event_loop(_run_plan(plan))
 
 

@@ -77,8 +77,11 @@ class Response(asyncio.Protocol):
         "_connect_task",
         "_context",
         "_end_offset",
+        "_is_at_boundary",
         "_is_slow",
+        "_last_token_at",
         "_listener",
+        "_longest_silence_seconds",
         "_parser",
         "_received_at",
         "_request",
@@ -103,6 +106,9 @@ class Response(asyncio.Protocol):
         self._listener: ResponseListener | None = listener
         self._request = request
         self._is_slow = is_slow
+        self._is_at_boundary = False
+        self._last_token_at: float | None = None
+        self._longest_silence_seconds = 0.0
         self._parser = EventStreamParser()
         self._transport: asyncio.Transport | None = None
         self._received_at = context.get_time()
@@ -136,8 +142,8 @@ class Response(asyncio.Protocol):
             return
         record = self.record
         record.outcome, record.closed_at = outcome, self._context.get_time()
-        if record.status:
-            self._record_silence(record.closed_at)
+        record.last_token_at = self._last_token_at
+        self._record_silence(record.closed_at)
         self._close_span()
         if self._transport is not None:
             reset_connection(self._transport)
@@ -163,24 +169,27 @@ class Response(asyncio.Protocol):
         if self._listener is None:
             return
         now = time.monotonic() - self._context.start_time
-        record, parser = self.record, self._parser
-        if now - self._received_at > record.longest_silence_seconds and record.status:
+        if now - self._received_at > self._longest_silence_seconds:
             self._record_silence(now)
         self._received_at = now
         try:
             # Nearly every read is exactly one chunk with one event.
-            if parser.is_at_boundary and (match := _match_single_token_event(data)):
+            if self._is_at_boundary and (match := _match_single_token_event(data)):
                 self._receive_tokens(match[1], match[2], now)
-                return
-            for name, event_id, event_data in parser.parse_events(data):
-                record.status = parser.status
-                self._receive_event(name, event_id, event_data, now)
-                if self._listener is None:
-                    return
-            record.status = parser.status
+            else:
+                self._parse_data(data, now)
         except (ValueError, OverflowError, msgspec.DecodeError) as error:
-            record.error_code = str(error)
+            self.record.error_code = str(error)
             self.finish("malformed")
+
+    def _parse_data(self, data: bytes, now: float) -> None:
+        record, parser = self.record, self._parser
+        for name, event_id, event_data in parser.parse_events(data):
+            record.status = parser.status
+            self._receive_event(name, event_id, event_data, now)
+            if self._listener is None:
+                return
+        record.status, self._is_at_boundary = parser.status, parser.is_at_boundary
         if parser.is_complete:
             self.finish("closed")
 
@@ -218,10 +227,9 @@ class Response(asyncio.Protocol):
             self._span_offset = tokens.offset
         self._end_offset = end_offset
         self._token_ids.fromlist(tokens.token_ids)
-        record = self.record
-        if record.first_token_at is None:
-            record.first_token_at = now
-        record.last_token_at = now
+        if self._last_token_at is None:
+            self.record.first_token_at = now
+        self._last_token_at = now
         self._listener.handle_tokens(end_offset, token_count, now)
 
     def _close_span(self) -> None:
@@ -231,8 +239,9 @@ class Response(asyncio.Protocol):
 
     def _record_silence(self, now: float) -> None:
         record = self.record
-        if not self._is_slow and now - self._received_at > record.longest_silence_seconds:
-            record.longest_silence_seconds, record.longest_silence_ended_at = now - self._received_at, now
+        if record.status and not self._is_slow and now - self._received_at > self._longest_silence_seconds:
+            record.longest_silence_seconds = self._longest_silence_seconds = now - self._received_at
+            record.longest_silence_ended_at = now
 
     def _resume_reading(self) -> None:
         # Each event of one read extends the pause, and only the last timer ends it.

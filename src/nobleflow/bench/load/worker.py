@@ -5,6 +5,7 @@ from functools import partial
 
 from nobleflow.bench.history import FaultRecord, WorkerRecord
 from nobleflow.bench.load.context import LoadContext
+from nobleflow.bench.load.generator import MergingGenerator
 from nobleflow.bench.load.timers import TimerGroup
 from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
 from nobleflow.bench.load.worker_recorder import WorkerRecorder
@@ -14,13 +15,17 @@ from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import Assign, Hello, Prepare, RouterFrame, Stop
 from nobleflow.worker.interface import GeneratorProfile
-from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
 
 
 class _RecordedAgent(StaleWorkerAgent):
     recorder: WorkerRecorder
     declared_speed_factor: float
+
+    def start(self) -> None:
+        assert isinstance(self._generator, MergingGenerator)
+        self._generator.hold_tokens = self._reporter.hold_tokens
+        super().start()
 
     def build_hello(self, connection_number: int) -> Hello:
         hello = super().build_hello(connection_number)
@@ -83,7 +88,7 @@ class SimulatedWorker:
             decode_tokens_per_second=plan.worker_class.decode_tokens_per_s * plan.speed_factor,
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
         )
-        self._generator = SimulatedGenerator(
+        self._generator = MergingGenerator(
             profile,
             clock=time,
             timers=self._timers,
@@ -117,6 +122,7 @@ class SimulatedWorker:
                 fault.name, fault.kind, event.mode or "", [self.record.worker_id], context.get_time(), event.end_time
             )
         )
+        self._generator.split_steps()
         if isinstance(fault, WorkerPause):
             self._timers.hold()
             self._network.start_sleep()

@@ -10,6 +10,7 @@ from nobleflow.bench.report.measurements import Measurements
 from nobleflow.bench.workload import UNAFFECTED
 
 _MAX_PLOTTED_STALLS = 20_000
+_FAULT_COLORS = ("C0", "C1", "C2", "C3", "C4", "C5", "C6", "C8", "C9", "black", "gold", "navy")
 
 
 def write_timeline(measurements: Measurements, path: Path) -> None:
@@ -20,7 +21,10 @@ def write_timeline(measurements: Measurements, path: Path) -> None:
         6, sharex=True, height_ratios=[2, 4, 2, 2, 2, 2]
     )
     seconds = np.arange(0, 1.05 * run.duration_seconds + 2)
-    colors = {name: f"C{index}" for index, name in enumerate(dict.fromkeys(f.name for f in measurements.faults))}
+    colors = {
+        name: _FAULT_COLORS[index % len(_FAULT_COLORS)]
+        for index, name in enumerate(dict.fromkeys(f.name for f in measurements.faults))
+    }
     tokens.stairs(np.diff(measurements.get_token_counts(seconds)), seconds, baseline=None)
     tokens.set(ylabel="tokens/s", ylim=0, xlim=(0, seconds[-1]))
     _plot_stalls(stalls, measurements, colors)
@@ -34,7 +38,8 @@ def write_timeline(measurements: Measurements, path: Path) -> None:
     for host_samples in measurements.server_samples.values():
         rss_megabytes = [sample.max_rss_bytes.get("router", np.nan) / 1e6 for sample in host_samples]
         memory.plot([sample.sampled_at for sample in host_samples], rss_megabytes, color="C0")
-    memory.set(ylabel="largest router\nprocess, MB", ylim=0, xlabel="seconds (the warm-up is shaded)")
+    memory.axhline(0, linewidth=0)
+    memory.set(ylabel="largest router\nprocess, MB", xlabel="seconds (the warm-up is shaded)")
     for panel in axes:
         panel.axvspan(0, run.warmup_seconds, color="0.93", zorder=0)
         panel.grid(alpha=0.3)
