@@ -207,7 +207,8 @@ class StreamLeader:
 
     def _settle_credits(self) -> None:
         self._context.metrics.pending_settlement_count += 1
-        operation = Settle(self.receipt, self.state.token_count, *self.state.build_summary().get_payment())
+        summary = self.state.build_summary()
+        operation = Settle(self.receipt, summary.token_count, *summary.get_payment(), summary.info.wallet_id)
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult) -> None:
