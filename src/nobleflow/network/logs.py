@@ -30,7 +30,7 @@ class JsonFormatter(logging.Formatter):
             **self._static_fields,
         }
         fields.update((name, value) for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES)
-        if record.exc_info:
+        if record.exc_info and isinstance(record.exc_info[1], BaseException):
             fields["exception"] = self.formatException(record.exc_info)
         return json.dumps(fields, default=_encode_value)
 

@@ -28,10 +28,10 @@ from nobleflow.router.admin import AdminApi
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS
 from nobleflow.router.driver import Driver
+from nobleflow.router.garbage_collection import GarbageCollector
 from nobleflow.router.peer_calls import Answer, ForceCloseSegment, InspectSegment, Request, SegmentCopy, StartDrain
 from nobleflow.router.process_status import (
     DRAIN_CHECK,
-    GarbageCollectionTimer,
     ProcessStatus,
     RuntimeMetrics,
     read_resident_bytes,
@@ -60,7 +60,8 @@ def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, A
     An error in a client's connection or task costs only that connection, or any client could stop the process.
     """
     error, protocol = context.get("exception"), context.get("protocol")
-    if error is None or isinstance(error, OSError):
+    # aiofastnet reports a connection that is lost during the TLS handshake with a class, not an instance.
+    if not isinstance(error, Exception) or isinstance(error, OSError):
         logger.debug("connection failed", extra={"reason": context["message"]})
         return
     if "future" in context or not isinstance(protocol, Link | None):
@@ -78,7 +79,7 @@ class RouterProcess:
         self._peer_port = config.peer_port + process_index
         self._security = security = load_security(config)
         self._drain_requested = asyncio.Event()
-        self._collection_timer = GarbageCollectionTimer()
+        self._garbage_collector = GarbageCollector()
         self._info = ProcessInfo(
             process_id=build_process_id(config.router_id, process_index),
             router_id=config.router_id,
@@ -133,6 +134,7 @@ class RouterProcess:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         self._storage.start(loop, self._core.handle_storage_completion)
         secrets_watcher = asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets))
+        collector = asyncio.create_task(self._garbage_collector.run_collections())
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
@@ -151,6 +153,7 @@ class RouterProcess:
             await asyncio.sleep(FINAL_SEND_SECONDS)
             await self._api_server.stop()
         secrets_watcher.cancel()
+        collector.cancel()
         self._storage.close()
         return 0 if is_drained else 1
 
@@ -203,7 +206,7 @@ class RouterProcess:
                 cpu_utilization=self._driver.cpu_utilization,
                 cpu_seconds=time.process_time(),
                 resident_bytes=read_resident_bytes(),
-                max_collection_seconds=self._collection_timer.max_seconds,
+                max_collection_seconds=self._garbage_collector.max_pause_seconds,
                 client_connection_count=self._api_server.connection_count,
                 worker_connection_count=self._worker_endpoint.connection_count,
                 worker_rejection_count=self._worker_endpoint.rejection_count,

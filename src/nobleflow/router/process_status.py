@@ -1,8 +1,6 @@
 """What one process reports for /readyz, /metrics and /admin/status."""
 
-import gc
 import mmap
-import time
 from pathlib import Path
 
 from msgspec import Struct
@@ -39,19 +37,6 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     streams: StreamMetrics
     journal: JournalStatistics
     runtime: RuntimeMetrics
-
-
-class GarbageCollectionTimer:
-    def __init__(self) -> None:
-        self.max_seconds = 0.0
-        self._start_time = 0.0
-        gc.callbacks.append(self._record_phase)
-
-    def _record_phase(self, phase: str, details: dict[str, int]) -> None:
-        if phase == "start":
-            self._start_time = time.monotonic()
-        else:
-            self.max_seconds = max(self.max_seconds, time.monotonic() - self._start_time)
 
 
 def read_resident_bytes() -> int:
