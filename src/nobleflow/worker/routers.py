@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from random import Random
 
+MAX_FORMER_URLS = 4
+
 
 class RouterDirectory:
     """The configured URLs and, if `uses_discovery`, those that routers advertise."""
@@ -16,10 +18,14 @@ class RouterDirectory:
         requires_tls = any(url.lower().startswith("wss://") for url in configured_urls)
         self._allowed_schemes = ("wss://",) if requires_tls else ("ws://", "wss://")
         self._urls = self._configured_urls
+        self._former_urls: list[str] = []
+        """No longer advertised, and tried last. A router that has just started may not know its peers yet."""
         self._untried_urls: list[str] = []
 
     def set_advertised_urls(self, urls: list[str]) -> None:
+        known_urls = self._urls + self._former_urls
         self._urls = list(dict.fromkeys([*filter(self._is_allowed, urls), *self._configured_urls]))
+        self._former_urls = [url for url in known_urls if url not in self._urls][:MAX_FORMER_URLS]
 
     def start_round(self, *, preferred_url: str | None, last_url: str | None) -> None:
         """Order the URLs for a reconnection: `preferred_url`, the others at random, then `last_url`."""
@@ -36,7 +42,7 @@ class RouterDirectory:
         return self._untried_urls.pop()
 
     def _shuffle_urls(self) -> None:
-        self._untried_urls = self._random.sample(self._urls, len(self._urls))
+        self._untried_urls = self._former_urls + self._random.sample(self._urls, len(self._urls))
 
     def _is_allowed(self, url: str) -> bool:
         return url in self._configured_urls or (self._uses_discovery and url.startswith(self._allowed_schemes))

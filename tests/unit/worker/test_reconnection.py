@@ -14,6 +14,7 @@ from nobleflow.protocol.worker import (
     Ping,
     Refused,
     Rejected,
+    Welcome,
 )
 from nobleflow.worker.link import MAX_BACKOFF_SECONDS
 from tests.unit.worker.support import FakeWorker
@@ -204,3 +205,15 @@ def test_plaintext_outside_loopback_needs_the_explicit_flag():
     with pytest.raises(ConfigError, match="--allow-plaintext"):
         parse_router_urls(["ws://127.0.0.1:1,ws://router.invalid:1"], allow_plaintext=False)
     assert parse_router_urls(["ws://router.invalid:1"], allow_plaintext=True) == ["ws://router.invalid:1"]
+
+
+def test_router_that_advertises_only_itself_does_not_strand_the_worker():
+    worker = FakeWorker(router_urls=["ws://a"])
+    router = worker.connect()
+    router.start_job("a")
+    router.deliver(Welcome("worker-1", "a", ["ws://a", "ws://b"]))
+    router.deliver(Welcome("worker-1", "a", ["ws://a"]))
+    worker.time.advance(2)
+    assert len(router.list_token_ids("a")) == 50
+    router.disconnect()
+    assert worker.connections[-1].url == "ws://b"
