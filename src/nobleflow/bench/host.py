@@ -102,8 +102,9 @@ class _Host:
 
     def kill_processes(self) -> None:
         for process in self._processes:
-            process.kill()
-            process.join()
+            if process.is_alive():
+                process.kill()
+                process.join()
 
     async def run(self, settings_digest: str, injector: NodeFaultInjector) -> None:
         settings, options, client = self._settings, self._options, self._client
@@ -120,7 +121,7 @@ class _Host:
         await self._wait_for_routers()
         with contextlib.closing(HistoryWriter(options.history_directory, f"host-{options.host_index}")) as history:
             async with asyncio.TaskGroup() as group:
-                await asyncio.to_thread(self._start_processes, schedule, id_prefix, process_count)
+                await self._start_processes(schedule, id_prefix, process_count)
                 group.create_task(self._watch_processes())
                 if self._coordinator is not None:
                     self._record_run(schedule, history)
@@ -156,7 +157,7 @@ class _Host:
         worker_count = self._settings.workload.fleet.count * self._settings.scale / options.load_host_count
         return options.process_count or min(math.ceil(worker_count / WORKERS_PER_PROCESS), multiprocessing.cpu_count())
 
-    def _start_processes(self, schedule: Schedule, id_prefix: str, process_count: int) -> None:
+    async def _start_processes(self, schedule: Schedule, id_prefix: str, process_count: int) -> None:
         host_index, host_count = self._options.host_index, self._options.load_host_count
         requests = schedule.requests[(schedule.requests["position"] * host_count).astype(int) == host_index]
         workers = [plan for plan in schedule.workers if get_position_index(plan.position, host_count) == host_index]
@@ -178,8 +179,9 @@ class _Host:
             process = multiprocessing.get_context("spawn").Process(
                 target=run_load_process, args=(plan,), name=plan.name, daemon=True
             )
-            process.start()
             self._processes.append(process)
+        # Each start blocks until the new interpreter has imported its modules and read the plan.
+        await asyncio.gather(*(asyncio.to_thread(process.start) for process in self._processes))
 
     async def _watch_processes(self) -> None:
         while any(process.exitcode != 0 for process in self._processes):

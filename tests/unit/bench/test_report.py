@@ -198,7 +198,7 @@ def test_only_overload_counts_as_overload_rejection(history):
 
 @pytest.mark.parametrize(
     ("lag_second", "max_lag_seconds", "late_seconds", "is_valid"),
-    [(50, 0.1, 0.2, True), (50, 0.6, 0.6, False), (50, 0.1, 2.0, False), (5, 3.0, 3.0, True)],
+    [(50, 0.1, 0.2, True), (50, 0.6, 0.6, False), (50, 0.1, 2.5, False), (5, 3.0, 3.0, True)],
 )
 def test_cpu_and_validity_cover_the_measured_window(history, lag_second, max_lag_seconds, late_seconds, is_valid):
     for second in range(1, 111):

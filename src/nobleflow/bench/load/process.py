@@ -5,7 +5,6 @@ import contextlib
 import gc
 import itertools
 import os
-import signal
 import sys
 import time
 import traceback
@@ -50,8 +49,8 @@ class ProcessPlan:
 
 
 def run_load_process(plan: ProcessPlan) -> None:
-    # The host ends this process when it is interrupted.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    # Linux shares the CPUs among sessions, and each server node has its own. The host handles Ctrl-C.
+    os.setsid()
     configure_server_process()
     # A collection walks every prompt and takes long enough to distort stalls. Finished streams leave no cycles.
     gc.disable()

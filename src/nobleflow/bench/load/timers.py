@@ -51,8 +51,10 @@ class TimerWheel:
             for timer in self.timers_by_tick.pop(tick, ()):
                 if timer.group.held_timers is not None:
                     timer.group.held_timers.append(timer)
-                elif timer.callback is not None:
-                    timer.callback()
+                elif (callback := timer.callback) is not None:
+                    # Its owner usually keeps the timer, which would be a reference cycle.
+                    timer.callback = None
+                    callback()
 
 
 class TimerGroup:

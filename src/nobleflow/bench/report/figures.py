@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from statistics import fmean
 from typing import Any
 
 import msgspec
@@ -159,7 +160,6 @@ def _find_maximums(dictionaries: list[dict[str, int]]) -> dict[str, int]:
 def _summarize_load(measurements: Measurements, token_count: float) -> LoadGeneratorFigures:
     """Lag counts from the end of the warm-up for as long as tokens arrive, because those streams are measured."""
     run = measurements.run
-    window_seconds = run.duration_seconds - run.warmup_seconds
     processes: list[list[LoadSample]] = []
     for samples in measurements.load_samples.values():
         end_time = max([run.duration_seconds, *(sample.ended_at for sample in samples if sample.token_count)])
@@ -170,8 +170,7 @@ def _summarize_load(measurements: Measurements, token_count: float) -> LoadGener
         process_count=len(processes),
         cpu_microseconds_per_token=_divide(1e6 * cpu_seconds, token_count),
         max_lag_seconds=max((sample.max_lag_seconds for sample in measured), default=0),
-        late_ratio=max((sum(sample.late_seconds for sample in samples) for samples in processes), default=0)
-        / window_seconds,
+        late_ratio=max((fmean(s.late_seconds for s in samples) for samples in processes if samples), default=0),
         local_error_count=sum(s.local_error_count for samples in measurements.load_samples.values() for s in samples),
     )
 

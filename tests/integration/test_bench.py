@@ -1,0 +1,135 @@
+"""`nobleflow bench` and `bench-host` against real clusters. Lag makes a run invalid, which these tests allow."""
+
+import asyncio
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from nobleflow.bench.cluster.node_factory import build_command
+from nobleflow.bench.history import (
+    PARTITION_COUNT,
+    FaultRecord,
+    JobRecord,
+    RequestRecord,
+    read_global_records,
+    read_stream_records,
+)
+
+WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
+
+
+async def run_command(name, *arguments, **options):
+    command = build_command(name, *map(str, arguments), options=options)
+    return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=280)
+
+
+def read_report(history_directory, result):
+    print(result.stdout, result.stderr)
+    report = json.loads((history_directory / "report.json").read_text())
+    assert report["violations"] == []
+    assert result.returncode == (0 if report["valid"] else 1)
+    return report
+
+
+def list_stream_records(history_directory, record_type):
+    records = (record for index in range(PARTITION_COUNT) for record in read_stream_records(history_directory, index))
+    return [record for record in records if isinstance(record, record_type)]
+
+
+async def test_promises_hold_under_mixed_faults(tmp_path):
+    report = read_report(tmp_path, await run_command("bench", WORKLOAD_FILE, scale=0.01, routers=4, history=tmp_path))
+
+    requests = list_stream_records(tmp_path, RequestRecord)
+    assert report["accepted_streams"] > 0.5 * len(requests) > 250
+    assert {"drop", "sleep"} <= report["handoffs_by_fault"].keys()
+    assert report["rejections"]["insufficient_balance"] > 0
+    assert report["server_cpu_microseconds_per_token_by_role"].keys() == {"router", "ledger"}
+    assert report["added_latency_seconds"]["count"] > 0
+    assert (tmp_path / "report.png").stat().st_size > 0
+    variants = {record.variant for record in read_global_records(tmp_path) if isinstance(record, FaultRecord)}
+    assert variants >= {"close", "reset", "silent", "hang", "notice", "old", "empty"}
+    outcomes = {
+        (
+            request.behaviour,
+            *(response.end.reason if response.end else response.outcome for response in request.responses),
+        )
+        for request in requests
+    }
+    assert outcomes >= {
+        ("duplicate", "stop", "stop"),
+        ("resume", "disconnected", "stop"),
+        ("abandon", "disconnected"),
+        ("cancel", "cancelled"),
+        ("slow", "stop"),
+    }
+    assert any(response.outcome == "closed" for request in requests for response in request.responses)
+    jobs = list_stream_records(tmp_path, JobRecord)
+    assert any(job.stopped_at and job.finished_at and job.finished_at > job.stopped_at for job in jobs)
+
+
+async def test_hosts_share_one_schedule_and_run_their_own_nodes(start_cluster, allocate_port, tmp_path):
+    cluster = await start_cluster()
+    cluster_file = tmp_path / "cluster.json"
+    cluster_file.write_bytes(cluster.cluster_file.read_bytes())
+    nodes = [*cluster.routers, *cluster.ledger_nodes]
+    await cluster.kill(nodes)
+    options = {
+        "cluster_file": cluster_file,
+        "duration": 10,
+        "host_count": 4,
+        "load_host_count": 3,
+        "coordinator": f"127.0.0.1:{allocate_port()}",
+    }
+
+    results = await asyncio.gather(
+        *(
+            run_command(
+                "bench-host",
+                WORKLOAD_FILE,
+                host_index=index,
+                run_node=node.node_id,
+                history=tmp_path / f"host-{index}",
+                **options,
+            )
+            for index, node in enumerate(nodes)
+        )
+    )
+
+    assert [(result.returncode, result.stdout) for result in results[1:]] == [(0, "")] * 3, results
+    report = read_report(tmp_path / "host-0", results[0])
+    assert report["server_cpu_microseconds_per_token_by_role"].keys() == {"router", "ledger"}
+    assert report["stall_seconds"]["process-crash"]["count"] > 0
+    merged = list_stream_records(tmp_path / "host-0", RequestRecord)
+    assert sorted(request.request_index for request in merged) == list(range(len(merged)))
+    own = list_stream_records(tmp_path / "host-1", RequestRecord)
+    assert {request.responses[0].router_id for request in own if request.behaviour != "duplicate"} == {"router-1"}
+
+
+async def test_hosts_with_different_workloads_both_fail(cluster, allocate_port):
+    options = {"cluster_file": cluster.cluster_file, "host_count": 2, "coordinator": f"127.0.0.1:{allocate_port()}"}
+    results = await asyncio.gather(
+        *(run_command("bench-host", WORKLOAD_FILE, host_index=index, seed=index, **options) for index in range(2))
+    )
+    for result in results:
+        assert result.returncode == 1
+        assert "host 1 has another workload" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ({"scale": 0}, "scale=0.0 must be a positive number"),
+        ({"scale": "nan"}, "scale=nan must be a positive number"),
+        ({"routers": 2}, "must be at least 3"),
+        ({"duration": 0.5}, "must be less than duration_s=0.5"),
+        ({"router_option": "verbose"}, "KEY=VALUE"),
+        ({"history": WORKLOAD_FILE.parent}, "must be a new or empty directory"),
+    ],
+)
+async def test_invalid_argument_is_refused_before_anything_starts(options, expected_message):
+    result = await run_command("bench", WORKLOAD_FILE, **options)
+    assert result.returncode == 2
+    assert expected_message in result.stderr
+    assert "starting" not in result.stderr
