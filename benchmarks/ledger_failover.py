@@ -24,13 +24,16 @@ from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replica
 from nobleflow.network.event_loop import run_event_loop
 
 ACTIONS = ("kill", "pause", "short_pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
-FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")] + ["kill:all"]
+FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")] + ["kill:all", "none:all"]
 FAULT_SECONDS = 6.0
 
 
 @contextlib.asynccontextmanager
 async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNode]) -> AsyncIterator[None]:
-    if action == "short_pause":  # The node resumes while the others are replacing it.
+    if action == "none":  # Shows how often the watchdog suspects a healthy primary.
+        await asyncio.sleep(60)
+        yield
+    elif action == "short_pause":  # The node resumes while the others are replacing it.
         nodes[0].pause()
         await asyncio.sleep(random.uniform(0.9, 1.5))
         nodes[0].resume()
@@ -82,7 +85,13 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
                 await load.wait_for_progress()
                 outages.append(round(load.get_longest_outage(start_time, time.monotonic()), 2))
         violations = await load.find_violations()
-    result = {"fault": fault, "outage_seconds": outages, "rejoin_seconds": rejoin_durations}
+        failover_count = sum(node.log_file.read_bytes().count(b"leader lock revoked") for node in cluster.ledger_nodes)
+    result = {
+        "fault": fault,
+        "outage_seconds": outages,
+        "rejoin_seconds": rejoin_durations,
+        "failovers": failover_count,
+    }
     print(json.dumps(result | {"reservations": len(load.reservation_times), "violations": violations[:5]}), flush=True)
     return not violations
 

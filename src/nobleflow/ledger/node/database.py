@@ -17,6 +17,7 @@ from nobleflow.ledger.node.server_config import (
     build_dsn,
     build_postgres_parameters,
 )
+from nobleflow.network.errors import ConfigError
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
 _CONNECT_ATTEMPT_COUNT = 20
@@ -31,6 +32,17 @@ class LocalDatabase:
         self._launcher = launcher
         self._directory = config.postgres_directory
         self._binaries = find_postgres_directory()
+
+    async def validate_parameters(self) -> None:
+        """Raise ConfigError for a parameter that PostgreSQL refuses, which would look like a damaged database."""
+        options = [f"--{name}={value}" for name, value in self._config.postgres_parameters.items()]
+        if options:
+            # -C only prints a parameter, so the directory need not hold a database.
+            arguments = ["-C", "port", "-D", str(self._config.server_directory), "--config_file=/dev/null", *options]
+            try:
+                await self._launcher.run_tool([self._binaries / "postgres", *arguments])
+            except ServerError as error:
+                raise ConfigError(f"invalid postgres_parameter: {error}") from error
 
     async def initialize(self) -> None:
         """Create the database and its users. The directory appears complete or not at all."""

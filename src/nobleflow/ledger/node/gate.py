@@ -46,6 +46,8 @@ class StartGate:
     async def _try_to_open(self) -> str | None:
         """Return why the gate stays closed, or None if it is open."""
         peers = await fetch_statuses(self._session, self._config.peers)
+        if others := [peer.member_names for peer in peers.values() if peer.member_names != self._status.member_names]:
+            return f"a peer has members={others[0]}, but this node has members={self._status.member_names}"
         self._status.formation = find_formation(self._status.attempt_id, peers)
         if self._status.formation:
             return None

@@ -76,5 +76,6 @@ class Launcher:
         async with self.start_server(arguments, uses_pipes=True) as process:
             output, _ = await process.communicate(input_text.encode())
         if process.returncode:
-            raise ServerError(f"{Path(arguments[0]).name} exited with code={process.returncode}: {output[-2000:]!r}")
+            message = output[-2000:].decode(errors="replace").strip()
+            raise ServerError(f"{Path(arguments[0]).name} exited with code={process.returncode}: {message}")
         return output.decode()

@@ -51,6 +51,7 @@ class Formation(Struct, frozen=True):
 class NodeStatus(Struct, kw_only=True):
     attempt_id: str
     """Random, and new each time the node starts to wait."""
+    member_names: tuple[str, ...] = ()
     role: Role = "waiting"
     copy: DatabaseCopy | None = None
     """Measured during this attempt while all three were waiting."""

@@ -78,7 +78,7 @@ class Attempt:
         self._config = config
         self._rotation = rotation
         self._launcher = launcher
-        self._status = NodeStatus(attempt_id=token_hex(8))
+        self._status = NodeStatus(attempt_id=token_hex(8), member_names=tuple(member.name for member in config.members))
         self._patroni: Process | None = None
 
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
@@ -91,6 +91,7 @@ class Attempt:
 
     async def run(self, stop_requested: asyncio.Event) -> None:
         """Return after a clean shutdown, because of `stop_requested` or to load new certificates."""
+        await self._database.validate_parameters()
         async with (
             create_session(self._tls) as session,
             serve_status(self._config.member, self._tls, self._status),
