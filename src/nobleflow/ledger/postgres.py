@@ -12,9 +12,10 @@ from datetime import UTC, datetime
 
 import asyncpg
 
-from nobleflow.ledger.postgres_statements import build_load_query, build_store_query, parse_snapshot
+from nobleflow.ledger.postgres_statements import Snapshot, build_load_query, build_store_query, parse_snapshot
 from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range, get_partition_time
 from nobleflow.ledger.storage import (
+    ALL_SHARDS,
     ARCHIVE_STATEMENTS,
     ConstraintError,
     OutcomeT,
@@ -55,12 +56,12 @@ _SCAN_SETTINGS = _SESSION_SETTINGS | {
 
 
 class PostgresStorage:
-    shard_count = 4
-    """The rows of the table `totals`. Each shard has its own connection."""
+    max_parallel_transactions = 4
 
     def __init__(self, dsn: str) -> None:
         self._dsn = dsn
         self._writers: list[asyncpg.Connection] = []
+        self._idle_writer_indexes = set(range(self.max_parallel_transactions))
         self._scan_pool: asyncpg.Pool | None = None
 
     async def open(self) -> None:
@@ -68,7 +69,7 @@ class PostgresStorage:
         if self._scan_pool or any(connection.is_closed() for connection in self._writers):
             self.close()
         async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
-            while len(self._writers) < self.shard_count:
+            while len(self._writers) < self.max_parallel_transactions:
                 self._writers.append(await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS))
             if await self._writers[0].fetchval("SELECT pg_is_in_recovery()"):
                 raise StorageUnavailableError("the database is a standby")
@@ -86,26 +87,23 @@ class PostgresStorage:
             )
 
     async def run_transaction(
-        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shard: int | None = None
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
         if not self._writers:
             raise StorageUnavailableError("the database is closed")
-        connection = self._writers[shard or 0]
+        writer_index = min(self._idle_writer_indexes)
+        connection = self._writers[writer_index]
         load_query = build_load_query(keys)
-        async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
-            while True:
-                snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
-                outcome = apply(snapshot.state)
-                segment_times = set(map(get_segment_time, snapshot.state.changes.new_receipts))
-                for partition_time in set(map(get_partition_time, segment_times)).difference(snapshot.partition_times):
-                    await _create_partition(connection, partition_time)
-                try:
-                    await _commit_statement(connection, build_store_query(snapshot, shard))
-                except asyncpg.NotNullViolationError as error:
-                    if (error.table_name, error.column_name) != ("totals", "version"):
-                        raise
-                else:
-                    return outcome
+        self._idle_writer_indexes.remove(writer_index)
+        try:
+            async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
+                while True:
+                    snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
+                    outcome = apply(snapshot.state)
+                    if await _store_changes(connection, snapshot, shards, writer_index):
+                        return outcome
+        finally:
+            self._idle_writer_indexes.add(writer_index)
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         # Dropping a partition is visible to older snapshots, so the lock must precede the snapshot.
@@ -197,6 +195,22 @@ async def _apply_migrations(connection: asyncpg.Connection) -> None:
         for version, script in read_migrations("postgres", await _read_schema_version(connection)):
             await connection.execute(script)
             await connection.execute("INSERT INTO schema_versions VALUES ($1, now())", version)
+
+
+async def _store_changes(
+    connection: asyncpg.Connection, snapshot: Snapshot, shards: Sequence[int], writer_index: int
+) -> bool:
+    """Return False, having changed nothing, if another service has committed in one of `shards` since `snapshot`."""
+    segment_times = set(map(get_segment_time, snapshot.state.changes.new_receipts))
+    for partition_time in set(map(get_partition_time, segment_times)).difference(snapshot.partition_times):
+        await _create_partition(connection, partition_time)
+    try:
+        await _commit_statement(connection, build_store_query(snapshot, shards, writer_index))
+    except asyncpg.NotNullViolationError as error:
+        if (error.table_name, error.column_name) == ("totals", "version"):
+            return False
+        raise
+    return True
 
 
 async def _create_partition(connection: asyncpg.Connection, partition_time: int) -> None:

@@ -121,7 +121,7 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
     return Snapshot(state, totals, list(versions), arrays.get("partitions", []))
 
 
-def build_store_query(snapshot: Snapshot, shard: int | None) -> Query:
+def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: int) -> Query:
     """Return a statement that writes WAL even without changes, and sets `totals.version` to NULL on a conflict."""
     parameters = _Parameters()
     totals, changes = snapshot.state.totals, snapshot.state.changes
@@ -133,15 +133,15 @@ def build_store_query(snapshot: Snapshot, shard: int | None) -> Query:
             array = parameters.add_value(rows, f"{table}[]")
             insertions.append(f"INSERT INTO {table} SELECT * FROM unnest({array}) {conflict_clause}")
 
-    own_shard = shard or 0
     add_insertion("wallets", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
     add_insertion("receipts", list(map(astuple, changes.new_receipts.values())))
     # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
     add_insertion("receipts", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
     add_insertion(
         "earnings",
-        [(worker_id, own_shard, amount) for worker_id, amount in changes.payments.items()],
-        "ON CONFLICT (worker_id, shard) DO UPDATE SET earned = earnings.earned + excluded.earned",
+        # Sorted, so that two services cannot deadlock.
+        [(worker_id, writer_index, changes.payments[worker_id]) for worker_id in sorted(changes.payments)],
+        "ON CONFLICT (worker_id, writer_index) DO UPDATE SET earned = earnings.earned + excluded.earned",
     )
     add_insertion("revocations", changes.revocations)
     if changes.deposits:
@@ -149,15 +149,14 @@ def build_store_query(snapshot: Snapshot, shard: int | None) -> Query:
         insertions.append(f"INSERT INTO deposits (wallet_id, deposit_id, amount) SELECT * FROM {deposits}")
 
     prefix = "WITH " * bool(insertions) + ", ".join(f"rows_{index} AS ({sql})" for index, sql in enumerate(insertions))
-    shards = list(range(len(snapshot.versions))) if shard is None else [shard]
-    is_own_shard = f"(shard = {parameters.add_value(own_shard, 'int4')})::int4"
+    is_first_shard = f"(shard = {parameters.add_value(shards[0], 'int4')})::int4"
     deposited = parameters.add_value(totals.deposits - snapshot.totals.deposits, "int8")
     retained = parameters.add_value(totals.operator_revenue - snapshot.totals.operator_revenue, "int8")
     sql = f"""{prefix} UPDATE totals SET
         version = CASE WHEN version = ({parameters.add_value(snapshot.versions, "int8[]")})[shard + 1]
                   THEN version + 1 END,
-        deposits = deposits + {is_own_shard} * {deposited},
-        operator_revenue = operator_revenue + {is_own_shard} * {retained},
+        deposits = deposits + {is_first_shard} * {deposited},
+        operator_revenue = operator_revenue + {is_first_shard} * {retained},
         revocation_count = {parameters.add_value(totals.revocation_count, "int8")},
         expired_before = {parameters.add_value(totals.expired_before, "int8")}
         WHERE shard = ANY({parameters.add_value(shards, "int4[]")})"""

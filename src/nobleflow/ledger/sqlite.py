@@ -20,6 +20,7 @@ from nobleflow.ledger.state import (
     get_time_bound,
 )
 from nobleflow.ledger.storage import (
+    ALL_SHARDS,
     ARCHIVE_STATEMENTS,
     RECEIPT_COLUMNS,
     UPDATE_RECEIPT,
@@ -44,7 +45,7 @@ _TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 class SqliteStorage:
     """Writes run on the event loop: the service has nothing else to do while its one transaction is open."""
 
-    shard_count = 1
+    max_parallel_transactions = 1
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / DATABASE_FILE_NAME
@@ -67,7 +68,7 @@ class SqliteStorage:
             connection.execute(f"PRAGMA user_version = {version}")
 
     async def run_transaction(
-        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shard: int | None = None
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
         with self._open_transaction() as connection:
             state = _load_state(connection, keys)

@@ -10,6 +10,9 @@ from nobleflow.network.errors import ConfigError
 OutcomeT = TypeVar("OutcomeT")
 Row = Sequence[Any]
 
+ALL_SHARDS = range(8)
+"""Transactions on different shards of the wallets do not conflict. The number is part of the schema."""
+
 WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
 RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
 
@@ -47,18 +50,18 @@ class Query(NamedTuple):
 class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
-    shard_count: int
+    max_parallel_transactions: int
 
     async def open(self) -> None:
         """Connect and migrate. Call it again after an error of `run_transaction`."""
 
     async def run_transaction(
-        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shard: int | None = None
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
-        With a `shard`, it may change only that shard's wallets and receipts, earnings and revenue. Calls may overlap
-        only if their shards differ.
+        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue. Calls may
+        overlap if their shards are disjoint.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:

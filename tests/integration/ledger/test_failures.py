@@ -9,6 +9,7 @@ import sys
 import asyncpg
 import pytest
 
+from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.node.standalone import run_standalone_postgres
 from nobleflow.ledger.state import StateKeys
@@ -16,7 +17,16 @@ from nobleflow.ledger.storage import Query, StorageUnavailableError
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
-from nobleflow.protocol.ledger import Audit, Deposit, GetWallets, ListReceipts, RevokeKey, RevokeWorker, Settle
+from nobleflow.protocol.ledger import (
+    Audit,
+    CreateWallets,
+    Deposit,
+    GetWallets,
+    ListReceipts,
+    RevokeKey,
+    RevokeWorker,
+    Settle,
+)
 from tests.integration.ledger.support import (
     LINK_OPTIONS,
     SMALL_SERVER,
@@ -224,24 +234,25 @@ async def test_even_a_read_waits_for_the_standbys_and_a_cancelled_wait_is_a_fail
 
 
 async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, allocate_port):
-    async with run_ledger(private_database.create_storage(), allocate_port()) as client:
-        await client.create_wallets(["alice"], 100)
-        await set_standby_names(private_database, "missing")
-        deposit = asyncio.create_task(client.execute(Deposit("alice", "payment", 1)))
+    storage, deposit = private_database.create_storage(), Deposit("alice", "payment", 1)
+    await storage.open()
+    await set_standby_names(private_database, "missing")
+    commit = asyncio.create_task(BatchWriter(storage).commit_batch([CreateWallets(["alice"], 100), deposit]))
+    await wait_until(lambda: private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}"))
+    with pytest.raises(StorageUnavailableError):
+        await commit
+    assert await private_database.run_sql("SELECT balance FROM wallets") == [(101,)]
 
-        async def is_visible_locally():
-            await private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}")
-            return await private_database.run_sql("SELECT balance FROM wallets") == [(101,)]
-
-        await wait_until(is_visible_locally)
-        operations = (Deposit("alice", "payment", 1), GetWallets(["alice"]), ListReceipts(), Audit())
-        tasks = [deposit, *(asyncio.create_task(client.execute(operation)) for operation in operations)]
-        answered, _ = await asyncio.wait(tasks, timeout=2)
+    async with run_ledger(storage, allocate_port()) as client:
+        operations = (deposit, GetWallets(["alice"]), ListReceipts(), Audit())
+        tasks = [asyncio.create_task(client.execute(operation)) for operation in operations]
+        await wait_until(lambda: private_database.run_sql(f"SELECT pid {WAITING_FOR_STANDBY}"))
+        answered, _ = await asyncio.wait(tasks, timeout=1)
         assert not answered
 
         await set_standby_names(private_database, "")
-        first, repeat, wallets, _, report = await asyncio.gather(*tasks)
-        assert first.balance == repeat.balance == wallets.wallets[0].balance == report.balances == 101
+        repeat, wallets, _, report = await asyncio.gather(*tasks)
+        assert repeat.balance == wallets.wallets[0].balance == report.balances == 101
 
 
 async def test_service_beside_a_standby_becomes_active_at_the_promotion(tmp_path, allocate_port):

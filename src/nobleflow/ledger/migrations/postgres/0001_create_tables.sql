@@ -10,7 +10,7 @@ CREATE TABLE totals (
     revocation_count bigint NOT NULL DEFAULT 0,
     expired_before bigint NOT NULL DEFAULT 0
 ) WITH (vacuum_truncate = false);
-INSERT INTO totals VALUES (0), (1), (2), (3);
+INSERT INTO totals SELECT generate_series(0, 7);
 
 -- The free space lets an update stay on its page and leave the indexes alone.
 CREATE TABLE wallets (
@@ -51,12 +51,12 @@ CREATE INDEX receipts_by_wallet ON receipts (wallet_id, key_digest, wallet_seque
 
 CREATE TABLE partitions (partition_time bigint PRIMARY KEY, is_exported boolean NOT NULL DEFAULT false);
 
--- A worker's earnings are the sum of its rows, so that shards do not wait for each other.
+-- A worker's earnings are the sum of its rows, so that parallel transactions do not wait for each other.
 CREATE TABLE earnings (
     worker_id text COLLATE "C",
-    shard integer,
+    writer_index integer,
     earned bigint NOT NULL CHECK (earned >= 0),
-    PRIMARY KEY (worker_id, shard)
+    PRIMARY KEY (worker_id, writer_index)
 ) WITH (fillfactor = 70, vacuum_truncate = false);
 
 CREATE TABLE revocations (sequence bigint PRIMARY KEY, subject text COLLATE "C" NOT NULL UNIQUE);
