@@ -177,7 +177,9 @@ class FaultRun:
                 is_durable = not store._pending.has_catalog and "archive" not in node.storage.batches
                 return is_durable and (phase == "deleted" or None not in node.read_archive(segment_id))
             case phase:
-                return phase == "unknown" and self._is_forgotten(segment_id)
+                # A tombstone is synced state too, so only a segment that never began needs no recovery.
+                has_begun = segment_id in self.cluster.release_times or self.cluster.committed[segment_id]
+                return phase == "unknown" and not has_begun and self._is_forgotten(segment_id)
 
     def _is_forgotten(self, segment_id: SegmentId) -> bool:
         """Return whether the segment has expired, or was lost before anything in it committed."""

@@ -209,7 +209,7 @@ def test_empty_disk_learns_tombstones_from_its_peers(cluster: JournalCluster) ->
     cluster.advance_time(RETENTION_SECONDS + 3)
     cluster.nodes[1].restart(MemoryDisk())
 
-    cluster.run_until(lambda: list_phases(cluster, segment_id) == ["deleted"] * 3, timeout_seconds=65)
+    cluster.run_until(lambda: list_phases(cluster, segment_id) == ["deleted"] * 3, timeout_seconds=3)
 
 
 def test_forced_leader_commits_and_closes_alone(cluster: JournalCluster) -> None:

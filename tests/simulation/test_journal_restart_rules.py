@@ -373,3 +373,15 @@ def test_segment_waits_while_one_member_is_down_and_another_is_recovering(cluste
 
     assert cluster.get_leader(cluster.segment_id) is None and cluster.get_committed() == [b"committed"]
     cluster.assert_convergence(cluster.segment_id)
+
+
+def test_opener_with_an_empty_disk_does_not_lead_the_first_term_again(cluster: Scenario) -> None:
+    a = cluster.a
+    cluster.is_held = lambda packet: has_entry(packet, EntryKind.DATA) and packet.message.term == 1
+    cluster.propose(a, b"delayed")
+    a.restart(MemoryDisk())
+    cluster.commit_entry(cluster.segment_id, b"committed")
+
+    assert cluster.get_term(a) > 1
+    cluster.assert_convergence(cluster.segment_id)
+    assert b"delayed" not in cluster.get_committed()

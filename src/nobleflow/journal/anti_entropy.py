@@ -21,6 +21,7 @@ class AntiEntropy:
     def __init__(self, context: Context, store: ArchiveStore) -> None:
         self.recent_peer_ids: set[ProcessId] = set()
         """The senders of messages since tombstones were last sent. Machines that have left get none."""
+        self._peer_boot_ids: dict[ProcessId, int] = {}
         self._context = context
         self._store = store
         self._marker_time = 0.0
@@ -29,6 +30,12 @@ class AntiEntropy:
         self._requested_peer_id: ProcessId | None = None
         self._retry_times: dict[ProcessId | tuple[SegmentId, ProcessId], float] = {}
         """When to ask again a peer that did not answer, or one that had no items of a segment."""
+
+    def record_boot_id(self, peer_id: ProcessId, boot_id: int) -> None:
+        """A restarted peer may have lost its tombstones, so it gets them soon."""
+        if self._peer_boot_ids.get(peer_id) != boot_id:
+            self._peer_boot_ids[peer_id] = boot_id
+            self._tombstone_time = min(self._tombstone_time, self._context.clock.now + MARKER_INTERVAL_SECONDS)
 
     def check_timeouts(self) -> None:
         now = self._context.clock.now

@@ -284,6 +284,7 @@ class Journal:
         self._context.observer.release_segment(replica.segment_id)
 
     def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
+        self._anti_entropy.record_boot_id(sender, message.boot_id)
         if isinstance(message, TermQuery):
             self._context.peers.record_success(sender)  # The peer has restarted.
         notice = self._store.build_notice(message.segment_id) if replica is None else replica.close_notice
