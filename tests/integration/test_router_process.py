@@ -124,3 +124,15 @@ async def test_logs_are_json_lines_without_prompts_tokens_or_secrets(start_probe
         assert {json.loads(line)["router_id"] for line in log.splitlines()} == {router.node_id}
         for text in ["confidential", "".join(stream.texts[:4]), probe.wallet.api_key, stream.resume_token, *secrets]:
             assert text not in log
+
+
+async def test_process_that_cannot_restart_yet_does_not_stop_its_router(start_cluster: ClusterFactory) -> None:
+    cluster = await start_cluster(processes_per_router=2)
+    router = cluster.routers[0]
+    killed_child, other_child = list_children(router)
+    cluster.secrets_file.chmod(0o644)
+    killed_child.kill()
+    await wait_until(lambda: router.read_log().count("router process cannot start") >= 2)
+    cluster.secrets_file.chmod(0o600)
+    await cluster.wait_until_ready([router])
+    assert other_child in list_children(router)

@@ -11,7 +11,7 @@ from nobleflow.network.errors import ConfigError
 
 # Each module of this package defines `app = typer.Typer()` with these top-level commands and groups.
 MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
-    "bench": ("bench", "bench-host", "bench-pool"),
+    "bench": ("bench", "bench-host", "bench-describe", "bench-pool"),
     "chat": ("chat",),
     "demo": ("demo",),
     "dev": ("dev",),

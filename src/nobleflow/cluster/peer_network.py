@@ -6,9 +6,9 @@ means that the peer is gone.
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -21,6 +21,8 @@ PEER_SERVICE = "peer/1"
 IDLE_TIMEOUT_SECONDS = 10.0
 RECONNECT_DELAY_SECONDS = 0.1
 
+Frame = TypeVar("Frame")
+
 logger = logging.getLogger(__name__)
 
 
@@ -32,9 +34,23 @@ class LinkHello(msgspec.Struct, array_like=True):
     """Guards against an address that now belongs to another process. None in an introduction."""
 
 
+_decode_hello = msgspec.msgpack.Decoder(LinkHello).decode
+
+
+class InvalidFrameError(Exception):
+    """Costs the sender its link. Any other exception from a frame is a defect of this process."""
+
+
+def decode_frame(decode: Callable[[bytes], Frame], payload: bytes) -> Frame:
+    try:
+        return decode(payload)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidFrameError(str(error)) from error
+
+
 class PeerObserver(Protocol):
     def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
-        """Raise msgspec.DecodeError if `payload` is invalid."""
+        """Raise InvalidFrameError if `payload` is invalid."""
 
     def handle_link_reset(self, process_id: ProcessId) -> None: ...
 
@@ -168,10 +184,10 @@ class _InboundLink:
     def receive_frame(self, payload: bytes) -> None:
         try:
             if self._sender is None:
-                self._receive_hello(msgspec.msgpack.decode(payload, type=LinkHello))
+                self._receive_hello(decode_frame(_decode_hello, payload))
             else:
                 self._network.observer.receive_frame(self._sender, payload)
-        except msgspec.DecodeError as error:
+        except InvalidFrameError as error:
             self._link.abort(f"invalid frame: {error}")
 
     def _receive_hello(self, hello: LinkHello) -> None:

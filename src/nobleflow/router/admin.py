@@ -1,5 +1,8 @@
 """The operator's routes. Whichever process answers asks the others, so the answer covers the router or the cluster."""
 
+import asyncio
+import time
+
 from aiohttp import web
 
 from nobleflow.api.authentication import authorize_admin
@@ -11,6 +14,7 @@ from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
     SEGMENT_ID_BYTES,
+    ProcessId,
     SegmentId,
     build_process_id,
     get_segment_members,
@@ -29,12 +33,16 @@ from nobleflow.router.peer_calls import (
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 
+STATUS_CACHE_SECONDS = 0.1
+
 
 class AdminApi:
     def __init__(self, context: ApiContext, caller: PeerCaller, process_count: int) -> None:
         self._context = context
         self._caller = caller
         self._local_ids = [build_process_id(context.process.router_id, index) for index in range(process_count)]
+        self._local_statuses: asyncio.Task[list[ProcessStatus | None]] | None = None
+        self._local_statuses_time = 0.0
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -48,26 +56,26 @@ class AdminApi:
         ]
 
     async def _check_health(self, request: web.Request) -> web.Response:
-        statuses = await self._collect_statuses(self._local_ids)
+        statuses = await self._get_local_statuses()
         # The processes of a draining router exit one by one, which must not trigger a restart.
         is_draining = any(status and DRAIN_CHECK in status.failed_checks for status in statuses)
         return _build_check_response([PROCESSES_CHECK] if None in statuses and not is_draining else [])
 
     async def _check_readiness(self, request: web.Request) -> web.Response:
-        statuses = await self._collect_statuses(self._local_ids)
+        statuses = await self._get_local_statuses()
         checks = {check for status in statuses for check in (status.failed_checks if status else [PROCESSES_CHECK])}
         return _build_check_response(sorted(checks))
 
     async def _export_metrics(self, request: web.Request) -> web.Response:
-        body = format_metrics(await self._collect_statuses(self._local_ids))
+        body = format_metrics(await self._get_local_statuses())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
 
     async def _get_cluster_status(self, request: web.Request) -> web.Response:
         authorize_admin(request)
-        alive_ids = [info.process_id for info in self._list_processes(only_alive=True)]
-        statuses = dict(zip(alive_ids, await self._collect_statuses(alive_ids), strict=True))
-        processes = [(info, statuses.get(info.process_id)) for info in self._list_processes(only_alive=False)]
-        return build_json_response(build_cluster_status(self._context.process.router_id, processes))
+        processes = self._list_processes(only_alive=False)
+        statuses = await self._collect_statuses([info.process_id for info in processes])
+        reports = list(zip(processes, statuses, strict=True))
+        return build_json_response(build_cluster_status(self._context.process.router_id, reports))
 
     async def _drain_router(self, request: web.Request) -> web.Response:
         authorize_admin(request)
@@ -115,15 +123,24 @@ class AdminApi:
             raise RequestError("unavailable", str(error)) from error
         return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
 
+    async def _get_local_statuses(self) -> list[ProcessStatus | None]:
+        """These routes need no credential, so a flood of requests must not multiply into calls to every process."""
+        now = time.monotonic()
+        if self._local_statuses is None or now - self._local_statuses_time > STATUS_CACHE_SECONDS:
+            self._local_statuses = asyncio.create_task(self._collect_statuses(self._local_ids))
+            self._local_statuses_time = now
+        return await asyncio.shield(self._local_statuses)
+
     def _list_processes(self, *, only_alive: bool) -> list[ProcessInfo]:
         peers = self._context.membership.list_peers()
         return [self._context.process, *(peer.info for peer in peers if peer.is_alive or not only_alive)]
 
-    async def _collect_statuses(self, process_ids: list[int]) -> list[ProcessStatus | None]:
-        answers = await self._caller.call_processes(process_ids, GetStatus())
-        return [answer if isinstance(answer, ProcessStatus) else None for answer in answers]
+    async def _collect_statuses(self, process_ids: list[ProcessId]) -> list[ProcessStatus | None]:
+        alive_ids = [*{info.process_id for info in self._list_processes(only_alive=True)}.intersection(process_ids)]
+        answers = dict(zip(alive_ids, await self._caller.call_processes(alive_ids, GetStatus()), strict=True))
+        return [answer if isinstance(answer, ProcessStatus) else None for answer in map(answers.get, process_ids)]
 
-    async def _collect_copies(self, segment_id: SegmentId) -> dict[int, SegmentCopy | None]:
+    async def _collect_copies(self, segment_id: SegmentId) -> dict[ProcessId, SegmentCopy | None]:
         member_ids = get_segment_members(segment_id)
         answers = await self._caller.call_processes(member_ids, InspectSegment(segment_id))
         return {

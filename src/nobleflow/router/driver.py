@@ -13,7 +13,7 @@ import msgspec
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
-from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
+from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
 from nobleflow.network.files import replace_file
 from nobleflow.network.link import LinkOptions
@@ -25,6 +25,8 @@ from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply,
 from nobleflow.router.security import Security
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
+POLLS_PER_FLUSH = 4
+MIN_POLL_INTERVAL_SECONDS = 0.002
 
 
 class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
@@ -59,6 +61,7 @@ class Driver:
         self._member_writer = ThreadPoolExecutor(max_workers=1)
         self._is_flush_scheduled = False
         self._last_flush_time = 0.0
+        self._next_poll_time: float | None = None
         self._utilization_sample = (time.monotonic(), time.thread_time())
         random = Random()
         self.membership = Membership(
@@ -100,6 +103,8 @@ class Driver:
             self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
+        if self._next_poll_time is None:
+            self._delay_poll()
         self.membership.check_timeouts()
 
     def request_flush(self) -> None:
@@ -121,7 +126,7 @@ class Driver:
         self._member_writer.submit(_write_members, self._members_file, members)
 
     def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
-        frame = decode_peer_frame(payload)
+        frame = decode_frame(decode_peer_frame, payload)
         if isinstance(frame, CoreBatch):
             self.core.receive_messages(sender, frame.messages)
         elif isinstance(frame, PeerCall | PeerReply):
@@ -132,6 +137,20 @@ class Driver:
     def handle_link_reset(self, process_id: ProcessId) -> None:
         self.membership.handle_link_reset(process_id)
         self.core.handle_link_reset(process_id)
+
+    def _delay_poll(self) -> None:
+        """Under load, sleep between iterations of the event loop, so that each poll returns many events.
+
+        That saves wake-ups and keeps the code in the CPU's cache. See journal/cpu-per-token.md.
+        """
+        interval_seconds = self.core.get_flush_interval() / POLLS_PER_FLUSH
+        if interval_seconds < MIN_POLL_INTERVAL_SECONDS:
+            self._next_poll_time = None
+            return
+        if self._next_poll_time is not None:
+            time.sleep(max(self._next_poll_time - time.monotonic(), 0))
+        self._next_poll_time = time.monotonic() + interval_seconds
+        self._loop.call_soon(self._delay_poll)
 
     def _flush_core(self) -> None:
         self._is_flush_scheduled = False

@@ -31,10 +31,11 @@ class Supervisor:
         self._run_process = run_process
         self._stop_timeout_seconds = stop_timeout_seconds
         self._children: dict[int, BaseProcess] = {}
+        self._restarted_indexes: set[int] = set()
         self._next_start_times = [0.0] * process_count
 
     def run(self) -> int:
-        """Return the exit code, after a stop signal or after a child found the configuration invalid."""
+        """Return the exit code after a stop signal, or after a configuration error at a child's first start."""
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
         try:
             while True:
@@ -43,8 +44,10 @@ class Supervisor:
                     return self._drain_children()
                 for process_index, exit_code in self._reap_children():
                     logger.error("router process exited", extra={"process_index": process_index, "code": exit_code})
-                    if exit_code == EXIT_CONFIG_ERROR:
+                    # After a restart the cause may be transient, and the other processes are serving.
+                    if exit_code == EXIT_CONFIG_ERROR and process_index not in self._restarted_indexes:
                         return EXIT_CONFIG_ERROR
+                    self._restarted_indexes.add(process_index)
         finally:
             for child in self._children.values():
                 child.kill()

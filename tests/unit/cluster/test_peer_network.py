@@ -10,7 +10,7 @@ from nobleflow.cluster import peer_network
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
-from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
+from nobleflow.cluster.peer_network import PEER_SERVICE, InvalidFrameError, PeerNetwork
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import ProcessId, build_process_id
@@ -45,7 +45,7 @@ class Process:
 
     def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
         if payload == b"invalid":
-            raise msgspec.DecodeError("invalid")
+            raise InvalidFrameError("invalid")
         self.frames.append((sender, payload))
 
     def handle_link_reset(self, process_id: ProcessId) -> None:

@@ -1,0 +1,28 @@
+import contextlib
+
+from hypothesis import given, settings, strategies
+
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.messages import Gossip, MemberRecord, MemberRecords
+from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
+from nobleflow.journal.interface import LogPosition
+from nobleflow.router.driver import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
+from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply, SegmentCopy
+
+HEARTBEAT = (1, 2, 3, 0.5, b"load")
+FRAMES = [
+    CoreBatch([]),
+    Gossip([HEARTBEAT]),
+    MemberRecords([MemberRecord(ProcessInfo(1, "router", 3, "zone", "host:1", "http://host", "ws://host"), HEARTBEAT)]),
+    PeerCall(1, InspectSegment(bytes(27))),
+    PeerReply(1, SegmentCopy("active", True, LogPosition(1, 2))),
+]
+
+
+@settings(derandomize=True, deadline=None, max_examples=1000)
+@given(strategies.sampled_from(FRAMES), strategies.integers(0, 80), strategies.binary(max_size=4))
+def test_damaged_frame_decodes_or_costs_only_its_link(frame: PeerFrame, offset: int, damage: bytes) -> None:
+    payload = encode_peer_frame(frame)
+    assert decode_frame(decode_peer_frame, payload) == frame
+    with contextlib.suppress(InvalidFrameError):
+        decode_frame(decode_peer_frame, payload[:offset] + damage + payload[offset + len(damage) :])
