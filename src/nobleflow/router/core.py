@@ -1,6 +1,7 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections.abc import Iterable, Sequence
+from math import inf
 from random import Random
 from typing import Protocol, cast
 
@@ -40,6 +41,7 @@ PeerMessage = JournalMessage | HomeMessage | LeaderMessage | SourceMessage | Edg
 
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
+_CHECKS_PER_FULL_ROUND = 4
 _STALL_SECONDS = 0.5
 
 
@@ -87,7 +89,7 @@ class RouterCore:
             self._handoffs,
             self.metrics,
             self._streams,
-            self._edge.deliver_run,
+            self._edge.readers,
             self._handle_reserve_result,
         )
         self._table = SegmentTable(context, self)
@@ -109,6 +111,7 @@ class RouterCore:
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
         self._batching_share = 0.0
+        self._stream_check_count = 0
         self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
 
     # Events from the host.
@@ -244,7 +247,10 @@ class RouterCore:
     # Internals.
 
     def _check_streams(self, read_at: float, now: float) -> None:
-        for stream in list(self._streams.values()):
+        # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
+        self._stream_check_count += 1
+        idle_since = now - _STREAM_CHECK_SECONDS if self._stream_check_count % _CHECKS_PER_FULL_ROUND else inf
+        for stream in [stream for stream in self._streams.values() if (stream.last_token_at or -inf) < idle_since]:
             stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
@@ -253,13 +259,15 @@ class RouterCore:
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
-            self._home.refresh_pools()
+            for pool in self._home.pools.values():
+                pool.rank_workers()
             if self._home.accepts_workers:
                 rebalance_workers(self._home, self._info, self._membership, self._random, now)
 
     def _publish_load(self) -> None:
         load = self.get_load()
         self._home.accepts_workers = load.is_serving
+        self._home.refresh_router_urls()
         self._membership.publish_load(load)
 
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Struct]) -> None:

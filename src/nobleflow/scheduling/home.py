@@ -78,8 +78,7 @@ class WorkerHome:
         worker = WorkerState(worker_id, hello, self._config, now)
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker, connection, now)
         pool.add_worker(worker)
-        router_urls = self._random.sample(self._router_urls, min(len(self._router_urls), _MAX_ADVERTISED_ROUTERS))
-        connection.send_frame(Welcome(worker_id, self._info.router_id, router_urls))
+        self._send_welcome(session)
         session.review_worker(now)
         # Workers that reconnect together must not be reviewed together ever after.
         session.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
@@ -126,6 +125,11 @@ class WorkerHome:
                 self.close_session(session, keeps_jobs=False)
             elif now >= session.next_move_at:
                 self.move_worker(session, self._random.choice(urls) if urls else None, now)
+
+    def _send_welcome(self, session: WorkerSession) -> None:
+        urls = session.known_router_urls = self._router_urls
+        sampled_urls = self._random.sample(urls, min(len(urls), _MAX_ADVERTISED_ROUTERS))
+        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls))
 
     def _check_hello(self, worker_id: str, hello: Hello) -> Rejected | None:
         if worker_id in self._revoked_worker_ids:
@@ -206,6 +210,8 @@ class WorkerHome:
                 session.expire_deadlines(read_at, now)
             if read_at > session.next_review_at:
                 session.review_worker(now)
+                if session.known_router_urls is not self._router_urls:
+                    self._send_welcome(session)
                 if detector.is_silent and read_at - detector.heard_at > _DISCONNECT_SILENCE_SECONDS:
                     silent_sessions.append(session)
         for session in silent_sessions:
@@ -220,13 +226,13 @@ class WorkerHome:
             session.worker.detector.postpone_deadlines(now + REATTACHMENT_TIMEOUT_SECONDS)
             session.restart_reviews(now)
 
-    def refresh_pools(self) -> None:
-        for pool in self.pools.values():
-            pool.rank_workers()
+    def refresh_router_urls(self) -> None:
         urls = (
             peer.info.worker_url for peer in self._membership.list_peers() if peer.is_alive and peer.load.is_serving
         )
-        self._router_urls = list(dict.fromkeys((self._info.worker_url, *urls)))
+        router_urls = sorted({self._info.worker_url, *urls})
+        if router_urls != self._router_urls:
+            self._router_urls = router_urls
 
     def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
         search_seconds = job.lease.get_search_seconds(now)

@@ -71,6 +71,7 @@ class WorkerSession:
         "_step_count",
         "connection",
         "is_closed",
+        "known_router_urls",
         "next_move_at",
         "next_review_at",
         "pool",
@@ -85,6 +86,7 @@ class WorkerSession:
         self.worker = worker
         self.connection = connection
         self.is_closed = False
+        self.known_router_urls: list[str] = []
         self._step_count = -1
         self._ping = Ping(0, 0.0, PING_INTERVAL_SECONDS)
         self._idle_interval_seconds = PING_INTERVAL_SECONDS

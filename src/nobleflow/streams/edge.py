@@ -8,7 +8,7 @@ from random import Random
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
-from nobleflow.protocol.streams import StreamSummary, TokenRun
+from nobleflow.protocol.streams import StreamSummary
 from nobleflow.relay.outbox import Outbox
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import EdgeMessage, LiveTokens, Query, QueryResult, ReaderUpdate, Refusal
@@ -53,15 +53,8 @@ class Edge:
         else:
             self._ask_members(query, now)
 
-    def deliver_run(self, reader_id: int, run: TokenRun) -> None:
-        reader = self.readers.get(reader_id)
-        if reader is not None:
-            reader.receive_run(run)
-
     def receive_message(self, source_id: ProcessId, message: EdgeMessage, now: float) -> None:
-        if isinstance(message, LiveTokens):
-            self.deliver_run(message.reader_id, message.run)
-        elif isinstance(message, QueryResult):
+        if isinstance(message, QueryResult):
             if query := self._queries.pop(message.request_id, None):
                 query.callback(message.summary, source_id)
         elif isinstance(message, Refusal):
@@ -71,7 +64,9 @@ class Edge:
             elif reader := self.readers.get(message.request_id):
                 reader.fail(error)
         elif reader := self.readers.get(message.reader_id):
-            if isinstance(message, ReaderUpdate):
+            if isinstance(message, LiveTokens):
+                reader.receive_run(message.run)
+            elif isinstance(message, ReaderUpdate):
                 reader.receive_update(source_id, message, now)
             elif reader.lease and reader.lease.source_id == source_id:
                 reader.search_source(now)

@@ -5,7 +5,7 @@ leadership, and a new leader builds its own from the committed state alone.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 from typing import Protocol
@@ -13,7 +13,7 @@ from typing import Protocol
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
-from nobleflow.protocol.streams import DoneReason, InterruptionReason, TokenRun
+from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.worker import JobRun
 from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.handoff import Handoff, HandoffContext, JobView
@@ -24,14 +24,15 @@ from nobleflow.streams.metrics import StreamMetrics, increment_count
 from nobleflow.streams.records import Accept, Assign, End, Record, Reject, Settled, Tokens
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.stop_strings import StopMatcher
-from nobleflow.streams.subscriptions import Subscriptions, build_update
+from nobleflow.streams.subscriptions import RunReceiver, Subscriptions, build_update
 from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
 
 logger = logging.getLogger(__name__)
 
 _RESEND_INTERVAL_SECONDS = 0.15
 _MAX_MEAN_TOKEN_BYTES = 128
-_TOKEN_BYTES_ALLOWANCE = 64 << 10
+_LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
+"""The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
 
 
 class RecordSink(Protocol):
@@ -52,19 +53,20 @@ class LeaderContext:
     handoffs: HandoffContext
     metrics: StreamMetrics
     streams: dict[str, "StreamLeader"]
-    deliver_local_run: Callable[[int, TokenRun], None]
+    local_readers: Mapping[int, RunReceiver]
     handle_reserve_result: Callable[[str, ReserveResult], None]
 
 
 class StreamLeader:
     __slots__ = (
-        "_byte_count",
+        "_byte_allowance",
         "_cancel_queries",
         "_context",
         "_epoch",
         "_is_active",
         "_is_ending",
         "_is_journaling",
+        "_live_readers",
         "_longest_stall_seconds",
         "_max_tokens",
         "_next_offset",
@@ -75,6 +77,7 @@ class StreamLeader:
         "_stream_index",
         "_subscriptions",
         "_unread_since",
+        "_writer_id",
         "handoff",
         "last_token_at",
         "receipt",
@@ -88,9 +91,12 @@ class StreamLeader:
         self.state = state
         self.receipt = state.opening.receipt
         self._stream_index = state.opening.stream_index
-        self._subscriptions = Subscriptions(context.outbox, context.deliver_local_run)
+        self._subscriptions = Subscriptions(context.outbox, context.local_readers)
+        self._live_readers: tuple[RunReceiver, ...] = ()
+        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
         self._cancel_queries: dict[int, ProcessId] = {}
-        self.handoff = Handoff(context.handoffs, self, state.assignments[-1].worker_id if state.epoch else None, now)
+        self._writer_id = state.assignments[-1].worker_id if state.epoch else None
+        self.handoff = Handoff(context.handoffs, self, self._writer_id, now)
         self._is_active = True
         self._started_at = self._unread_since = now
         self._requested_resend_at = -inf
@@ -100,7 +106,6 @@ class StreamLeader:
         self._max_tokens = state.info.max_tokens if state.info else 0
         self._epoch = state.epoch
         self._next_offset = state.token_count
-        self._byte_count = len(state.token_log)
         self._is_ending = state.end is not None
         self._is_journaling = False
         stop = state.opening.request.stop
@@ -127,6 +132,7 @@ class StreamLeader:
             self._context.metrics.pending_settlement_count -= 1
         self.handoff.release_jobs()
         self._subscriptions.release_readers()
+        del self.handoff  # Without this cycle, the prompt and tokens are freed at once.
 
     def handle_committed_record(self, record: Record) -> None:
         state, metrics = self.state, self._context.metrics
@@ -252,6 +258,7 @@ class StreamLeader:
 
     def _update_journaling(self, now: float) -> None:
         """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""
+        self._live_readers = self._subscriptions.list_live_readers()
         has_audience = self.state.opening.request.is_background or not self._subscriptions.is_empty
         is_journaling = has_audience and self._max_tokens > 0 and not self._is_ending
         if is_journaling == self._is_journaling:
@@ -267,8 +274,7 @@ class StreamLeader:
 
     def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
         """Propose the tokens that continue the stream. This is the fence against replaced workers."""
-        primary = self.handoff.primary
-        if not self._is_journaling or run.epoch != self._epoch or primary is None or worker_id != primary.worker_id:
+        if not self._is_journaling or run.epoch != self._epoch or worker_id != self._writer_id:
             return
         token_ids, texts, offset = run.token_ids, run.texts, self._next_offset
         if run.offset != offset:
@@ -277,26 +283,18 @@ class StreamLeader:
             token_ids, texts = token_ids[offset - run.offset :], texts[offset - run.offset :]
         if token_ids:
             line = encode_line(offset, token_ids, texts)
-            end_offset = offset + len(token_ids)
-            byte_count = self._byte_count + len(line)
-            if (
-                end_offset > self._max_tokens
-                or byte_count > _TOKEN_BYTES_ALLOWANCE + _MAX_MEAN_TOKEN_BYTES * end_offset
-                or primary.condition == "invalid"
-            ):
+            token_count = len(token_ids)
+            is_oversized = len(line) > _MAX_MEAN_TOKEN_BYTES * token_count and not self._spend_byte_allowance(line)
+            if is_oversized or offset + token_count > self._max_tokens:
+                self._writer_id = None
                 self.handoff.reject_primary(now)
                 return
             stop_matcher = self._stop_matcher
             if stop_matcher:
                 token_count = stop_matcher.consume_texts(texts)
-                line, end_offset = (
-                    encode_line(offset, token_ids[:token_count], texts[:token_count]),
-                    offset + token_count,
-                )
-            self._segment.append_record(
-                Tokens(self._stream_index, run.epoch, offset, end_offset - offset, line), len(line)
-            )
-            self._next_offset, self._byte_count = end_offset, byte_count
+                line = encode_line(offset, token_ids[:token_count], texts[:token_count])
+            self._segment.append_record(Tokens(self._stream_index, run.epoch, offset, token_count, line), len(line))
+            self._next_offset = offset + token_count
             if self.last_token_at is None:
                 self._context.metrics.first_token.record_value(now - self._started_at)
             elif now - self.last_token_at > self._longest_stall_seconds:
@@ -304,14 +302,20 @@ class StreamLeader:
             self.last_token_at = now
             if stop_matcher and stop_matcher.has_match:
                 self._end_stream("stop")
-            elif end_offset == self._max_tokens:
+            elif self._next_offset == self._max_tokens:
                 self._end_stream(run.finish_reason or "length")
         if run.finish_reason:
             self._end_stream(run.finish_reason)
 
     def handle_committed_tokens(self, record: Tokens) -> None:
         self._context.metrics.delivered_token_count += record.token_count
-        self._subscriptions.publish_run(decode_line(record.line))
+        run = decode_line(record.line)
+        for reader in self._live_readers:
+            reader.receive_run(run)
+
+    def _spend_byte_allowance(self, line: bytes) -> bool:
+        self._byte_allowance -= len(line)
+        return self._byte_allowance >= 0
 
     # Workers: the stream's side of HandoffSubject.
 
@@ -341,6 +345,8 @@ class StreamLeader:
 
     def propose_assignment(self, standby: JobView, cause: str) -> None:
         self._epoch += 1
+        self._writer_id = standby.worker_id
+        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
         unix_time = self._context.clock.time()
         self._segment.append_record(
             Assign(self._stream_index, self._epoch, standby.worker_id, standby.prompt_token_count, cause, unix_time)

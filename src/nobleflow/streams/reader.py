@@ -94,7 +94,7 @@ class Reader:
     # The source's messages.
 
     def receive_run(self, run: TokenRun) -> None:
-        if self._is_paused or not self.is_started:
+        if self._is_paused or self.is_closed or not self.is_started:
             return
         if run.offset != self._next_offset:
             repeated_count = self._next_offset - run.offset
@@ -119,7 +119,7 @@ class Reader:
             self.is_started = True
             self.sink.start(update.info)
         previous_offset = self._next_offset
-        if update.run and not self.is_closed:
+        if update.run:
             self.receive_run(update.run)
         if self.is_closed:
             return

@@ -1,8 +1,9 @@
 """The source's side of reading: answers to `Subscribe`, and the readers attached to a stream that is led here."""
 
-from collections.abc import Callable
+from collections.abc import Mapping
 from dataclasses import dataclass
 from math import inf
+from typing import Protocol
 
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
@@ -27,19 +28,33 @@ def build_update(
     return ReaderUpdate(request.reader_id, info if request.needs_info else None, run, token_count, end)
 
 
+class RunReceiver(Protocol):
+    def receive_run(self, run: TokenRun) -> None: ...
+
+
+@dataclass(slots=True)
+class _RemoteReader:
+    outbox: Outbox
+    edge_id: ProcessId
+    reader_id: int
+
+    def receive_run(self, run: TokenRun) -> None:
+        self.outbox.send(self.edge_id, LiveTokens(self.reader_id, run))
+
+
 @dataclass(slots=True)
 class _Subscription:
     edge_id: ProcessId
     expires_at: float
-    is_live: bool
+    live_reader: RunReceiver | None
 
 
 class Subscriptions:
-    __slots__ = ("_deliver_local_run", "_outbox", "_subscriptions")
+    __slots__ = ("_local_readers", "_outbox", "_subscriptions")
 
-    def __init__(self, outbox: Outbox, deliver_local_run: Callable[[int, TokenRun], None]) -> None:
+    def __init__(self, outbox: Outbox, local_readers: Mapping[int, RunReceiver]) -> None:
         self._outbox = outbox
-        self._deliver_local_run = deliver_local_run
+        self._local_readers = local_readers
         self._subscriptions: dict[int, _Subscription] = {}
 
     @property
@@ -48,8 +63,11 @@ class Subscriptions:
 
     def renew(self, edge_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
         """Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
-        expires_at = inf if edge_id == self._outbox.local_id else now + _READER_LEASE_SECONDS
-        self._subscriptions[reader_id] = _Subscription(edge_id, expires_at, is_live)
+        if edge_id == self._outbox.local_id:
+            expires_at, reader = inf, self._local_readers.get(reader_id)
+        else:
+            expires_at, reader = now + _READER_LEASE_SECONDS, _RemoteReader(self._outbox, edge_id, reader_id)
+        self._subscriptions[reader_id] = _Subscription(edge_id, expires_at, reader if is_live else None)
 
     def remove(self, reader_id: int) -> None:
         self._subscriptions.pop(reader_id, None)
@@ -58,14 +76,8 @@ class Subscriptions:
         for reader_id in [id_ for id_, entry in self._subscriptions.items() if entry.expires_at < read_at]:
             del self._subscriptions[reader_id]
 
-    def publish_run(self, run: TokenRun) -> None:
-        for reader_id, subscription in self._subscriptions.items():
-            if not subscription.is_live:
-                continue
-            if subscription.expires_at == inf:
-                self._deliver_local_run(reader_id, run)
-            else:
-                self._outbox.send(subscription.edge_id, LiveTokens(reader_id, run))
+    def list_live_readers(self) -> tuple[RunReceiver, ...]:
+        return tuple(entry.live_reader for entry in self._subscriptions.values() if entry.live_reader)
 
     def publish_update(self, info: StreamInfo | None, token_count: int, end: StreamEnd | None) -> None:
         for reader_id, subscription in self._subscriptions.items():
