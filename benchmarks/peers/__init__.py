@@ -1,0 +1,1 @@
+"""Comparisons with NVIDIA Dynamo, sglang-router and nginx. See docs/comparison.md."""
