@@ -56,5 +56,6 @@ charged 80, paid 55 to worker-0
 the token ids spell exactly the delivered text
 ```
 
-The stall includes the prefill of the whole context on a CPU, with a load average of 32 on 32 cores. The last character
-is U+FFFD because `max_tokens` fell inside it.
+The stall includes the prefill of the whole context on a CPU, with a load average of 32 on 32 cores. A second run, at
+a load average of 18, gave the same text and a stall of 1.42 s. The last character is U+FFFD because `max_tokens` fell
+inside it.

@@ -31,6 +31,8 @@ before any `Hello` was sent, the attempts are cancelled, so a short Wi-Fi outage
 2.9 to 4.1 s, all to that same router once it had restarted; 78% of its streams kept their worker. The first guess was the
 backoff. The cause was that those workers had connected just after the router started, when it advertised only itself,
 and a worker learned URLs only once. A repeated `Welcome` now updates the list, and the worker keeps a few former URLs.
+With both changes (and other router fixes made meanwhile), the same run reconnected the 26 workers of that router in a
+median of 0.31 s and at most 1.5 s, and every stream kept its worker. Neither change was measured alone.
 
 ## Coalescing without a timer
 
