@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import os
 import random
 import signal
 import sys
@@ -90,9 +91,12 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
         "fault": fault,
         "outage_seconds": outages,
         "rejoin_seconds": rejoin_durations,
-        "failovers": failover_count,
+        "failover_count": failover_count,
+        "reservation_count": len(load.reservation_times),
+        "load_average": round(os.getloadavg()[0]),
+        "violations": violations[:5],
     }
-    print(json.dumps(result | {"reservations": len(load.reservation_times), "violations": violations[:5]}), flush=True)
+    print(json.dumps(result), flush=True)
     return not violations
 
 

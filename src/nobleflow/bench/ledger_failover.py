@@ -50,7 +50,7 @@ class LedgerLoad:
     One more client per node never leaves that node, so an acknowledgement by a deposed primary is noticed too.
     """
 
-    def __init__(self, cluster: LocalCluster, operations_per_second: int, client_count: int = 4) -> None:
+    def __init__(self, cluster: LocalCluster, operations_per_second: int, client_count: int = 8) -> None:
         self.reservation_times: list[float] = []
         """When reservations were acknowledged, in `time.monotonic()`."""
         self._cluster = cluster

@@ -19,7 +19,7 @@ from nobleflow.ledger.node.recovery import (
 )
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 
-_POLL_INTERVAL_SECONDS = 0.05
+_POLL_INTERVAL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 

@@ -48,6 +48,7 @@ class Launcher:
         # For pg_isready, to which Patroni passes no credentials.
         tls = TlsFiles(config.tls_directory)
         self._environment |= {"PGSSLCERT": tls.certificate, "PGSSLKEY": tls.key}
+        self._environment["GOMAXPROCS"] = "1"  # With more threads, a nearly idle etcd mostly spins in Go's scheduler.
         if "PYTHONPATH" in os.environ:
             self._environment["PYTHONPATH"] = os.environ["PYTHONPATH"]
 
