@@ -28,6 +28,9 @@ from nobleflow.protocol.ledger import (
 
 BATCH_INTERVAL_SECONDS = 0.02
 """The least time between the starts of two batches. An idle service commits at once."""
+SMALL_BATCH_SIZES = range(4, 64)
+SMALL_BATCH_DELAY_SECONDS = 0.03
+"""Fixed costs dominate a small batch, so it waits for more operations. A lone sequential caller never does."""
 MAX_BATCH_BYTES = 256 * 1024
 """A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
 OPEN_RETRY_SECONDS = 0.05
@@ -138,6 +141,8 @@ class LedgerService:
                 if not self._requests:
                     self._has_work.clear()
                 await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
+                if sum(len(request.items) for request in self._requests) in SMALL_BATCH_SIZES:
+                    await asyncio.sleep(SMALL_BATCH_DELAY_SECONDS)
         finally:
             self._is_active = False
             if retention_task:

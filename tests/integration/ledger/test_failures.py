@@ -279,6 +279,6 @@ async def test_backup_in_progress_does_not_block_a_new_partition(postgres_databa
         await client.create_wallets(["alice"], 100)
         await client.execute(build_reserve(age_seconds=7200))
         backup = await asyncpg.connect(postgres_database.dsn)
-        await backup.execute("BEGIN; LOCK TABLE receipts, wallets, partitions IN ACCESS SHARE MODE")
+        await backup.execute("BEGIN; SELECT FROM receipts, wallets, partitions, totals WHERE receipt > ''")
         assert (await client.execute(build_reserve())).status == "reserved"
         await backup.close()
