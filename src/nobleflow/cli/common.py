@@ -38,24 +38,25 @@ class CommandError(Exception):
         self.exit_code = exit_code
 
 
-def _declare_option(name: str, help_text: str) -> Any:
-    return typer.Option(f"--{name}", envvar=f"NOBLEFLOW_{name.upper().replace('-', '_')}", help=help_text)
+def declare_option(name: str, help_text: str, **limits: Any) -> Any:
+    """Return the option `--name`, which is also a NOBLEFLOW_* variable."""
+    return typer.Option(f"--{name}", envvar=f"NOBLEFLOW_{name.upper().replace('-', '_')}", help=help_text, **limits)
 
 
 DataDirOption = Annotated[
-    Path, _declare_option("data-dir", "A directory of `nobleflow dev`; its cluster.json supplies missing options.")
+    Path, declare_option("data-dir", "A directory of `nobleflow dev`; its cluster.json supplies missing options.")
 ]
-SecretsFileOption = Annotated[Path | None, _declare_option("secrets-file", "The cluster's secrets file.")]
+SecretsFileOption = Annotated[Path | None, declare_option("secrets-file", "The cluster's secrets file.")]
 LedgerAddressesOption = Annotated[
-    str | None, _declare_option("ledger-addresses", "host:port of each ledger service, separated by commas.")
+    str | None, declare_option("ledger-addresses", "host:port of each ledger service, separated by commas.")
 ]
-RouterUrlOption = Annotated[str | None, _declare_option("router-url", "URLs of routers, separated by commas.")]
-AdminTokenOption = Annotated[str | None, _declare_option("admin-token", "Default: the one in the secrets file.")]
-ApiKeyOption = Annotated[str | None, _declare_option("api-key", "An API key from `nobleflow key create`.")]
-TlsCertFileOption = Annotated[Path | None, _declare_option("tls-cert-file", "This node's PEM certificate chain.")]
-TlsKeyFileOption = Annotated[Path | None, _declare_option("tls-key-file", "The PEM private key of the certificate.")]
-TlsCaFileOption = Annotated[Path | None, _declare_option("tls-ca-file", "PEM authorities that sign the nodes.")]
-AllowPlaintextOption = Annotated[bool, _declare_option("allow-plaintext", "Allow links without TLS outside loopback.")]
+RouterUrlOption = Annotated[str | None, declare_option("router-url", "URLs of routers, separated by commas.")]
+AdminTokenOption = Annotated[str | None, declare_option("admin-token", "Default: the one in the secrets file.")]
+ApiKeyOption = Annotated[str | None, declare_option("api-key", "An API key from `nobleflow key create`.")]
+TlsCertFileOption = Annotated[Path | None, declare_option("tls-cert-file", "This node's PEM certificate chain.")]
+TlsKeyFileOption = Annotated[Path | None, declare_option("tls-key-file", "The PEM private key of the certificate.")]
+TlsCaFileOption = Annotated[Path | None, declare_option("tls-ca-file", "PEM authorities that sign the nodes.")]
+AllowPlaintextOption = Annotated[bool, declare_option("allow-plaintext", "Allow links without TLS outside loopback.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON with stable field names.")]
 ForceOption = Annotated[bool, typer.Option("--force", help="Do not ask for confirmation.")]
 
