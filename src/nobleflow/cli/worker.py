@@ -9,7 +9,7 @@ from contextlib import aclosing
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Annotated, Any
+from typing import Annotated
 from urllib.parse import urlsplit
 
 import msgspec
@@ -19,6 +19,7 @@ from nobleflow.cli.common import (
     AllowPlaintextOption,
     CommandError,
     JsonOption,
+    declare_option,
     escape_control_characters,
     print_json,
     split_list,
@@ -42,42 +43,38 @@ _ServeJobs = Callable[[Generator], Awaitable[None]]
 app = typer.Typer()
 
 
-def _declare_option(name: str, help_text: str, **limits: Any) -> Any:
-    return typer.Option(f"--{name}", envvar=f"NOBLEFLOW_{name.upper().replace('-', '_')}", help=help_text, **limits)
-
-
-_LLAMA_SERVER_OPTION = _declare_option("llama-server", "URL of a llama.cpp server, instead of the simulated model.")
-_MODEL_OPTION = _declare_option("model", "The name of that server's model at the routers.")
-_MODEL_FILE_OPTION = _declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
+_LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of a llama.cpp server, instead of the simulated model.")
+_MODEL_OPTION = declare_option("model", "The name of that server's model at the routers.")
+_MODEL_FILE_OPTION = declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
 
 
 @app.command("worker")
 def run_worker(
     router: Annotated[
-        list[str], _declare_option("router", "ws:// or wss:// URL of a router's worker port. Repeatable.")
+        list[str], declare_option("router", "ws:// or wss:// URL of a router's worker port. Repeatable.")
     ],
     credential_file: Annotated[
         Path | None,
-        _declare_option("credential-file", f"Holds the volunteer's credential. Default: ${CREDENTIAL_VARIABLE}."),
+        declare_option("credential-file", f"Holds the volunteer's credential. Default: ${CREDENTIAL_VARIABLE}."),
     ] = None,
-    slots: Annotated[int, _declare_option("slots", "Simulated answers at a time.", min=1, max=MAX_SLOTS)] = 4,
+    slots: Annotated[int, declare_option("slots", "Simulated answers at a time.", min=1, max=MAX_SLOTS)] = 4,
     prefill_tokens_per_second: Annotated[
-        float, _declare_option("prefill-tokens-per-second", "Simulated prefill speed.", min=0.01, max=1e9)
+        float, declare_option("prefill-tokens-per-second", "Simulated prefill speed.", min=0.01, max=1e9)
     ] = 4000.0,
     decode_tokens_per_second: Annotated[
-        float, _declare_option("decode-tokens-per-second", "Simulated speed of one answer.", min=0.01, max=1e9)
+        float, declare_option("decode-tokens-per-second", "Simulated speed of one answer.", min=0.01, max=1e9)
     ] = 45.0,
     prefill_chunk_tokens: Annotated[
-        int, _declare_option("prefill-chunk-tokens", "Most prefill tokens in one step.", min=1, max=1 << 20)
+        int, declare_option("prefill-chunk-tokens", "Most prefill tokens in one step.", min=1, max=1 << 20)
     ] = 512,
     notice_seconds: Annotated[
-        float, _declare_option("notice-seconds", "Longest wait for answers to move after Ctrl-C.", min=0)
+        float, declare_option("notice-seconds", "Longest wait for answers to move after Ctrl-C.", min=0)
     ] = 10.0,
     no_discovery: Annotated[
-        bool, _declare_option("no-discovery", "Dial only --router, as behind a load balancer.")
+        bool, declare_option("no-discovery", "Dial only --router, as behind a load balancer.")
     ] = False,
     ca_file: Annotated[
-        Path | None, _declare_option("ca-file", "PEM authorities for wss. Default: the system's.")
+        Path | None, declare_option("ca-file", "PEM authorities for wss. Default: the system's.")
     ] = None,
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
