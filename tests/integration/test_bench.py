@@ -16,6 +16,9 @@ from nobleflow.bench.history import (
     read_global_records,
     read_stream_records,
 )
+from nobleflow.bench.topology import PEER_PORT_OFFSET
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.protocol.credentials import generate_secrets
 
 WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
 
@@ -69,12 +72,18 @@ async def test_promises_hold_under_mixed_faults(tmp_path):
     assert any(job.stopped_at and job.finished_at and job.finished_at > job.stopped_at for job in jobs)
 
 
-async def test_hosts_share_one_schedule_and_run_their_own_nodes(start_cluster, allocate_port, tmp_path):
-    cluster = await start_cluster()
+async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, tmp_path):
+    write_secrets(tmp_path / "secrets.json", generate_secrets())
+    description = await run_command(
+        "bench-describe",
+        router_hosts="127.0.0.2,127.0.0.3,127.0.0.4",
+        ledger_hosts="127.0.0.5",
+        secrets_file=tmp_path / "secrets.json",
+        data_dir=tmp_path / "data",
+        base_port=allocate_port(PEER_PORT_OFFSET + 1),
+    )
     cluster_file = tmp_path / "cluster.json"
-    cluster_file.write_bytes(cluster.cluster_file.read_bytes())
-    nodes = [*cluster.routers, *cluster.ledger_nodes]
-    await cluster.kill(nodes)
+    cluster_file.write_text(description.stdout)
     options = {
         "cluster_file": cluster_file,
         "duration": 10,
@@ -89,11 +98,11 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(start_cluster, a
                 "bench-host",
                 WORKLOAD_FILE,
                 host_index=index,
-                run_node=node.node_id,
+                run_node=node_id,
                 history=tmp_path / f"host-{index}",
                 **options,
             )
-            for index, node in enumerate(nodes)
+            for index, node_id in enumerate(["router-0", "router-1", "router-2", "ledger-0"])
         )
     )
 

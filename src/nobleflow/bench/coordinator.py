@@ -21,7 +21,7 @@ from aiohttp.typedefs import Handler
 from msgspec import Struct
 
 from nobleflow.bench.history import LoadSample
-from nobleflow.bench.settings import BenchError
+from nobleflow.bench.settings import BenchError, get_first_error
 from nobleflow.network.addresses import format_address
 from nobleflow.protocol.credentials import Secrets
 
@@ -114,6 +114,8 @@ class Coordinator:
             raise web.HTTPBadRequest(text=str(error)) from error
 
     async def _get_time(self, _: web.Request) -> web.Response:
+        if self._failure is not None:
+            raise web.HTTPConflict(text=self._failure)
         return web.Response(text=repr(time.monotonic()))
 
     async def _register_host(self, request: web.Request) -> web.Response:
@@ -189,6 +191,7 @@ class CoordinatorClient:
 
     async def __aexit__(self, _: object, error: BaseException | None, __: object) -> None:
         if error is not None:
+            error = get_first_error(error)
             await self._send_once("/failure", f"{self._participant} failed: {str(error) or repr(error)}".encode())
         await self._session.close()
 
@@ -203,6 +206,10 @@ class CoordinatorClient:
             samples.append((round_trip_seconds, coordinator_time - sent_at - round_trip_seconds / 2))
         self.link = self.link._replace(clock_offset_seconds=min(samples)[1])
         return id_prefix
+
+    async def raise_if_failed(self) -> None:
+        """Raise BenchError if any participant has failed."""
+        await self._send("GET", "/time")
 
     async def wait_for_start(self) -> float:
         """Wait until everyone is ready, and return this host's monotonic time of time 0."""

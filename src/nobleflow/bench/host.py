@@ -29,11 +29,11 @@ from nobleflow.bench.node_faults import NodeController, NodeFaultInjector, build
 from nobleflow.bench.progress import print_progress, print_status
 from nobleflow.bench.schedule import Schedule, build_schedule, build_wallet_id, get_position_index
 from nobleflow.bench.server_monitor import MonitoredNode, ServerMonitor
-from nobleflow.bench.settings import BenchError, RunSettings
+from nobleflow.bench.settings import BenchError, RunSettings, get_first_error
 from nobleflow.network.addresses import format_address
 
-WORKERS_PER_PROCESS = 500
-"""About 40,000 tokens/s with the evening peak's fleet."""
+WORKERS_PER_PROCESS = 400
+"""About 32,000 tokens/s with the evening peak's fleet."""
 SAMPLED_STREAM_COUNT = 1500
 MIN_SAMPLE_PERIOD = 8
 READY_TIMEOUT_SECONDS = 180.0
@@ -78,10 +78,7 @@ async def run_host(
         try:
             await host.run(digest, NodeFaultInjector(controller, [monitored.node for monitored in nodes]))
         except ExceptionGroup as group:
-            error: Exception = group
-            while isinstance(error, ExceptionGroup):
-                error = error.exceptions[0]
-            raise error from None
+            raise get_first_error(group) from None
 
 
 class _Host:
@@ -187,6 +184,7 @@ class _Host:
         while any(process.exitcode != 0 for process in self._processes):
             for process in self._processes:
                 if process.exitcode:
+                    await self._client.raise_if_failed()
                     raise BenchError(f"process {process.name} exited with code {process.exitcode}")
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
@@ -198,6 +196,7 @@ class _Host:
                     for node, _, _ in self._nodes:
                         if not node.is_running:
                             raise BenchError(f"{node.node_id} exited; {node.log_file} ends:\n{node.read_log_tail()}")
+                    await self._client.raise_if_failed()
                     if time.monotonic() > deadline:
                         raise BenchError(f"{router.id} is not ready after {READY_TIMEOUT_SECONDS:g} s: {reason}")
                     await asyncio.sleep(5 * _POLL_INTERVAL_SECONDS)

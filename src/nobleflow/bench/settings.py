@@ -20,6 +20,11 @@ class BenchError(Exception):
     """The run could not be completed."""
 
 
+def get_first_error(error: BaseException) -> BaseException:
+    """Return the error that ended a task group; the others follow from it."""
+    return get_first_error(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
 class NodeEntry(Struct, kw_only=True):
     id: str
     command: list[str] = []

@@ -1,4 +1,4 @@
-"""`nobleflow bench`, `bench-host` and `bench-pool`. Imports of numpy and matplotlib are deferred for `--help`."""
+"""`nobleflow bench` and its companions. Imports of numpy and matplotlib are deferred for `--help`."""
 
 import contextlib
 import math
@@ -14,8 +14,9 @@ import typer
 
 from nobleflow.bench.cluster import ClusterConfig, ClusterError, LedgerKind
 from nobleflow.bench.settings import BenchError, RunSettings, read_cluster_description
+from nobleflow.bench.topology import describe_cluster
 from nobleflow.bench.workload import Workload, WorkloadError, override_workload, read_workload
-from nobleflow.cli.common import CommandError, ExitCode, JsonOption, print_table
+from nobleflow.cli.common import CommandError, ExitCode, JsonOption, print_json, print_table, split_list
 from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
@@ -33,8 +34,11 @@ HistoryOption = Annotated[Path | None, typer.Option(help="Keep the history, logs
 SeedOption = Annotated[int | None, typer.Option(help="Replaces the workload's seed.")]
 DurationOption = Annotated[float | None, typer.Option(help="Replaces duration_s. Later faults are left out.")]
 WarmupOption = Annotated[float | None, typer.Option(help="Replaces warmup_s.")]
+RouterOptionsOption = Annotated[
+    list[str] | None, typer.Option(metavar="KEY=VALUE", help="Replaces a router default. Repeatable.")
+]
 LoadProcessesOption = Annotated[
-    int | None, typer.Option(min=1, max=256, help="Load processes on this host. Default: one for each 500 workers.")
+    int | None, typer.Option(min=1, max=256, help="Load processes on this host. Default: one for each 400 workers.")
 ]
 
 
@@ -61,9 +65,7 @@ def run_bench(
     duration: DurationOption = None,
     warmup: WarmupOption = None,
     load_processes: LoadProcessesOption = None,
-    router_option: Annotated[
-        list[str] | None, typer.Option(metavar="KEY=VALUE", help="Replaces a router default. Repeatable.")
-    ] = None,
+    router_option: RouterOptionsOption = None,
 ) -> None:
     """Run a workload and its faults on a new local cluster, check the history and report the figures."""
     from nobleflow.bench.host import HostOptions
@@ -147,7 +149,38 @@ def run_bench_host(
         )
         run_event_loop(run_as_host(settings, options, run_node or [], run.log_directory))
         if host_index == 0:
-            _report_run(run, routers=len(cluster.routers), hosts=host_count, load_hosts=load_host_count)
+            _report_run(
+                run,
+                routers=len(cluster.routers),
+                ledger_nodes=len(cluster.ledger),
+                hosts=host_count,
+                load_hosts=load_host_count,
+                router_command=" ".join(cluster.routers[0].command),
+            )
+
+
+@app.command("bench-describe")
+def print_cluster_description(
+    router_hosts: Annotated[str, typer.Option(help="One host for each router, separated by commas.")],
+    ledger_hosts: Annotated[str, typer.Option(help="One host for SQLite, or three for PostgreSQL.")],
+    secrets_file: Annotated[Path, typer.Option(help="The path of the cluster's secrets file on every host.")],
+    data_dir: Annotated[Path, typer.Option(help="Each node stores its data in a subdirectory of this one.")],
+    processes_per_router: Annotated[int, typer.Option(min=1, help="Processes of each router.")] = 1,
+    router_cpus: Annotated[str | None, typer.Option(help="Pins each router to these CPUs, such as 0-3.")] = None,
+    base_port: Annotated[int, typer.Option(min=1, max=65000, help="The first port on each host.")] = 8400,
+    router_option: RouterOptionsOption = None,
+) -> None:
+    """Print a cluster file for bench-host. Its nodes use no TLS, so the network must be trusted."""
+    cluster = describe_cluster(
+        router_hosts=split_list(router_hosts),
+        ledger_hosts=split_list(ledger_hosts),
+        secrets_file=secrets_file,
+        data_directory=data_dir.resolve(),
+        base_port=base_port,
+        router_options={"processes": processes_per_router, **dict(map(_parse_router_option, router_option or ()))},
+        router_cpus=router_cpus,
+    )
+    print_json(cluster)
 
 
 @app.command("bench-pool")

@@ -54,7 +54,11 @@ def run_load_process(plan: ProcessPlan) -> None:
     configure_server_process()
     # A collection walks every prompt and takes long enough to distort stalls. Finished streams leave no cycles.
     gc.disable()
-    run_event_loop(_run_plan(plan))
+    try:
+        run_event_loop(_run_plan(plan))
+    except* BenchError:
+        # The coordinator has the message, and the host prints it.
+        os._exit(1)
 
 
 async def _run_plan(plan: ProcessPlan) -> None:
