@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Protocol, cast
 
 from nobleflow.network.addresses import parse_address
+from nobleflow.network.dialing import connect_socket
 from nobleflow.network.listener import LINK_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.protocol.credentials import Secrets
 
@@ -209,7 +210,10 @@ async def connect_link(address: str, options: LinkOptions, create_handler: Handl
     timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else CONNECT_TIMEOUT_SECONDS
     async with asyncio.timeout(timeout_seconds):
         _, link = await loop.create_connection(
-            lambda: Link(options, create_handler, is_server=False), host, port, ssl=options.tls_context
+            lambda: Link(options, create_handler, is_server=False),
+            sock=await connect_socket(host, port),
+            ssl=options.tls_context,
+            server_hostname=host if options.tls_context else None,
         )
     try:
         await link.wait_until_open()

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 from picows import WSCloseCode, WSError, WSFrame, WSHandshakeError, WSListener, WSMsgType, WSTransport, ws_connect
 
+from nobleflow.network.dialing import connect_socket
 from nobleflow.protocol.worker import MAX_ROUTER_FRAME_BYTES, WORKER_PATH
 from nobleflow.worker.interface import ConnectionListener
 
@@ -79,6 +80,7 @@ class WebSocketConnection(WSListener):
                 lambda: self,
                 url if parts.path.strip("/") else parts._replace(path=WORKER_PATH).geturl(),
                 ssl_context=ssl_context,
+                socket_factory=lambda parsed_url: connect_socket(parsed_url.host, parsed_url.port),
                 extra_headers={"Authorization": f"Bearer {credential}"},
                 max_frame_size=MAX_ROUTER_FRAME_BYTES,
                 read_buffer_init_size=4096,
