@@ -141,6 +141,7 @@ class RouterCore:
 
     def flush(self) -> None:
         """One tick: a single batch of records per segment, a single disk write and a single frame per peer."""
+        self._edge.request_backlogs()
         self._deliver_local_messages()
         self._table.propose_entries()
         self.journal.flush()

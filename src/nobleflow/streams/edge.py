@@ -1,5 +1,6 @@
 """The readers and queries of the clients that are connected to this process."""
 
+import heapq
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
@@ -17,6 +18,7 @@ from nobleflow.streams.reader import KEEPALIVE_CHECK_SECONDS, SEARCH_TIMEOUT_SEC
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
 _QUERY_RETRY_SECONDS = 0.15
+_BACKLOG_PARTS_PER_FLUSH = 4
 
 
 @dataclass(slots=True)
@@ -32,7 +34,7 @@ class Edge:
         self._clock = clock
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
-        self._context = ReaderContext(clock, outbox, self.readers, {})
+        self._context = ReaderContext(clock, outbox, self.readers, {}, {})
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another reader.
         self._request_ids = count(random.getrandbits(62))
@@ -70,6 +72,17 @@ class Edge:
                 reader.receive_update(source_id, message, now)
             elif reader.lease and reader.lease.source_id == source_id:
                 reader.search_source(now)
+
+    def request_backlogs(self) -> None:
+        """Call it once per flush, so that long backlogs cannot occupy the event loop. See journal/side-paths.md.
+
+        The shortest go first: a reconnected reader is not delayed, and the source's cache holds the streams in use.
+        """
+        if backlogs := self._context.backlog_token_counts:
+            for reader in heapq.nsmallest(_BACKLOG_PARTS_PER_FLUSH, backlogs, key=backlogs.__getitem__):
+                del backlogs[reader]
+                reader.subscribe(self._clock.monotonic())
+            self._outbox.request_flush()
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for reader in list(self._context.leased_readers):

@@ -26,6 +26,8 @@ class ReaderContext:
     readers: dict[int, "Reader"]
     leased_readers: dict["Reader", None]
     """The readers whose source is remote or unknown."""
+    backlog_token_counts: dict["Reader", int]
+    """The readers that wait for the edge to request the next part of their backlog."""
 
 
 class Reader:
@@ -129,7 +131,12 @@ class Reader:
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
         elif update.run and self._next_offset == previous_offset:
             return
-        elif not self._is_paused and (self._next_offset < update.token_count or update.end):
+        elif self._is_paused or self in self._context.backlog_token_counts:
+            return
+        elif update.run and self._next_offset < update.token_count:
+            self._context.backlog_token_counts[self] = update.token_count - self._next_offset
+            self._context.outbox.request_flush()
+        elif self._next_offset < update.token_count or update.end:
             self.subscribe(now)
 
     def fail(self, error: RequestError) -> None:
@@ -171,11 +178,13 @@ class Reader:
                 self.sink.send_keepalive()
 
     def _build_request(self) -> Subscribe:
+        is_paused = self._is_paused or self in self._context.backlog_token_counts
         return Subscribe(
-            self._receipt, self.reader_id, self._wallet_id, self._next_offset, not self.is_started, self._is_paused
+            self._receipt, self.reader_id, self._wallet_id, self._next_offset, not self.is_started, is_paused
         )
 
     def _forget(self) -> None:
         self.is_closed = True
         self._context.readers.pop(self.reader_id, None)
+        self._context.backlog_token_counts.pop(self, None)
         self._context.leased_readers.pop(self, None)

@@ -1,0 +1,34 @@
+"""Reads of long finished streams share the event loop with everything else."""
+
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+ANSWER_TOKENS = 6000
+READER_COUNT = 20
+
+
+def test_long_backlogs_are_read_in_bounded_parts_per_flush(monkeypatch):
+    cluster = SimulatedCluster().start(0)
+    cluster.add_worker(decode_tokens_per_second=3000)
+    cluster.advance_time(2)
+    router = cluster.routers[0]
+    writer = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS, max_tokens=ANSWER_TOKENS)
+    cluster.run_until(lambda: writer.is_finished)
+    readers = [Client(cluster, writer.request, writer.receipt) for _ in range(READER_COUNT)]
+    core = router.select_process().core
+    flush, token_counts = core.flush, []
+
+    def count_flushed_tokens():
+        earlier_count = sum(len(reader.token_ids) for reader in readers)
+        flush()
+        token_counts.append(sum(len(reader.token_ids) for reader in readers) - earlier_count)
+
+    monkeypatch.setattr(core, "flush", count_flushed_tokens)
+
+    for reader in readers:
+        reader.connect(router)
+    cluster.run_until(lambda: all(reader.is_finished for reader in readers))
+
+    assert all(reader.token_ids == writer.token_ids for reader in readers)
+    assert len(writer.token_ids) == ANSWER_TOKENS
+    assert 0 < max(token_counts) < READER_COUNT * ANSWER_TOKENS / 4
