@@ -131,9 +131,11 @@ class Reader:
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
         elif update.run and self._next_offset == previous_offset:
             return
-        elif self._is_paused or self in self._context.backlog_token_counts:
-            return
-        elif update.run and self._next_offset < update.token_count:
+        elif not self._is_paused and self not in self._context.backlog_token_counts:
+            self._request_remainder(update, now)
+
+    def _request_remainder(self, update: ReaderUpdate, now: float) -> None:
+        if update.run and self._next_offset < update.token_count:
             self._context.backlog_token_counts[self] = update.token_count - self._next_offset
             self._context.outbox.request_flush()
         elif self._next_offset < update.token_count or update.end:
