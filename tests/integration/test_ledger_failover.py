@@ -3,15 +3,22 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import psutil
 import pytest
 
 from nobleflow.bench.cluster import LocalCluster
+from nobleflow.bench.cluster.system import run_program
 from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.node.certificates import write_certificates
+from nobleflow.ledger.node.config import Member
+from nobleflow.ledger.node.server_config import REPLICATION_USER, build_dsn
 from nobleflow.protocol.ledger import GetWallets
 from tests.conftest import ClusterFactory
 from tests.support import wait_until
@@ -129,17 +136,27 @@ async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluste
         await cluster.restart(primary)
 
 
-async def test_empty_nodes_never_create_a_second_cluster(start_cluster: ClusterFactory) -> None:
+async def test_empty_nodes_never_create_a_second_cluster_and_copy_a_restored_backup(
+    start_cluster: ClusterFactory, tmp_path: Path
+) -> None:
     cluster = await start_ledger(start_cluster)
-    async with run_verified_load(cluster):
-        *emptied, survivor = cluster.ledger_nodes
+    await cluster.create_wallet(123, "saved")
+    *empty_nodes, restored = cluster.ledger_nodes
+    tls = write_certificates(tmp_path / "tls", cluster.secrets.cluster_secrets, "operator.invalid")
+    dsn = build_dsn([Member(restored.host, restored.port)], tls, REPLICATION_USER)
+    options = [f"--dbname={dsn}", f"--pgdata={tmp_path / 'backup'}", "--checkpoint=fast", "--no-slot", "--no-sync"]
+    await run_program(str(find_postgres_directory() / "pg_basebackup"), *options)
 
-        await cluster.kill(cluster.ledger_nodes)
-        for node in emptied:
-            await cluster.restart(node, disk="empty")
-        await assert_ledger_is_unavailable(cluster, 4)
-        assert not [path for node in emptied for path in node.data_directory.rglob("PG_VERSION")]
-        await cluster.restart(survivor)
+    await cluster.kill(cluster.ledger_nodes)
+    for node in empty_nodes:
+        await cluster.restart(node, disk="empty")
+    await assert_ledger_is_unavailable(cluster, 4)
+    assert not [path for node in empty_nodes for path in node.data_directory.rglob("PG_VERSION")]
+
+    shutil.rmtree(restored.data_directory)
+    shutil.copytree(tmp_path / "backup", restored.data_directory / "servers/postgres")
+    await cluster.restart(restored)
+    assert [wallet and wallet.balance for wallet in await cluster.ledger_client.get_wallets(["saved"])] == [123]
 
 
 async def test_standby_is_cloned_again_if_the_primary_no_longer_has_its_wal(start_cluster: ClusterFactory) -> None:

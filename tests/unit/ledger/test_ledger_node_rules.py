@@ -10,7 +10,6 @@ from nobleflow.ledger.node.recovery import (
     EmptyCopy,
     Formation,
     FormationError,
-    IncompleteCopy,
     NodeStatus,
     ReadableCopy,
     UnreadableCopy,
@@ -36,7 +35,6 @@ def build_statuses(*copies: DatabaseCopy) -> dict[str, NodeStatus]:
         (ROLLED_BACK, DEPOSED),
         (ROLLED_BACK, UnreadableCopy()),
         (EmptyCopy(), EmptyCopy()),
-        (IncompleteCopy(), IncompleteCopy()),
     ],
 )
 def test_newest_database_becomes_the_primary(others: tuple[DatabaseCopy, DatabaseCopy]) -> None:
@@ -56,7 +54,7 @@ def test_all_nodes_propose_the_same_formation_for_equal_databases() -> None:
         (NEWEST, NEWEST, ReadableCopy("another system", 9, 9)),
         (ROLLED_BACK, UnreadableCopy(), UnreadableCopy()),
         (ROLLED_BACK, UnreadableCopy(), EmptyCopy()),
-        (EmptyCopy(), EmptyCopy(), IncompleteCopy()),
+        (EmptyCopy(), EmptyCopy(), UnreadableCopy()),
     ],
 )
 def test_no_cluster_forms_if_the_newest_commits_may_be_missing(copies: tuple[DatabaseCopy, ...]) -> None:

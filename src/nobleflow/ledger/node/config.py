@@ -96,6 +96,11 @@ class NodeConfig:
         return self.server_directory / "postgres"
 
     @property
+    def staging_directory(self) -> Path:
+        """A new database is written here and then renamed, so that a crash never leaves part of one."""
+        return self.server_directory / "postgres.new"
+
+    @property
     def etcd_directory(self) -> Path:
         return self.server_directory / "etcd"
 

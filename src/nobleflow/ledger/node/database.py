@@ -9,7 +9,7 @@ from nobleflow.ledger.node.binaries import Command, find_postgres_directory
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.launcher import Launcher, ServerError
-from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, IncompleteCopy, ReadableCopy, UnreadableCopy
+from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, ReadableCopy, UnreadableCopy
 from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
     REPLICATION_USER,
@@ -46,7 +46,7 @@ class LocalDatabase:
 
     async def initialize(self) -> None:
         """Create the database and its users. The directory appears complete or not at all."""
-        staging = self._directory.with_suffix(".new")
+        staging = self._config.staging_directory
         shutil.rmtree(staging, ignore_errors=True)
         options = [f"--username={SUPERUSER}", "--auth=reject", "--encoding=UTF8", "--locale=C", "--data-checksums"]
         await self._launcher.run_tool([self._binaries / "initdb", *options, staging])
@@ -69,8 +69,8 @@ class LocalDatabase:
             file.write("synchronous_standby_names = '*'\n")
         staging.replace(self._directory)
 
-    def discard_incomplete_clone(self) -> None:
-        """Patroni neither starts nor removes a directory without pg_control, the last file that a clone receives."""
+    def discard_remnants(self) -> None:
+        """Patroni neither starts nor removes a directory without pg_control, which an interrupted removal leaves."""
         if self._directory.exists() and not (self._directory / "global/pg_control").exists():
             shutil.rmtree(self._directory)
 
@@ -78,8 +78,6 @@ class LocalDatabase:
         """Find the end of the local WAL by replaying it as a standby that follows nobody."""
         if not self._directory.exists():
             return EmptyCopy()
-        if (self._directory / "backup_label").exists():
-            return IncompleteCopy()
         try:
             system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
         except ServerError as error:

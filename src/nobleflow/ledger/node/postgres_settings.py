@@ -19,6 +19,8 @@ REPLICATION_PARAMETERS: dict[str, str] = {
     "wal_sender_timeout": "1s",
     "wal_receiver_timeout": "1s",
     "wal_retrieve_retry_interval": "100ms",
+    # After a standby was removed, waiting commits return only when new WAL has reached the other one.
+    "wal_writer_delay": "20ms",
     # A standby that is further behind is cloned again.
     "wal_keep_size": "4GB",
     "wal_log_hints": "on",

@@ -23,10 +23,6 @@ class EmptyCopy(Struct, frozen=True, tag="empty"):
     """The node has no database."""
 
 
-class IncompleteCopy(Struct, frozen=True, tag="incomplete"):
-    """A clone or a rewind was interrupted, so the node has acknowledged no commit from this directory."""
-
-
 class UnreadableCopy(Struct, frozen=True, tag="unreadable"):
     """PostgreSQL could not replay the database. It may hold acknowledged commits."""
 
@@ -37,7 +33,7 @@ class ReadableCopy(Struct, frozen=True, tag="readable"):
     wal_position: int
 
 
-DatabaseCopy = EmptyCopy | IncompleteCopy | UnreadableCopy | ReadableCopy
+DatabaseCopy = EmptyCopy | UnreadableCopy | ReadableCopy
 
 
 class Formation(Struct, frozen=True):

@@ -104,7 +104,7 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
             "bin_dir": str(find_postgres_directory()),
             "pgpass": str(config.server_directory / "pgpass"),
             "create_replica_methods": ["clone_primary"],
-            "clone_primary": {"command": _build_clone_command(config, tls), "no_params": True},
+            "clone_primary": {"command": _build_clone_command(config, tls), "no_params": True, "keep_data": True},
             "authentication": {
                 "superuser": {"username": SUPERUSER, **tls.get_libpq_options()},
                 "replication": {"username": REPLICATION_USER, **tls.get_libpq_options()},
@@ -118,8 +118,17 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
 
 
 def _build_clone_command(config: NodeConfig, tls: TlsFiles) -> str:
-    """Patroni's own method connects to a leader before its promotion, fails, and then sleeps for 5 s."""
+    """Patroni's own method writes in place. It also connects to a leader before its promotion and then sleeps 5 s."""
     dsn = build_dsn(config.peers, tls, REPLICATION_USER, target_session_attrs="primary", connect_timeout="2")
-    # With a slot, pg_basebackup reports a flush position, and so could acknowledge synchronous commits.
-    options = [f"--dbname={dsn}", f"--pgdata={config.postgres_directory}", "--checkpoint=fast", "--no-slot"]
-    return shlex.join([str(find_postgres_directory() / "pg_basebackup"), *options])
+    directory, staging = str(config.postgres_directory), str(config.staging_directory)
+    pg_basebackup = str(find_postgres_directory() / "pg_basebackup")
+    steps = [
+        ["rm", "-rf", staging],
+        ["mkdir", "-p", directory],
+        ["mv", "-T", directory, staging],
+        ["rm", "-rf", staging],
+        # With a slot, pg_basebackup reports a flush position, and so could acknowledge synchronous commits.
+        [pg_basebackup, f"--dbname={dsn}", f"--pgdata={staging}", "--checkpoint=fast", "--no-slot"],
+        ["mv", "-T", staging, directory],
+    ]
+    return shlex.join(["sh", "-c", " && ".join(map(shlex.join, steps))])

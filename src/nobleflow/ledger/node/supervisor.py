@@ -86,7 +86,7 @@ class Attempt:
         self._tls = write_certificates(config.tls_directory, rotation.get_cluster_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
         self._database = LocalDatabase(config, self._tls, launcher)
-        self._database.discard_incomplete_clone()
+        self._database.discard_remnants()
         prepare_server_directory(config.server_directory)
 
     async def run(self, stop_requested: asyncio.Event) -> None:

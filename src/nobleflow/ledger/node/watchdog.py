@@ -1,4 +1,7 @@
-"""Starts a failover 1 s after the primary falls silent. Patroni alone needs at least 20 s.
+"""Makes Patroni react to failures sooner.
+
+On a standby, it starts a failover 1 s after the primary falls silent; Patroni alone needs at least 20 s. On the
+primary, it wakes Patroni when a standby disconnects, because commits wait until Patroni has noticed.
 
 Safety does not depend on this module: a needless failover costs time, and loses no commit.
 """
@@ -42,7 +45,7 @@ class Watchdog:
 
     async def run(self) -> None:
         while True:
-            leader = next((peer for peer in self._config.peers if peer.name == self._state.leader.value), None)
+            leader = next((node for node in self._config.members if node.name == self._state.leader.value), None)
             if leader is None:
                 await asyncio.sleep(_STATE_INTERVAL_SECONDS)
                 await self._refresh_state()
@@ -61,12 +64,13 @@ class Watchdog:
             # Only time in which the probe could run counts, so that a pause of this node is no evidence.
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
             self._silence_seconds += _PROBE_INTERVAL_SECONDS / 2
-            self._status.has_primary_contact = self._silence_seconds < _SUSPICION_SECONDS
+            is_remote = leader != self._config.member
+            self._status.has_primary_contact = is_remote and self._silence_seconds < _SUSPICION_SECONDS
             has_failed = self._silence_seconds >= FAILURE_TIMEOUT_SECONDS
             if has_failed or time.monotonic() - refresh_time > _STATE_INTERVAL_SECONDS:
                 await self._refresh_state()
                 refresh_time = time.monotonic()
-            if has_failed and self._state.leader.value == leader.name:
+            if has_failed and is_remote and self._state.leader.value == leader.name:
                 await self._request_failover(leader)
 
     async def _request_failover(self, leader: Member) -> None:
@@ -107,9 +111,28 @@ class Watchdog:
             command_timeout=FAILURE_TIMEOUT_SECONDS,
         )
         try:
-            while True:
-                await connection.execute("SELECT 1")
-                self._silence_seconds = 0.0
-                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            await (self._watch_standbys if leader == self._config.member else self._ping_server)(connection)
         finally:
             connection.terminate()
+
+    async def _ping_server(self, connection: asyncpg.Connection) -> None:
+        while True:
+            await connection.execute("SELECT 1")
+            self._silence_seconds = 0.0
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+
+    async def _watch_standbys(self, connection: asyncpg.Connection) -> None:
+        url = f"https://{self._config.member.patroni_address}/config"
+        previous_count = None
+        while True:
+            count = await connection.fetchval(
+                "SELECT count(*) FROM pg_stat_get_wal_senders() WHERE state = 'streaming'"
+            )
+            self._silence_seconds = 0.0
+            if count != previous_count:
+                previous_count = count
+                # A patch that changes nothing only starts the next iteration of Patroni's loop.
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    async with asyncio.timeout(1), self._session.patch(url, json={"synchronous_mode": True}):
+                        pass
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
