@@ -1,4 +1,4 @@
-"""`nobleflow ledger serve` and `nobleflow ledger audit`."""
+"""`nobleflow ledger serve`, `audit` and `release`."""
 
 import asyncio
 import signal
@@ -14,6 +14,7 @@ from nobleflow.cli.common import (
     CommandError,
     DataDirOption,
     ExitCode,
+    ForceOption,
     JsonOption,
     LedgerAddressesOption,
     SecretsFileOption,
@@ -37,7 +38,8 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
-from nobleflow.protocol.ledger import Audit, GetWallets
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.protocol.ledger import Audit, GetWallets, ReleaseSegment
 
 app = typer.Typer()
 ledger_app = typer.Typer(no_args_is_help=True, help="Run and audit the ledger.")
@@ -120,3 +122,26 @@ def run_audit(
         print_error(violation)
     if report.violations:
         raise typer.Exit(ExitCode.UNHEALTHY)
+
+
+@ledger_app.command("release")
+def release_segment(
+    receipt: Annotated[str, typer.Argument(help="Any receipt of the segment.")],
+    force: ForceOption = False,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    ledger_addresses: LedgerAddressesOption = None,
+    secrets_file: SecretsFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """After a restore from a backup: release the open reservations of a segment that the routers have closed."""
+    try:
+        segment_id = parse_receipt(receipt).segment_id
+    except ValueError as error:
+        raise ConfigError(str(error)) from error
+    if not force:
+        typer.confirm(
+            "The segment's unsettled streams will be neither charged nor paid. Continue?", abort=True, err=True
+        )
+    result = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file).execute(ReleaseSegment(segment_id))
+    print_record({"segment_id": segment_id.hex(), "released_count": result.count}, as_json=as_json)

@@ -41,6 +41,8 @@ CHECK_INTERVAL_SECONDS = 0.1
 HEARTBEAT_INTERVAL_SECONDS = 0.25
 SILENCE_TIMEOUT_SECONDS = 0.4
 """After this long without an answer, the client asks the other services too, but keeps waiting for the first."""
+LINK_TIMEOUT_SECONDS = 6.0
+"""Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
 BULK_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
@@ -195,9 +197,12 @@ class LedgerClient:
 
     def _check_services(self) -> None:
         self._check_timer: asyncio.Handle = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_services)
-        if self._active_endpoint is None or self.get_outage_seconds():
+        outage_seconds = self.get_outage_seconds()
+        if self._active_endpoint is None or outage_seconds:
             for endpoint in self._endpoints:
-                if endpoint is not self._active_endpoint:
+                if endpoint is self._active_endpoint:
+                    endpoint.check_link_timeout(outage_seconds)
+                else:
                     endpoint.send_probe()
         elif self._waiting_since is None and time.monotonic() - self._last_flush_time >= HEARTBEAT_INTERVAL_SECONDS:
             self._flush_calls(needs_heartbeat=True)
@@ -223,7 +228,7 @@ class _Endpoint:
         self._link_options = link_options
         self._link: Link | None = None
         self._connect_task: asyncio.Task[None] | None = None
-        self._is_probing = False
+        self._probe_time: float | None = None
 
     def send_request(self, request: LedgerRequest) -> None:
         assert self._link is not None, f"address={self.address} has no link"
@@ -233,9 +238,15 @@ class _Endpoint:
         if self._link is None:
             if self._connect_task is None or self._connect_task.done():
                 self._connect_task = asyncio.create_task(self._connect())
-        elif not self._is_probing:
-            self._is_probing = True
+        elif self._probe_time is None:
+            self._probe_time = time.monotonic()
             self.send_request(_PROBE)
+        else:
+            self.check_link_timeout(time.monotonic() - self._probe_time)
+
+    def check_link_timeout(self, waiting_seconds: float) -> None:
+        if self._link and waiting_seconds > LINK_TIMEOUT_SECONDS:
+            self._link.abort(f"no answer within {LINK_TIMEOUT_SECONDS} s")
 
     def close(self) -> None:
         if self._connect_task:
@@ -247,7 +258,7 @@ class _Endpoint:
         response = _decode_response(payload)
         is_probe = response.request_id == _PROBE.request_id
         if is_probe:
-            self._is_probing = False
+            self._probe_time = None
         self.status = "not active" if response.results is None else "no answer"
         if response.results is None:
             self._client.handle_failure(self)
@@ -258,7 +269,7 @@ class _Endpoint:
 
     def handle_close(self) -> None:
         self._link = None
-        self._is_probing = False
+        self._probe_time = None
         self.status = "connection closed"
         self._client.handle_failure(self)
 

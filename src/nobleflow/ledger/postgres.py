@@ -21,6 +21,7 @@ from nobleflow.ledger.storage import (
     OutcomeT,
     Query,
     Row,
+    StandbyError,
     StorageUnavailableError,
     read_migrations,
 )
@@ -72,7 +73,7 @@ class PostgresStorage:
             while len(self._writers) < self.max_parallel_transactions:
                 self._writers.append(await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS))
             if await self._writers[0].fetchval("SELECT pg_is_in_recovery()"):
-                raise StorageUnavailableError("the database is a standby")
+                raise StandbyError("the database is a standby")
             has_migrations = bool(read_migrations("postgres", await _read_schema_version(self._writers[0])))
         # Unlike a transaction of the service, a migration may take long.
         async with _translate_errors(None, self.close):

@@ -14,7 +14,7 @@ import msgspec
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.retention import RetentionPolicy, enforce_retention
 from nobleflow.ledger.scans import run_scan
-from nobleflow.ledger.storage import LedgerStorage, StorageUnavailableError
+from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
 from nobleflow.protocol.ledger import (
@@ -33,7 +33,8 @@ SMALL_BATCH_DELAY_SECONDS = 0.03
 """Fixed costs dominate a small batch, so it waits for more operations. A lone sequential caller never does."""
 MAX_BATCH_BYTES = 256 * 1024
 """A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
-OPEN_RETRY_SECONDS = 0.05
+PROMOTION_POLL_SECONDS = 0.05
+RECONNECT_INTERVAL_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -126,7 +127,8 @@ class LedgerService:
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     logger.warning("ledger service not active", extra={"reason": logged_reason})
-            await asyncio.sleep(OPEN_RETRY_SECONDS)
+                is_standby = isinstance(error, StandbyError)
+                await asyncio.sleep(PROMOTION_POLL_SECONDS if is_standby else RECONNECT_INTERVAL_SECONDS)
 
     async def _run_while_active(self) -> None:
         self._is_active = True

@@ -37,6 +37,10 @@ class StorageUnavailableError(Exception):
     """The database is down, not the primary, or too slow. The outcome of a commit is unknown."""
 
 
+class StandbyError(StorageUnavailableError):
+    """The database is up, but it is not the primary."""
+
+
 class ConstraintError(Exception):
     """The database refused a row that the rules wrote, and the transaction was rolled back."""
 

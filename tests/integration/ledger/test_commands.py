@@ -70,6 +70,9 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
     assert [row["charged"] for row in await run_command("receipt list --wallet-id alice --json")] == [30]
     assert (await run_command("volunteer earnings laptop --json"))["earnings"] == 20
 
+    await client.execute(reserve := build_reserve())
+    assert (await run_command(f"ledger release {reserve.receipt} --force --json"))["released_count"] == 1
+
     await run_command(f"key revoke alice {key['key_id']} --force")
     await run_command("volunteer revoke laptop --force")
     revocations = await client.execute(ListRevocations())

@@ -5,8 +5,10 @@ import contextlib
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import asyncpg
+import msgspec
 import pytest
 
 from nobleflow.ledger.batch_writer import BatchWriter
@@ -14,7 +16,7 @@ from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.node.standalone import run_standalone_postgres
 from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage import Query, StorageUnavailableError
-from nobleflow.network.link import LinkOptions
+from nobleflow.network.link import LinkOptions, serve_links
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.ledger import (
@@ -22,6 +24,7 @@ from nobleflow.protocol.ledger import (
     CreateWallets,
     Deposit,
     GetWallets,
+    LedgerResponse,
     ListReceipts,
     RevokeKey,
     RevokeWorker,
@@ -189,6 +192,23 @@ async def test_idle_client_notices_an_outage_and_learns_every_revocation(databas
             await wait_until(lambda: keys)
         await wait_until(lambda: router.get_outage_seconds() > 0.5)
     assert (keys, worker_ids) == ([("alice", "key")], ["earlier", "later"])
+
+
+@pytest.mark.parametrize("answer_count", [0, 1], ids=["probe", "batch"])
+async def test_client_replaces_a_link_that_is_open_but_silent(allocate_port, monkeypatch, answer_count):
+    monkeypatch.setattr("nobleflow.ledger.client.LINK_TIMEOUT_SECONDS", 0.5)
+    port, links = allocate_port(), []
+
+    def create_handler(link):
+        links.append(link)
+        responses = [msgspec.msgpack.encode(LedgerResponse(0, []))] * answer_count
+        return SimpleNamespace(
+            receive_frame=lambda _: responses and link.send_frame(responses.pop()), handle_close=lambda: None
+        )
+
+    with contextlib.closing(await serve_links("127.0.0.1", port, LINK_OPTIONS, create_handler)):
+        async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS):
+            await wait_until(lambda: len(links) > 1)
 
 
 async def test_client_without_the_cluster_secret_gets_no_answer(tmp_path, allocate_port):
