@@ -69,3 +69,11 @@ sector is torn. Torn and reordered writes are left to the simulator.
   instead, and on end of file kills the remaining nodes and unmounts their disks.
 - Binding port 0 and passing the number on is a race: it is an ephemeral port, which any outgoing connection may take
   while its node is down. Ports come from blocks of 100 below the ephemeral range, each locked by a listening socket.
+
+## A flaky test that was a product bug
+The test that kills a leader while its `settle` is held in the proxy failed once in a full run on a busy machine. The
+logs showed the successor taking over 6 ms after it noticed the kill, early enough for the proxy to hold its `settle`
+too. That link then stayed silent while its bytes were acknowledged, and the ledger client relied on `TCP_USER_TIMEOUT`
+alone, so the router never reserved or settled again. A load balancer that loses its back end does the same. The test
+was left as it was; the client now replaces a link that does not answer, and `test_router_replaces_a_stalled_ledger_link`
+reproduces the case every time.

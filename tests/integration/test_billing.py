@@ -100,6 +100,19 @@ async def test_reservation_whose_client_never_got_the_receipt_is_released(
     assert await list_receipts(probe) == [("settled", 0)]
 
 
+async def test_router_replaces_a_stalled_ledger_link(start_probe: ProbeFactory, proxy: LedgerProxy) -> None:
+    probe = await start_proxied_probe(start_probe, proxy)
+    await probe.add_scripted_worker()
+    proxy.hold_frames("settle")
+    stream = probe.create_stream(MAX_TOKENS)
+    await wait_until(lambda: proxy.has_held_frame)
+
+    # The proxy's kernel still acknowledges every byte on the stalled link, so TCP reports no failure.
+    proxy.pass_new_frames()
+
+    await probe.verify_streams(stream)
+
+
 @pytest.mark.parametrize("step", ["accepted", "assigned", "last_token"])
 async def test_leader_killed_at_a_step_of_generation(probe: Probe, step: str) -> None:
     leader, follower, _ = probe.cluster.routers
