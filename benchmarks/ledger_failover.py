@@ -3,7 +3,8 @@
 Usage: python benchmarks/ledger_failover.py [--trials 5] [--operations-per-second 8000] [FAULT ...]
 
 Each fault gets a fresh cluster. A trial injects the fault under load, undoes it 6 s later and waits until the node is
-a synchronous standby again. Its outage is the longest gap between acknowledged reservations in all that time.
+a synchronous standby again. It reports the longest gap between acknowledged reservations that began during the fault
+(outage), and the longest that ended after it. The latter includes stalls of the disk that the three nodes share.
 """
 
 import argparse
@@ -63,7 +64,7 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
     config = ClusterConfig(
         directory=directory, ledger="postgres", router_count=0, network_faults=True, disk_faults=action == "power_loss"
     )
-    outages, rejoin_durations = [], []
+    outages, rejoin_gaps, rejoin_durations = [], [], []
     async with LocalCluster(config) as cluster:
         if action == "old_disk":
             for node in cluster.ledger_nodes:
@@ -84,12 +85,14 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
                 await wait_until_fully_replicated(cluster)
                 rejoin_durations.append(round(time.monotonic() - return_time, 1))
                 await load.wait_for_progress()
-                outages.append(round(load.get_longest_outage(start_time, time.monotonic()), 2))
+                outages.append(round(load.get_longest_outage(start_time, return_time), 2))
+                rejoin_gaps.append(round(load.get_longest_outage(return_time, time.monotonic()), 2))
         violations = await load.find_violations()
         failover_count = sum(node.log_file.read_bytes().count(b"leader lock revoked") for node in cluster.ledger_nodes)
     result = {
         "fault": fault,
         "outage_seconds": outages,
+        "gap_during_rejoin_seconds": rejoin_gaps,
         "rejoin_seconds": rejoin_durations,
         "failover_count": failover_count,
         "reservation_count": len(load.reservation_times),

@@ -113,6 +113,10 @@ async def test_rolled_back_standby_is_not_promoted_while_the_other_standby_is_la
         await load.wait_for_progress()
 
         await cluster.kill(cluster.ledger_nodes)
+        for node in (primary, late):  # What a power loss can make of the files that are written without a sync.
+            for pattern in ("postgresql.conf*", "postgresql.base.conf*", "postmaster.*", "patroni.dynamic.json"):
+                for path in (node.data_directory / "servers/postgres").glob(pattern):
+                    path.write_bytes(bytes(path.stat().st_size))
         await cluster.restart(rolled_back, disk="snapshot")
         await cluster.restart(primary)
         await assert_ledger_is_unavailable(cluster, 6)

@@ -5,7 +5,7 @@ import logging
 import shutil
 import signal
 
-from nobleflow.ledger.node.binaries import Command, find_postgres_directory
+from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.launcher import Launcher, ServerError
@@ -64,15 +64,24 @@ class LocalDatabase:
             "postgres",
         ]
         await self._launcher.run_tool(single_user_mode, "\n".join(statements) + "\n")
-        # Patroni includes this file in its own, so no commit is asynchronous while it has not set the parameter.
-        with (staging / "postgresql.conf").open("a") as file:
-            file.write("synchronous_standby_names = '*'\n")
         staging.replace(self._directory)
+        self.reset_volatile_files()
 
-    def discard_remnants(self) -> None:
-        """Patroni neither starts nor removes a directory without pg_control, which an interrupted removal leaves."""
-        if self._directory.exists() and not (self._directory / "global/pg_control").exists():
-            shutil.rmtree(self._directory)
+    def reset_volatile_files(self) -> None:
+        """Replace the files that Patroni and PostgreSQL write without a sync, so that a power loss can garble them."""
+        if not (self._directory / "global/pg_control").exists():
+            # Patroni neither starts nor removes what an interrupted removal of the directory has left.
+            shutil.rmtree(self._directory, ignore_errors=True)
+            return
+        for name in ("postmaster.pid", "patroni.dynamic.json"):
+            (self._directory / name).unlink(missing_ok=True)
+        # Patroni's postgresql.conf includes this file, so commits are synchronous also before it sets the parameter.
+        (self._directory / "postgresql.base.conf").write_text("synchronous_standby_names = '*'\n")
+        # Patroni replaces this file before it starts a server, but not before crash recovery in single-user mode.
+        parameters = build_postgres_parameters(self._config, self._tls)
+        lines = (f"{name} = {_quote_value(value)}\n" for name, value in parameters.items())
+        (self._directory / "postgresql.conf").write_text("".join(lines))
+        prepare_server_directory(self._directory)
 
     async def measure(self) -> DatabaseCopy:
         """Find the end of the local WAL by replaying it as a standby that follows nobody."""
@@ -122,3 +131,7 @@ class LocalDatabase:
             except ServerError:
                 await asyncio.sleep(0.1)
         return await self._launcher.run_tool(command)
+
+
+def _quote_value(value: str) -> str:
+    return "'" + value.replace("\\", "\\\\").replace("'", "''") + "'"

@@ -38,7 +38,7 @@ def build_etcd_command(config: NodeConfig, tls: TlsFiles, new_cluster_token: str
         "initial-cluster-token": new_cluster_token or "unused",
         "pre-vote": "true",
         "heartbeat-interval": 50,
-        "election-timeout": 500,
+        "election-timeout": 400,
         # The check refuses a membership change until all members have been connected for 5 s.
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "revision",

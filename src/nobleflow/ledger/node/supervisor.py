@@ -86,7 +86,7 @@ class Attempt:
         self._tls = write_certificates(config.tls_directory, rotation.get_cluster_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
         self._database = LocalDatabase(config, self._tls, launcher)
-        self._database.discard_remnants()
+        self._database.reset_volatile_files()
         prepare_server_directory(config.server_directory)
 
     async def run(self, stop_requested: asyncio.Event) -> None:
@@ -127,7 +127,8 @@ class Attempt:
     async def _run_patroni(self, etcd: EtcdClient) -> None:
         while not await self._prepare_etcd(etcd):
             await asyncio.sleep(0.05)
-        async with self._launcher.start_server([sys.executable, "-m", "patroni", self._patroni_file]) as self._patroni:
+        command = [sys.executable, "-m", "nobleflow.ledger.node.patroni_main", str(self._patroni_file)]
+        async with self._launcher.start_server(command) as self._patroni:
             exit_code = await self._patroni.wait()
             if self._patroni is not None:
                 raise ServerError(f"Patroni exited with code={exit_code}")
