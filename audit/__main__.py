@@ -1,0 +1,71 @@
+"""Check Nobleflow's promises from outside. Exit code 1 means a violation. See audit/README.md."""
+
+import argparse
+import asyncio
+import dataclasses
+import sys
+from pathlib import Path
+
+from audit.doctored import check_doctored_records
+from audit.load import LoadOptions, run_load
+from audit.local import run_in_namespaces, run_local_cluster
+from audit.records import read_records
+from audit.report import judge_records, print_report
+
+
+def parse_arguments() -> argparse.Namespace:
+    def split_list(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="start a cluster, inject faults under load, and judge; needs root")
+    load = commands.add_parser("load", help="generate load on a running cluster, and judge this host's record")
+    for command in (local, load):
+        command.add_argument("--seed", type=int, required=True, help="the same on all hosts, and new for each run")
+        command.add_argument("--duration", type=float, default=120, help="seconds of new requests, at most 400")
+        command.add_argument("--output-directory", type=Path, required=True)
+        command.add_argument("--client-count", type=int, default=80, help="concurrent users of one load process")
+        command.add_argument("--final-read-delay-seconds", type=float, default=0, help="tests the retention")
+    local.add_argument("--commit", default="HEAD")
+    local.add_argument("--ledger", choices=["sqlite", "postgres"], default="postgres")
+    local.add_argument("--routers", type=int, default=3)
+    local.add_argument("--processes", type=int, default=1, help="processes of each router")
+    local.add_argument("--load-processes", type=int, default=2)
+    local.add_argument("--no-node-faults", action="store_true", help="only workers and clients fail")
+    local.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
+    load.add_argument("--host-index", type=int, choices=range(32), metavar="0..31", default=0)
+    load.add_argument("--router-urls", type=split_list, required=True, help="http://HOST:PORT,...")
+    load.add_argument("--worker-urls", type=split_list, required=True, help="ws://HOST:PORT/v1/worker,...")
+    load.add_argument("--ledger-addresses", required=True, help="HOST:PORT,...")
+    load.add_argument("--secrets-file", type=Path, required=True)
+    load.add_argument("--resume-window-seconds", type=float, default=30, help="the routers' setting")
+    load.add_argument("--record-only", action="store_true")
+    for name, description in [
+        ("judge", "judge the records of all hosts together"),
+        ("doctor", "show that each check fails on a doctored copy of a passing record"),
+    ]:
+        commands.add_parser(name, help=description).add_argument("directories", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+def run_main() -> int:
+    options = parse_arguments()
+    if options.command == "doctor":
+        return 0 if check_doctored_records(options.directories) else 1
+    if options.command == "local":
+        if not options.is_isolated:
+            return run_in_namespaces(options)
+        asyncio.run(run_local_cluster(options))
+    if options.command == "load":
+        values = {field.name: getattr(options, field.name) for field in dataclasses.fields(LoadOptions)}
+        asyncio.run(run_load(LoadOptions(**values)))
+        if options.record_only:
+            return 0
+    hosts, faults = read_records(options.directories if options.command == "judge" else [options.output_directory])
+    verdict = judge_records(hosts, faults)
+    print_report(hosts, faults, verdict)
+    return 1 if verdict.violations else 0
+
+
+sys.exit(run_main())

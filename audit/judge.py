@@ -1,0 +1,201 @@
+"""Checks records against the promises that no fault may break. The names of the checks are listed in README.md."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from audit.records import Assignment, FaultRecord, FinalStream, HostRecord, JsonObject, Reading, Request
+from audit.tokens import (
+    FORBIDDEN_BIT,
+    build_text,
+    build_token_id,
+    extend_checksum,
+    get_answer_length,
+    parse_author_index,
+)
+
+RETENTION_SECONDS = 600
+
+
+@dataclass
+class Verdict:
+    checked_counts: Counter[str] = field(default_factory=Counter)
+    violations: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
+    inconclusive: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
+
+    def require(self, check: str, condition: object, subject: str, **evidence: object) -> bool:
+        self.checked_counts[check] += 1
+        if not condition:
+            self.violations[check].append(f"{subject} {evidence}")
+        return bool(condition)
+
+
+def list_token_ids(reading: Reading) -> list[int]:
+    return [token_id for event in reading.events for token_id in event.token_ids]
+
+
+class SafetyJudge:
+    def __init__(self, hosts: list[HostRecord], faults: FaultRecord | None, verdict: Verdict) -> None:
+        self.hosts = hosts
+        self.faults = faults
+        self.require = verdict.require
+        self.assignments: dict[str, list[Assignment]] = defaultdict(list)
+        for worker in (worker for host in hosts for worker in host.workers):
+            for assignment in worker.assignments:
+                self.assignments[assignment.receipt].append(assignment)
+
+    def check_all(self) -> None:
+        self.require("coverage", self.hosts, "no host record")
+        if self.faults:
+            self.require("nodes_recover", not self.faults.failures, "cluster", failures=self.faults.failures[:3])
+        for host in self.hosts:
+            self.require("coverage", any(request.end_time for request in host.requests), "no stream ended")
+            for request in host.requests:
+                self.check_request(host, request)
+            for receipt, final in host.final_streams.items():
+                self.check_settlement(receipt, final, host.ledger_receipts.get(receipt))
+            self.check_wallets(host)
+            self.check_earnings(host)
+        receipts_by_prompt = defaultdict(set)
+        for receipt, assignments in self.assignments.items():
+            receipts_by_prompt[tuple(assignments[0].prompt)].add(receipt)
+        for prompt, receipts in receipts_by_prompt.items():
+            self.require("idempotency", len(receipts) == 1, f"{prompt=}", receipts=receipts)
+
+    def check_request(self, host: HostRecord, request: Request) -> None:
+        receipt = request.receipt
+        for reading in request.readings:
+            allowed = (0, 200, 402, 429, 503) if reading.purpose == "create" else (0, 200, 503)
+            is_expired = reading.status == 410 and reading.close_time > request.end_time + RETENTION_SECONDS
+            is_allowed = reading.status in allowed or is_expired
+            self.require("status", is_allowed, receipt, time=reading.close_time, error=reading.error)
+        if not receipt:
+            return
+        receipts = {reading.receipt for reading in request.readings if reading.receipt}
+        self.require("idempotency", len(receipts) == 1, receipt, receipts=receipts)
+        self.require("idempotency", request.conflict_status != 200, receipt, conflict_status=request.conflict_status)
+        self.require("explicit_end", request.end_time, receipt, last_error=request.readings[-1].error)
+        row = host.ledger_receipts.get(receipt, {})
+        is_reserved = (row.get("wallet_id"), row.get("reserved")) == (request.wallet_id, request.max_tokens)
+        self.require("reservation", is_reserved, receipt, row=row, max_tokens=request.max_tokens)
+        for status, response in request.receipt_responses:
+            self.require("reservation", response.get("reserved") == request.max_tokens, receipt, status=status)
+            if response.get("state") == "settled":
+                self.require("settled_once", response.items() <= row.items(), receipt, earlier=response, final=row)
+
+        final = host.final_streams.get(receipt)
+        is_readable = final and final.reading.end and final.details
+        if not self.require("retention", is_readable, receipt, error=final and final.reading.error):
+            return
+        token_ids = list_token_ids(final.reading)
+        for reading in [*request.readings, final.reading]:
+            self.check_reading(receipt, reading, token_ids, final.reading.end)
+        self.check_end(request, final)
+        self.check_authors(request, token_ids, final.details["assignments"])
+
+    def check_reading(self, receipt: str, reading: Reading, token_ids: list[int], end: JsonObject) -> None:
+        subject = f"{receipt} from {reading.router_url} at {reading.start_time:.2f}"
+        offset, is_consecutive = reading.first_offset, True
+        for event in reading.events:
+            is_consecutive &= event.offset == offset and event.event_id == offset + len(event.token_ids) - 1
+            offset += len(event.token_ids)
+        self.require("exact_resume", is_consecutive, subject, first_offset=reading.first_offset)
+        received = list_token_ids(reading)
+        is_preserved = received == token_ids[reading.first_offset : offset]
+        self.require("durability", is_preserved, subject, next_offset=offset, final_count=len(token_ids))
+        texts = [text for event in reading.events for text in event.texts]
+        self.require("text", texts == [build_text(token_id) for token_id in received], subject)
+        if reading.end:
+            is_same = reading.end == end and offset == end["token_count"] and reading.error != "event_after_end"
+            self.require("same_end", is_same, subject, end=reading.end, final_end=end, next_offset=offset)
+
+    def check_end(self, request: Request, final: FinalStream) -> None:
+        end, answer_length = final.reading.end, get_answer_length(request.prompt)
+        token_count = end["token_count"]
+        is_justified = {
+            "length": token_count == request.max_tokens,
+            "stop": token_count == answer_length,
+            "cancelled": request.cancel_time > 0,
+            "abandoned": request.behavior != "background",
+            None: "no_replacement" in str(end.get("error")),
+        }.get(end.get("reason"))
+        is_bounded = token_count <= min(request.max_tokens, answer_length)
+        self.require("end_reason", is_justified and is_bounded, request.receipt, end=end, behavior=request.behavior)
+        for other_end in filter(None, [final.details["end"], request.cancel_response]):
+            self.require("same_end", end.items() <= other_end.items(), request.receipt, end=end, other=other_end)
+
+    def check_authors(self, request: Request, token_ids: list[int], assignments: list[JsonObject]) -> None:
+        receipt = request.receipt
+        forbidden_offsets = [offset for offset, token_id in enumerate(token_ids) if token_id & FORBIDDEN_BIT]
+        self.require("forged_tokens", not forbidden_offsets, receipt, offsets=forbidden_offsets[:5])
+        worker_ids = [assignment["worker_id"] for assignment in assignments]
+        epochs = [assignment["epoch"] for assignment in assignments]
+        is_ordered = epochs == sorted(set(epochs)) and len(set(worker_ids)) == len(worker_ids)
+        self.require("epochs", is_ordered, receipt, assignments=assignments)
+
+        expected_ids: list[int] = []
+        expected_assignments = set()
+        checksum = extend_checksum(0, request.prompt)
+        end_offsets = [assignment["start_offset"] for assignment in assignments[1:]] + [len(token_ids)]
+        for worker_id, epoch, end_offset in zip(worker_ids, epochs, end_offsets, strict=False):
+            expected_assignments.add((worker_id, epoch, len(expected_ids), checksum))
+            author_index = parse_author_index(worker_id)
+            while len(expected_ids) < end_offset:
+                expected_ids.append(build_token_id(checksum, author_index, epoch))
+                checksum = extend_checksum(checksum, expected_ids[-1:])
+        self.require("fencing", token_ids == expected_ids, receipt, assignments=assignments)
+        for seen in self.assignments.get(receipt, []):
+            observed = (seen.worker_id, seen.epoch, seen.start_offset, seen.prefix_checksum)
+            self.require("prefix", observed in expected_assignments, receipt, seen=observed, journal=assignments)
+
+    def check_settlement(self, receipt: str, final: FinalStream, row: JsonObject | None) -> None:
+        if not self.require("settled_once", row and row["state"] == "settled", receipt, row=row):
+            return
+        end = final.reading.end
+        if not end or not final.details:
+            self.require("retention", not row["charged"], receipt, row=row, error=final.reading.error)
+            return
+        token_count = len(list_token_ids(final.reading))
+        self.require("charge", row["charged"] == token_count, receipt, row=row, token_count=token_count)
+        last = final.details["assignments"][-1] if final.details["assignments"] else None
+        amount = token_count - last["start_offset"] if last and "reason" in end else 0
+        is_right = (row["paid_amount"] or 0) == amount and (not amount or row["paid_worker_id"] == last["worker_id"])
+        self.require("payee", is_right, receipt, row=row, last=last, end=end)
+
+    def check_wallets(self, host: HostRecord) -> None:
+        for wallet in host.wallets:
+            wallet_id, final = wallet.wallet_id, wallet.final
+            rows = [row for row in host.ledger_receipts.values() if row["wallet_id"] == wallet_id]
+            balance = wallet.deposited - sum(row["charged"] or 0 for row in rows)
+            is_exact = (final.get("balance"), final.get("reserved")) == (balance, 0)
+            self.require("balance", is_exact, wallet_id, expected_balance=balance, final=final)
+            for sample in filter(None, [*wallet.samples, final]):
+                is_covered = 0 <= sample["reserved"] <= sample["balance"] and sample["available"] >= 0
+                self.require("non_negative", is_covered, wallet_id, sample=sample)
+            requests = [request for request in host.requests if request.wallet_id == wallet_id]
+            known_receipts = {request.receipt for request in requests}
+            unknown_count = sum(
+                not request.receipt and any(reading.status in (0, 200, 503) for reading in request.readings)
+                for request in requests
+            )
+            extra_rows = [row for row in rows if row["receipt"] not in known_receipts]
+            self.require("no_extra_receipt", len(extra_rows) <= unknown_count, wallet_id, rows=extra_rows[:3])
+        self.require("ledger_audit", host.ledger_audit.get("is_balanced"), "ledger", audit=host.ledger_audit)
+
+    def check_earnings(self, host: HostRecord) -> None:
+        paid_amounts: Counter[str] = Counter()
+        for row in host.ledger_receipts.values():
+            paid_amounts[row["paid_worker_id"]] += row["paid_amount"] or 0
+        for worker in host.workers:
+            worker_id = worker.worker_id
+            expected = paid_amounts[worker_id]
+            self.require("earnings", worker.earnings == expected, worker_id, actual=worker.earnings, expected=expected)
+            own_epochs = {assignment.receipt: assignment.epoch for assignment in worker.assignments}
+            for claim in worker.claims:
+                row = host.ledger_receipts.get(claim.receipt, {})
+                amount = row["paid_amount"] if row.get("paid_worker_id") == worker_id else 0
+                own_epoch = own_epochs.get(claim.receipt)
+                if claim.status == "paid":
+                    is_true = claim.amount == amount and own_epoch in claim.epochs
+                else:
+                    is_true = claim.status == "fenced" and (not amount or set(claim.epochs) != {own_epoch})
+                self.require("claims", is_true, claim.receipt, claim=claim, row=row)

@@ -1,0 +1,77 @@
+"""The single-machine check: a frozen commit, a cluster, load processes and faults."""
+
+import argparse
+import asyncio
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+
+from audit.cluster import REPOSITORY, RESUME_WINDOW_SECONDS, Cluster
+from audit.faults import FaultInjector
+from audit.records import write_record
+
+DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
+
+
+def run_in_namespaces(options: argparse.Namespace) -> int:
+    """Extract options.commit, then repeat this command in new namespaces with that source on PYTHONPATH."""
+    commit = subprocess.check_output(["git", "rev-parse", "--short", options.commit], cwd=REPOSITORY, text=True).strip()
+    source_directory = options.output_directory / f"source-{commit}"
+    source_directory.mkdir(parents=True)
+    archive = subprocess.check_output(["git", "archive", commit, "src", "clients"], cwd=REPOSITORY)
+    subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
+    (source_directory / ".tools").symlink_to(REPOSITORY / ".tools")
+    print(f"commit={commit} {vars(options)}", flush=True)
+    namespaces = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
+    # The shell is process 1, which reaps the orphans of killed nodes.
+    command = ["bash", "-c", '"$@"; exit $?', "audit", sys.executable, "-m", "audit", *sys.argv[1:], "--is-isolated"]
+    environment = os.environ | {"PYTHONPATH": f"{source_directory.resolve()}/src:{REPOSITORY}"}
+    return subprocess.run([*namespaces, *command], env=environment, check=False).returncode
+
+
+async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: int) -> asyncio.subprocess.Process:
+    arguments = [
+        *("load", "--record-only", "--host-index", host_index, "--seed", options.seed, "--duration", options.duration),
+        *("--router-urls", ",".join(f"http://{node.host}:8400" for node in cluster.routers)),
+        *("--worker-urls", ",".join(f"ws://{node.host}:8401/v1/worker" for node in cluster.routers)),
+        *("--ledger-addresses", cluster.ledger_addresses, "--secrets-file", cluster.secrets_file),
+        *("--output-directory", options.output_directory, "--resume-window-seconds", RESUME_WINDOW_SECONDS),
+        *("--client-count", options.client_count, "--final-read-delay-seconds", options.final_read_delay_seconds),
+    ]
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "audit", *map(str, arguments), stdout=asyncio.subprocess.PIPE
+    )
+    if not await process.stdout.readline():
+        raise ChildProcessError(f"load process {host_index=} exited before it started")
+    return process
+
+
+async def run_local_cluster(options: argparse.Namespace) -> None:
+    cluster = Cluster(options.output_directory, options.routers, options.processes, options.ledger)
+    await cluster.start()
+    await cluster.wait_for_recovery(cluster.nodes)
+    loads = await asyncio.gather(*(start_load(cluster, options, index) for index in range(options.load_processes)))
+
+    def crash_workers() -> None:
+        for load in loads:
+            load.send_signal(signal.SIGUSR1)
+
+    injector = FaultInjector(cluster, options.seed, crash_workers)
+    failures = injector.record.failures
+    try:
+        if not options.no_node_faults:
+            await injector.inject_faults(time.time() + options.duration)
+        await cluster.wait_for_recovery(cluster.nodes)
+    except (TimeoutError, ChildProcessError) as error:
+        print(error, flush=True)
+        failures.append(str(error))
+    for load in loads:
+        if await load.wait():
+            failures.append(f"a load process exited with code {load.returncode}")
+    for node in cluster.routers:
+        lines = [line for line in node.log_file.read_text().splitlines() if DEFECT_PATTERN.search(line)]
+        failures += [f"{node.log_file}: {line[:200]} ... {line[-300:]}" for line in lines]
+    write_record(options.output_directory / "faults.msgpack.gz", injector.record)

@@ -1,0 +1,158 @@
+"""What clients, workers and the fault injector observed. All times are Unix seconds."""
+
+import gzip
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+MAIN_MODEL = "audit-main"
+SCARCE_MODEL = "audit-scarce"
+MODEL_FINGERPRINT = "audit-1"
+
+JsonObject = dict[str, Any]
+Interval = tuple[float, float]
+
+
+class TokenEvent(Struct, array_like=True):
+    time: float
+    event_id: int
+    offset: int
+    token_ids: list[int]
+    texts: list[str]
+
+
+class Reading(Struct):
+    """One HTTP request for a stream's events. A status of 0 means that no response arrived."""
+
+    purpose: Literal["create", "resume", "reread", "final"]
+    router_url: str
+    first_offset: int
+    start_time: float
+    response_time: float = 0
+    last_data_time: float = 0
+    close_time: float = 0
+    status: int = 0
+    error: str = ""
+    receipt: str = ""
+    events: list[TokenEvent] = []
+    end: JsonObject | None = None
+    silences: list[Interval] = []
+
+    def get_next_offset(self) -> int:
+        return self.events[-1].offset + len(self.events[-1].token_ids) if self.events else self.first_offset
+
+
+class Absence(Struct):
+    """The journal's token count at two times after a client's disconnect must have been detected."""
+
+    start_time: float
+    end_time: float
+    token_counts: list[int]
+
+
+class Request(Struct):
+    wallet_id: str
+    model: str
+    prompt: list[int]
+    max_tokens: int
+    behavior: str
+    idempotency_key: str | None
+    receipt: str = ""
+    readings: list[Reading] = []
+    receipt_responses: list[tuple[int, JsonObject]] = []
+    cancel_time: float = 0
+    cancel_response: JsonObject | None = None
+    absence: Absence | None = None
+    end_time: float = 0
+    conflict_status: int = 0
+
+
+class Assignment(Struct):
+    """A job from its first `assign` frame on. `fault_time` is when the worker stopped serving it on purpose."""
+
+    receipt: str
+    worker_id: str
+    prompt: list[int]
+    epoch: int
+    start_offset: int
+    prefix_checksum: int
+    time: float
+    token_times: list[float] = []
+    fault_time: float = 0
+
+
+class Claim(Struct):
+    """A final `claim_result`. The frame names no epoch, so `epochs` has all that this worker claimed."""
+
+    receipt: str
+    worker_id: str
+    epochs: list[int]
+    status: str
+    amount: int
+
+
+class WorkerRecord(Struct):
+    worker_id: str
+    model: str
+    is_honest: bool
+    assignments: list[Assignment] = []
+    claims: list[Claim] = []
+    available_intervals: list[Interval] = []
+    disconnected_intervals: list[Interval] = []
+    misbehavior_counts: dict[str, int] = {}
+    earnings: int = 0
+
+
+class WalletRecord(Struct):
+    wallet_id: str
+    deposited: int
+    samples: list[JsonObject] = []
+    final: JsonObject = {}
+
+
+class FinalStream(Struct):
+    """A stream as the cluster reports it after all faults have ended."""
+
+    reading: Reading
+    details: JsonObject | None
+
+
+class HostRecord(Struct):
+    resume_window_seconds: float
+    requests: list[Request] = []
+    workers: list[WorkerRecord] = []
+    wallets: list[WalletRecord] = []
+    own_stalls: list[Interval] = []
+    final_streams: dict[str, FinalStream] = {}
+    ledger_receipts: dict[str, JsonObject] = {}
+    ledger_audit: JsonObject = {}
+
+
+class Fault(Struct):
+    kind: str
+    node_id: str
+    host: str
+    disk: str
+    start_time: float
+    end_time: float = 0
+
+
+class FaultRecord(Struct):
+    faults: list[Fault] = []
+    failures: list[str] = []
+
+
+def write_record(path: Path, record: Struct) -> None:
+    path.write_bytes(gzip.compress(msgspec.msgpack.encode(record), compresslevel=1))
+
+
+def read_records(directories: list[Path]) -> tuple[list[HostRecord], FaultRecord | None]:
+    """Read every record below `directories`. The fault record exists only if this package injected the faults."""
+
+    def read_all(pattern: str, record_type: type) -> list[Any]:
+        paths = sorted(path for directory in directories for path in directory.rglob(pattern))
+        return [msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=record_type) for path in paths]
+
+    return read_all("host-*.msgpack.gz", HostRecord), next(iter(read_all("faults.msgpack.gz", FaultRecord)), None)

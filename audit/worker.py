@@ -1,0 +1,278 @@
+"""An honest worker, written from docs/worker-protocol.md."""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from audit.http_api import NETWORK_ERRORS
+from audit.records import MODEL_FINGERPRINT, Assignment, Claim, WorkerRecord
+from audit.tokens import build_text, build_token_id, extend_checksum, get_answer_length, parse_author_index
+
+SLOT_COUNT = 16
+STEP_SECONDS = 0.04
+MAX_RUN_TOKENS = 512
+ROUTER_SILENCE_SECONDS = 1.5
+Frame = list[Any]
+
+
+@dataclass
+class Job:
+    prompt: list[int]
+    max_tokens: int
+    token_ids: list[int]
+    checksum: int = 0
+    assignment: Assignment | None = None
+    send_offset: int | None = None  # None until `assign` arrives on the current connection.
+    is_finish_sent: bool = False
+    is_prefill_reported: bool = False
+
+    def get_finish_reason(self) -> str | None:
+        if self.assignment is None or len(self.token_ids) < min(self.max_tokens, get_answer_length(self.prompt)):
+            return None
+        return "length" if len(self.token_ids) >= self.max_tokens else "stop"
+
+
+@dataclass
+class Connection:
+    url: str
+    session: aiohttp.ClientSession
+    websocket: aiohttp.ClientWebSocketResponse
+    last_frame_time: float = field(default_factory=time.time)
+    outbox: asyncio.Queue[Frame] = field(default_factory=asyncio.Queue)
+
+    def send_frame(self, frame: Frame) -> None:
+        self.outbox.put_nowait(frame)
+
+    async def write_frames(self) -> None:
+        with contextlib.suppress(*NETWORK_ERRORS):
+            while (frame := await self.outbox.get()) != ["moved"]:
+                await self.websocket.send_bytes(msgspec.msgpack.encode(frame))
+            await self.websocket.send_bytes(msgspec.msgpack.encode(frame))
+            await self.websocket.close()
+        await self.session.close()
+
+
+def build_run(receipt: str, epoch: int, offset: int, token_ids: list[int], finish_reason: str | None = None) -> Frame:
+    return [receipt, epoch, offset, token_ids, [build_text(token_id) for token_id in token_ids], finish_reason]
+
+
+class Worker:
+    def __init__(self, record: WorkerRecord, credential: str, worker_urls: list[str], random: Random) -> None:
+        self.record = record
+        self.credential = credential
+        self.worker_urls = worker_urls
+        self.random = random
+        self.author_index = parse_author_index(record.worker_id)
+        self.jobs: dict[str, Job] = {}
+        self.connection: Connection | None = None
+        self.connection_number = 0
+        self.needs_connection = True
+        self.is_hello_sent = False
+        self.move_url: str | None = None
+        self.step_count = 0
+        self.ping: tuple[int, float] | None = None
+        self.claimed_epochs: dict[str, list[int]] = {}
+        self.claim_times: dict[str, float] = {}
+        self.is_awake = asyncio.Event()
+        self.is_awake.set()
+
+    async def serve(self) -> None:
+        """Serve until cancelled. A cancellation closes the connections without `moved`, as a crash does."""
+        try:
+            async with asyncio.TaskGroup() as self.tasks:
+                self.tasks.create_task(self.maintain_connection())
+                while True:
+                    await asyncio.sleep(STEP_SECONDS)
+                    await self.is_awake.wait()
+                    self.run_step()
+        finally:
+            self.record_fault()
+            self.jobs.clear()
+            self.connection, self.needs_connection, self.is_hello_sent = None, True, False
+
+    def record_fault(self) -> None:
+        for job in self.jobs.values():
+            if job.assignment:
+                job.assignment.fault_time = time.time()
+
+    async def maintain_connection(self) -> None:
+        while True:
+            await self.is_awake.wait()
+            old = self.connection
+            last_frame_time = old.last_frame_time if old else time.time()
+            if not self.needs_connection and time.time() - last_frame_time < ROUTER_SILENCE_SECONDS:
+                await asyncio.sleep(0.02)
+                continue
+            urls = self.random.sample(self.worker_urls, len(self.worker_urls))
+            urls.sort(key=lambda url: (url != self.move_url, old is not None and url == old.url))
+            while not await self.connect(urls[0]):
+                urls.append(urls.pop(0))
+                await asyncio.sleep(0.1)
+                await self.is_awake.wait()
+            self.record.disconnected_intervals.append((last_frame_time, time.time()))
+            if old:
+                old.send_frame(["moved"])
+
+    async def connect(self, url: str) -> bool:
+        session = aiohttp.ClientSession(headers={"Authorization": f"Bearer {self.credential}"})
+        connection = None
+        try:
+            async with asyncio.timeout(0.4):
+                connection = Connection(url, session, await session.ws_connect(url, max_msg_size=8 << 20))
+        except NETWORK_ERRORS:
+            return False
+        finally:
+            if connection is None:
+                await session.close()
+        self.connection_number += 1
+        self.is_hello_sent = True
+        jobs = [self.describe_job(receipt, job) for receipt, job in self.jobs.items()]
+        model = [self.record.model, MODEL_FINGERPRINT]
+        connection.send_frame(["hello", 1, *model, SLOT_COUNT, 20000.0, 25.0, 512, self.connection_number, jobs])
+        is_welcomed = asyncio.get_running_loop().create_future()
+        self.tasks.create_task(connection.write_frames())
+        self.tasks.create_task(self.read_frames(connection, is_welcomed))
+        await asyncio.wait([is_welcomed], timeout=ROUTER_SILENCE_SECONDS)
+        if not is_welcomed.done():
+            is_welcomed.set_result(False)
+        if not is_welcomed.result():
+            connection.send_frame(["moved"])
+        return is_welcomed.result()
+
+    def describe_job(self, receipt: str, job: Job) -> Frame:
+        epoch = job.assignment.epoch if job.assignment else 0
+        prefix_count = job.assignment.start_offset if job.assignment else len(job.token_ids)
+        return [receipt, epoch, prefix_count, len(job.prompt), job.get_finish_reason() is not None]
+
+    async def read_frames(self, connection: Connection, is_welcomed: asyncio.Future[bool]) -> None:
+        try:
+            async for message in connection.websocket:
+                if message.type != aiohttp.WSMsgType.BINARY:
+                    break
+                await self.is_awake.wait()
+                connection.last_frame_time = time.time()
+                frame = msgspec.msgpack.decode(message.data)
+                if frame[0] == "welcome" and not is_welcomed.done():
+                    self.adopt_connection(connection)
+                    is_welcomed.set_result(True)
+                elif connection is self.connection:
+                    self.handle_frame(connection, frame)
+        finally:
+            if not is_welcomed.done():
+                is_welcomed.set_result(False)
+            if connection is self.connection:
+                self.needs_connection = True
+            await connection.session.close()
+
+    def adopt_connection(self, connection: Connection) -> None:
+        self.connection, self.needs_connection, self.is_hello_sent = connection, False, False
+        self.move_url = self.ping = None
+        for job in self.jobs.values():
+            job.send_offset, job.is_prefill_reported = None, False
+
+    def handle_frame(self, connection: Connection, frame: Frame) -> None:
+        match frame:
+            case ["ping", sequence, *_]:
+                self.ping = (sequence, time.time())
+            case ["prepare", receipt, request, max_tokens, prefix, *_]:
+                self.jobs.pop(receipt, None)
+                if self.can_accept_job():
+                    self.jobs[receipt] = Job(request["prompt_token_ids"], max_tokens, prefix)
+                    connection.send_frame(["accepted", receipt, len(request["prompt_token_ids"])])
+                else:
+                    connection.send_frame(["refused", receipt, "full"])
+            case ["assign", receipt, epoch, prefix_offset, prefix, next_offset, *_]:
+                if not self.assign_job(receipt, epoch, prefix_offset, prefix, next_offset):
+                    self.jobs.pop(receipt, None)
+                    connection.send_frame(["refused", receipt, "unknown_job"])
+            case ["stop", receipt, *_]:
+                self.stop_job(receipt)
+            case ["move", url, *_]:
+                self.move_url, self.needs_connection = url, True
+            case ["claim_result", receipt, status, amount, *_] if status != "pending":
+                self.claim_times.pop(receipt, None)
+                epochs = list(self.claimed_epochs[receipt])
+                self.record.claims.append(Claim(receipt, self.record.worker_id, epochs, status, amount))
+
+    def can_accept_job(self) -> bool:
+        unfinished_count = sum(job.get_finish_reason() is None for job in self.jobs.values())
+        return not self.is_hello_sent and unfinished_count < SLOT_COUNT and len(self.jobs) < 200
+
+    def assign_job(self, receipt: str, epoch: int, prefix_offset: int, prefix: list[int], next_offset: int) -> bool:
+        job = self.jobs.get(receipt)
+        if job is None:
+            return False
+        if job.assignment is None:
+            if prefix_offset > len(job.token_ids):
+                return False
+            job.token_ids = job.token_ids[:prefix_offset] + prefix
+            job.checksum = extend_checksum(0, job.prompt + job.token_ids)
+            job.assignment = Assignment(
+                receipt, self.record.worker_id, job.prompt, epoch, len(job.token_ids), job.checksum, time.time()
+            )
+            job.is_prefill_reported = False
+            self.record.assignments.append(job.assignment)
+        if epoch < job.assignment.epoch:
+            return True
+        job.send_offset, job.is_finish_sent = next_offset, False
+        return epoch == job.assignment.epoch and next_offset <= len(job.token_ids)
+
+    def stop_job(self, receipt: str) -> None:
+        job = self.jobs.pop(receipt, None)
+        if job and job.assignment:
+            self.schedule_claim(receipt, job.assignment.epoch, delay_seconds=1)
+
+    def schedule_claim(self, receipt: str, epoch: int, *, delay_seconds: float) -> None:
+        self.claimed_epochs.setdefault(receipt, []).append(epoch)
+        self.claim_times[receipt] = time.time() + delay_seconds
+
+    def run_step(self) -> None:
+        self.step_count += 2
+        for job in self.jobs.values():
+            self.generate_token(job)
+        self.send_report([run for receipt, job in self.jobs.items() for run in self.take_runs(receipt, job)])
+        now = time.time()
+        due_receipt = next((receipt for receipt, due_time in self.claim_times.items() if due_time <= now), None)
+        if due_receipt and self.connection and self.step_count % 4 == 0:
+            self.claim_times[due_receipt] = now + 3
+            self.connection.send_frame(["claim", due_receipt, self.claimed_epochs[due_receipt][-1]])
+        if self.connection and now - self.connection.last_frame_time < 0.7 and self.can_accept_job():
+            intervals = self.record.available_intervals
+            start_time = intervals.pop()[0] if intervals and now - intervals[-1][1] < 2 * STEP_SECONDS else now
+            intervals.append((start_time, now))
+
+    def generate_token(self, job: Job) -> None:
+        if job.assignment and job.get_finish_reason() is None:
+            job.token_ids.append(build_token_id(job.checksum, self.author_index, job.assignment.epoch))
+            job.checksum = extend_checksum(job.checksum, job.token_ids[-1:])
+            job.assignment.token_times.append(time.time())
+
+    def take_runs(self, receipt: str, job: Job) -> list[Frame]:
+        if job.assignment is None or job.send_offset is None or job.is_finish_sent:
+            return []
+        offset = job.send_offset
+        token_ids = job.token_ids[offset : offset + MAX_RUN_TOKENS]
+        job.send_offset += len(token_ids)
+        finish_reason = job.get_finish_reason() if job.send_offset == len(job.token_ids) else None
+        job.is_finish_sent = finish_reason is not None
+        if not token_ids and not finish_reason:
+            return []
+        return [build_run(receipt, job.assignment.epoch, offset, token_ids, finish_reason)]
+
+    def send_report(self, runs: list[Frame]) -> None:
+        if self.connection is None:
+            return
+        prefills = []
+        for receipt, job in self.jobs.items():
+            if not job.is_prefill_reported:
+                job.is_prefill_reported = True
+                prefills.append([receipt, len(job.prompt) + self.describe_job(receipt, job)[2]])
+        ping = [self.ping[0], max(0.0, time.time() - self.ping[1])] if self.ping else [0, 0.0]
+        self.ping = None
+        self.connection.send_frame(["report", runs[:256], self.step_count, STEP_SECONDS, prefills, *ping])
