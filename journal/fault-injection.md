@@ -55,6 +55,10 @@ partition instead would have delivered the old sockets' FINs and unsent data.
 file creation are gone. The cost is a slower sync: a 4 KiB `O_DSYNC` write takes 0.66 to 0.70 ms at the median, against
 0.14 to 0.21 ms on the host's file system.
 
+One trap appeared only in parallel test runs: a node came back to a disk that still failed every call with `EIO`. Any
+mount namespace created in between holds a copy of the mount, which keeps the shut down file system alive, and the next
+`mount` of the image gets that same instance. Removing the mount point after `umount` detaches the copies.
+
 What it does not simulate: writes that the kernel had already passed to the device survive even without a flush, and no
 sector is torn. Torn and reordered writes are left to the simulator.
 

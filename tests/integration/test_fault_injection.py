@@ -118,6 +118,20 @@ async def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_pat
     assert sorted(os.listdir(disk.root_directory)) == ["log", "lost+found"]
 
 
+async def test_disk_returns_after_power_loss_although_another_mount_namespace_copied_it(
+    tmp_path: Path, guardian: Guardian, runner: ScriptRunner
+) -> None:
+    disk = LoopDisk(tmp_path)
+    guardian.add_mount_point(disk.root_directory)
+    await disk.mount()
+    await runner.start_script(PARENT_OF_DETACHED_CHILD, command_prefix=["unshare", "--mount"])
+
+    disk.cut_power()
+    await disk.mount()
+
+    assert (disk.root_directory / "file").write_bytes(b"written") == 7
+
+
 async def test_power_loss_leaves_connections_half_open_until_the_node_is_back(runner: ScriptRunner) -> None:
     async with open_network() as network:
         address = network.allocate_address()

@@ -28,7 +28,7 @@ class ClusterConfig:
     worker_options: Options = field(default_factory=dict)
     ledger_options: Options = field(default_factory=dict)
     server_cpus: Sequence[int] = ()
-    """Pins the routers and the ledger to this set of CPUs."""
+    """Each router gets the next `processes_per_router` of these CPUs, cyclically. The ledger may use all of them."""
     network_faults: bool = False
     """Gives each router and ledger node a network namespace, which partitions and power loss need."""
     disk_faults: bool = False

@@ -1,10 +1,12 @@
 """A node's disk: a directory that can be wiped or rolled back, optionally on a device that can lose power."""
 
 import asyncio
+import contextlib
 import fcntl
 import os
 import shutil
 import struct
+import subprocess
 from pathlib import Path
 from typing import Literal
 
@@ -54,9 +56,8 @@ class LoopDisk(Disk):
         """Make the disk usable. After `cut_power`, wait until no process has one of its files open."""
         if self._has_power:
             return
+        await asyncio.to_thread(unmount_directory, self.root_directory)
         await super().mount()
-        if self.root_directory.is_mount():
-            await run_program("umount", self.root_directory)
         if not self._image_file.exists():
             self._image_file.touch(0o600)
             os.truncate(self._image_file, _SPARSE_IMAGE_BYTES)
@@ -77,6 +78,14 @@ class LoopDisk(Disk):
             fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, struct.pack("I", _EXT4_GOING_FLAGS_NOLOGFLUSH))
         finally:
             os.close(descriptor)
+
+
+def unmount_directory(mount_point: Path) -> None:
+    subprocess.run(["umount", "--lazy", mount_point], stderr=subprocess.DEVNULL, check=False)
+    # Mount namespaces created meanwhile hold copies of the mount, which keep the file system alive, so that the next
+    # mount would get the same, shut down instance. Removing the mount point detaches those copies.
+    with contextlib.suppress(FileNotFoundError):
+        mount_point.rmdir()
 
 
 async def _replace_directory(directory: Path, *, source: Path | None) -> None:

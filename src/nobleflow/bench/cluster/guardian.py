@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from nobleflow.bench.cluster.disk import unmount_directory
 from nobleflow.bench.cluster.process_tree import freeze_processes, signal_processes
 
 
@@ -46,4 +47,4 @@ def run_guardian() -> None:
     for pid in leader_pids:
         signal_processes(freeze_processes(pid), signal.SIGKILL)
     for mount_point in mount_points:
-        subprocess.run(["umount", "--lazy", "--quiet", mount_point], check=False)
+        unmount_directory(Path(mount_point))

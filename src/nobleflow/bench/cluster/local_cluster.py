@@ -239,8 +239,15 @@ class LocalCluster:
             if self._network:
                 command_prefix += await self._network.attach_node(node.host)
             if self.config.server_cpus:
-                command_prefix += ["taskset", "--cpu-list", ",".join(map(str, self.config.server_cpus))]
+                command_prefix += ["taskset", "--cpu-list", ",".join(map(str, self._select_cpus(node)))]
         node.start(command_prefix)
+
+    def _select_cpus(self, node: ServerNode) -> Sequence[int]:
+        cpus, process_count = self.config.server_cpus, self.config.processes_per_router
+        if not isinstance(node, RouterNode):
+            return cpus
+        start_index = self.routers.index(node) * process_count
+        return [cpus[index % len(cpus)] for index in range(start_index, start_index + process_count)]
 
     async def _start_workers(self, count: int, routers: Sequence[RouterNode], options: Options) -> list[WorkerNode]:
         workers = [self._factory.create_worker(routers, options) for _ in range(count)]
