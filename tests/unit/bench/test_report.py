@@ -3,6 +3,7 @@
 import json
 import math
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -23,6 +24,7 @@ from nobleflow.bench.history import (
     WorkerSession,
     write_run_record,
 )
+from nobleflow.bench.report.attribution import select_stall_faults
 from nobleflow.bench.report.figures import Percentiles, build_report, compute_percentiles
 from nobleflow.bench.report.files import pool_stalls, write_report_files
 from nobleflow.bench.report.measurements import load_measurements
@@ -223,3 +225,10 @@ def test_interruption_is_an_infinite_stall_in_valid_json_and_in_pools(history, t
     assert document["stall_seconds"]["unaffected"] == {"count": 2, "p50": 0.5, "p99": math.inf, "max": math.inf}
     assert "inf" in format_summary(report)
     assert pool_stalls([tmp_path, tmp_path / "report.json"]) == {"unaffected": Percentiles(4, 0.5, math.inf, math.inf)}
+
+
+def test_stall_during_one_of_two_node_faults_counts_only_for_that_one():
+    first, second = SimpleNamespace(started_at=70, ended_at=85), SimpleNamespace(started_at=115, ended_at=130)
+
+    assert select_stall_faults([first, second], 115, 120) == [second]
+    assert select_stall_faults([first, second], 100, 101) == [first, second]

@@ -80,5 +80,10 @@ class FaultIndex:
         )
 
 
+def select_stall_faults(node_faults: list[FaultRecord], started_at: float, ended_at: float) -> list[FaultRecord]:
+    """A long stream can meet two node faults. Its stall then counts only under those that were active during it."""
+    return [fault for fault in node_faults if _overlaps(fault, started_at, ended_at)] or node_faults
+
+
 def _overlaps(fault: FaultRecord, start_time: float, end_time: float) -> bool:
     return start_time < fault.ended_at and fault.started_at <= end_time

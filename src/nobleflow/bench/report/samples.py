@@ -18,7 +18,7 @@ from nobleflow.bench.history import (
     StreamRead,
     read_stream_records,
 )
-from nobleflow.bench.report.attribution import FaultIndex, StreamHistory, get_job_end_time
+from nobleflow.bench.report.attribution import FaultIndex, StreamHistory, get_job_end_time, select_stall_faults
 from nobleflow.bench.workload import UNAFFECTED
 
 NO_FAULT = "none"
@@ -116,6 +116,7 @@ def _add_stream(
         stall = Stall(request.stall_seconds, request.stall_ended_at, receipt)
     else:
         return
+    node_faults = select_stall_faults(node_faults, stall.ended_at - stall.seconds, stall.ended_at)
     for name in {fault.name for fault in (*worker_faults, *node_faults)} or (UNAFFECTED,):
         samples.stalls[name].append(stall)
 
