@@ -20,6 +20,9 @@ Three details keep the writer running. A new partition is created and then attac
 OF` would queue behind an audit or a backup. `DROP TABLE` gives up after 100 ms, because the writer queues behind it. An
 audit locks the parent before it takes its snapshot, because a dropped table is gone from older snapshots too.
 
+Measured beside about 7,000 operations/s: the export runs at 24,000 receipts/s, six times the peak. Summing and dropping
+an hour of 12 million receipts took 34 s; the median batch stayed at about 21 ms and the slowest took 150 ms.
+
 ## "Too old" is a stored horizon, not a clock comparison
 The obvious rule refuses a reservation older than the retention period. It has two faults: the answer changes when the
 clock steps back, and it can refuse the repeat of a reservation that exists, whose credits then stay held for ever. So:
@@ -39,7 +42,7 @@ an ordinary insert, a repeated reservation cannot undo it, and the same index li
 with 20 million rows, under load).
 
 The price is one index probe per hour of lifetime. With two partitions it was the most expensive lookup of a reservation,
-about 40 µs. That is why keys live for one hour and not for a day; a finished answer is readable for only 10 minutes.
+about 40 µs on a busy machine. That is why keys live for one hour and not for a day; a finished answer is readable for only 10 minutes.
 
 **What failed.** The first version also checked the key's age in the rules, to make the lifetime exact. The test that
 compares random batchings with a complete in-memory ledger failed on all six runs: a delayed reservation from an old
