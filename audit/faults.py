@@ -48,11 +48,13 @@ class FaultInjector:
             await asyncio.gather(*map(self.run_step, steps))
             await asyncio.sleep(self.random.choice([0.5, 2, 4, 6, 10]))
             await self.save_old_disk(self.random.choice(self.cluster.nodes))
-            self.record_unexpected_exits()
+            await self.restart_exited_nodes()
 
     def plan_episode(self) -> list[Step]:
         random, cluster = self.random, self.cluster
-        scope = random.choice(["single", "single", "overlapping", "overlapping", "overlapping", "whole"])
+        scope = random.choice(["single", "single", "overlapping", "overlapping", "overlapping", "whole", "stale"])
+        if scope == "stale":
+            return self.plan_stale_majority()
         if scope == "whole":
             nodes = random.choice([cluster.routers, cluster.nodes, cluster.ledgers])
             kind = random.choice(["kill", "power_loss", "frozen_power_loss", "pause", "partition_peers"])
@@ -76,6 +78,18 @@ class FaultInjector:
                 random.choice(candidates).disk = random.choice(["intact", "old", "empty"])
         return steps
 
+    def plan_stale_majority(self) -> list[Step]:
+        """Leave a lagging node and one that lost its disk as a majority, while the only current copy is away."""
+        random, cluster = self.random, self.cluster
+        group = random.choice([nodes for nodes in (cluster.routers, cluster.ledgers) if len(nodes) > 1])
+        lagging_node, erased_node, current_node = random.sample(group, 3)
+        lag_seconds = random.uniform(2, 6)
+        return [
+            Step(random.choice(["kill", "power_loss"]), erased_node, lag_seconds, 0, random.choice(["old", "empty"])),
+            Step("partition_peers", lagging_node, 0, lag_seconds + 0.3),
+            Step(random.choice(["pause", "partition_all", "power_loss"]), current_node, lag_seconds, 12),
+        ]
+
     async def save_old_disk(self, node: Node) -> None:
         fault = self.begin_fault("snapshot", node, "intact")
         await node.set_disk_frozen(True)
@@ -83,10 +97,14 @@ class FaultInjector:
         await node.set_disk_frozen(False)
         fault.end_time = time.time()
 
-    def record_unexpected_exits(self) -> None:
+    async def restart_exited_nodes(self) -> None:
         for node in self.cluster.nodes:
             if node.process.returncode is not None:
-                raise ChildProcessError(f"{node.node_id} exited by itself with code {node.process.returncode}")
+                self.record.failures.append(f"{node.node_id} exited with code {node.process.returncode}")
+                fault = self.begin_fault("kill", node, "intact")
+                await node.kill()
+                await node.start()
+                fault.end_time = time.time()
 
     def begin_fault(self, kind: str, node: Node, disk: str) -> Fault:
         fault = Fault(kind, node.node_id, node.host, disk, time.time())

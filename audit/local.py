@@ -65,7 +65,7 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
         if not options.no_node_faults:
             await injector.inject_faults(time.time() + options.duration)
         await cluster.wait_for_recovery(cluster.nodes)
-    except (TimeoutError, ChildProcessError) as error:
+    except TimeoutError as error:
         print(error, flush=True)
         failures.append(str(error))
     for load in loads:
