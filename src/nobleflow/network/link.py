@@ -128,7 +128,10 @@ class Link(asyncio.Protocol):
                 self._partial_chunks.append(data[start:])
                 self._missing_byte_count = end - size
                 return
-            self._receive_frame(data[payload_start:end])
+            try:
+                self._receive_frame(data[payload_start:end])
+            except Exception as error:
+                self._report_defect(error)
             start = end
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -136,7 +139,10 @@ class Link(asyncio.Protocol):
         self._handshake_timer.cancel()
         self._handshake_finished.set()
         if self._handler is not None:
-            self._handler.handle_close()
+            try:
+                self._handler.handle_close()
+            except Exception as error:
+                self._report_defect(error)
 
     async def wait_until_open(self) -> None:
         await self._handshake_finished.wait()
@@ -144,6 +150,11 @@ class Link(asyncio.Protocol):
             raise ConnectionResetError(
                 f"the {self._options.service} handshake failed; check that the secrets and TLS settings match"
             )
+
+    def _report_defect(self, error: Exception) -> None:
+        """Report as a failed callback does. A TLS transport would report an error of the connection instead."""
+        asyncio.get_running_loop().call_exception_handler({"message": "link handler failed", "exception": error})
+        self.abort("the handler failed")
 
     def _answer_challenge(self, server_nonce: bytes) -> None:
         client_nonce = self._nonces

@@ -18,7 +18,7 @@ from nobleflow.journal.records import FormatVersionError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.link import Link, LinkOptions
+from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
@@ -59,12 +59,12 @@ def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, A
 
     An error in a client's connection or task costs only that connection, or any client could stop the process.
     """
-    error, protocol = context.get("exception"), context.get("protocol")
+    error = context.get("exception")
     # aiofastnet reports a connection that is lost during the TLS handshake with a class, not an instance.
     if not isinstance(error, Exception) or isinstance(error, OSError):
         logger.debug("connection failed", extra={"reason": context["message"]})
         return
-    if "future" in context or not isinstance(protocol, Link | None):
+    if "future" in context or "protocol" in context:
         logger.error("connection failed", exc_info=error, extra={"reason": context["message"]})
         return
     logger.critical("router process failed", exc_info=error, extra={"reason": context["message"]})

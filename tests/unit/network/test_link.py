@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator
 from dataclasses import replace
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -63,6 +64,29 @@ async def test_frames_arrive_whole_and_in_order_before_the_close(tmp_path: Path,
         link.close()
         await wait_until(lambda: recorders[0].close_count == 1)
         assert recorders[0].frames == frames
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+@pytest.mark.parametrize("method", ["receive_frame", "handle_close"])
+async def test_handler_defect_is_not_reported_as_a_connection_error(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_tls: bool, method: str
+) -> None:
+    """A router stops for an exception without a protocol, and only logs one with a protocol."""
+    server_options = client_options = build_options()
+    if has_tls:
+        ca_file, cert_file, key_file = create_certificates(tmp_path)
+        server_options = replace(server_options, tls_context=create_server_context(cert_file, key_file))
+        client_options = replace(client_options, tls_context=create_client_context(ca_file))
+    defect = AssertionError("broken invariant")
+    monkeypatch.setattr(Recorder, method, Mock(side_effect=defect))
+    contexts: list[dict[str, object]] = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: contexts.append(context))
+    async with run_server(server_options) as (address, _):
+        link = await connect_link(address, client_options, lambda _: Mock())
+        link.send_frame(b"frame")
+        link.close()
+        await wait_until(lambda: contexts)
+    assert contexts == [{"message": "link handler failed", "exception": defect}]
 
 
 async def test_frames_survive_every_split_of_the_byte_stream() -> None:
