@@ -12,6 +12,11 @@ from nobleflow.api.responses import build_error_response
 WRITE_BUFFER_BYTES = 16 << 10
 """The limit on unsent bytes, once in the kernel and once in the transport. Beyond it the reader pauses."""
 
+MAX_HEAD_BYTES = 64 << 10
+"""The limit on an incomplete request head. aiohttp limits only each header and their number, to 2 MiB in all."""
+
+_READ_BUFFER_BYTES = 4096
+"""aiohttp's parser also pauses at one unread body chunk for each 16 of these bytes, which bounds the time of a read."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -24,7 +29,16 @@ class ConnectionObserver(Protocol):
 
 
 class ClientConnection(web.RequestHandler):
-    __slots__ = ("_open_connections", "has_request", "is_busy", "is_draining", "observer", "opened_at", "socket")
+    __slots__ = (
+        "_head_bytes",
+        "_open_connections",
+        "has_request",
+        "is_busy",
+        "is_draining",
+        "observer",
+        "opened_at",
+        "socket",
+    )
 
     def __init__(
         self, server: web.Server, open_connections: set["ClientConnection"], *, idle_timeout_seconds: float
@@ -38,6 +52,7 @@ class ClientConnection(web.RequestHandler):
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
             lingering_time=2.0,
+            read_bufsize=_READ_BUFFER_BYTES,
         )
         self.observer: ConnectionObserver | None = None
         self.opened_at = loop.time()
@@ -45,6 +60,7 @@ class ClientConnection(web.RequestHandler):
         self.is_busy = False
         self.is_draining = False
         self._open_connections = open_connections
+        self._head_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -52,6 +68,13 @@ class ClientConnection(web.RequestHandler):
         self.socket: socket.socket = transport.get_extra_info("socket")
         assert self.transport is not None
         self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        is_head_incomplete = self._waiter is not None and not self._waiter.done()
+        self._head_bytes = self._head_bytes + len(data) if is_head_incomplete else 0
+        if self._head_bytes > MAX_HEAD_BYTES:
+            self.reset()
 
     def pause_writing(self) -> None:
         super().pause_writing()

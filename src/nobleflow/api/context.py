@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
+from nobleflow.api.decode_limiter import DecodeLimiter
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.ledger.client import LedgerClient
 from nobleflow.protocol.credentials import Secrets
@@ -30,6 +31,7 @@ class ApiContext:
     idle_timeout_seconds: float = 75.0
     """The time for which a connection is kept between requests."""
     max_connections: int = 20_000
+    decode_limiter: DecodeLimiter = field(default_factory=DecodeLimiter)
 
 
 CONTEXT_KEY = web.AppKey("context", ApiContext)

@@ -78,16 +78,23 @@ class EventSourceEncoder(NativeEncoder):
     """For a browser's EventSource, which reconnects after every response until it gets a status other than 200.
 
     The end marker has an id of its own, so the next request tells a client that has seen it from one that has not.
+
+    Each response first repeats the cursor. By the WHATWG standard a new connection starts with an empty id, which its
+    first blank line makes the next Last-Event-ID; the client would then read the answer again from its start.
     """
 
+    def __init__(self, last_offset: int) -> None:
+        self._reconnection_fields = b"id: %d\n%b" % (last_offset, _RETRY_FIELD)
+
     def encode_start(self, info: StreamInfo) -> bytes:
-        return _RETRY_FIELD + self.keepalive
+        fields, self._reconnection_fields = self._reconnection_fields, _RETRY_FIELD
+        return fields + self.keepalive
 
     def encode_end(self, end: StreamEnd) -> bytes:
         return b"%bid: %b\n\n" % (super().encode_end(end)[:-1], _END_EVENT_ID.encode())
 
     def encode_error(self, error: RequestError) -> bytes:
-        return b"%b%b\n" % (super().encode_error(error)[:-1], _RETRY_FIELD)
+        return b"%b%b\n" % (super().encode_error(error)[:-1], self._reconnection_fields)
 
 
 @routes.post("/v1/streams")
@@ -121,7 +128,7 @@ async def resume_stream(request: web.Request) -> web.StreamResponse:
     else:
         last_offset = parse_offset("after", request.query.get("after", "-1"))
     has_resume_token = wallet_id is None
-    sink = EventStreamSink(request, EventSourceEncoder() if has_resume_token else NativeEncoder())
+    sink = EventStreamSink(request, EventSourceEncoder(last_offset) if has_resume_token else NativeEncoder())
     try:
         gateway = request.app[CONTEXT_KEY].gateway
         return await sink.send_response(partial(gateway.read_stream, receipt, wallet_id, last_offset + 1))

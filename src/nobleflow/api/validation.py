@@ -19,6 +19,8 @@ from nobleflow.protocol.streams import NewStream
 BodyT = TypeVar("BodyT")
 
 MAX_MESSAGE_COUNT = 4096
+MAX_BODY_CHUNKS = 2048
+"""Each chunk of the chunked transfer encoding costs several Python calls, whatever its size."""
 
 TokenLimit = Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)]
 StopString = Annotated[str, Meta(min_length=1, max_length=128)]
@@ -29,6 +31,8 @@ _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
 _IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
+
+_BODY_KEY = web.RequestKey("body", bytes)
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode
 
@@ -48,15 +52,20 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 async def read_json_body(request: web.Request, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
-    body = await _read_body(request)
+    body = request[_BODY_KEY] = await _read_body(request)
     if body.startswith(codecs.BOM_UTF8):
         raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
     try:
-        return decoder.decode(body)
+        return await request.app[CONTEXT_KEY].decode_limiter.decode_body(decoder.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise RequestError("invalid", f"invalid request body: {error}") from None
     except RecursionError:
         raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
+
+
+def get_body_bytes(request: web.Request) -> bytes:
+    """Return the body that `read_json_body` has read."""
+    return request[_BODY_KEY]
 
 
 def parse_offset(name: str, value: str) -> int:
@@ -137,17 +146,29 @@ async def _read_body(request: web.Request) -> bytes:
     if request.headers.get("Content-Encoding", "identity") != "identity":
         raise RequestError("invalid", "the body must not have a Content-Encoding")
     try:
+        read_body = request.read() if request.content_length is not None else _read_chunks(request)
         if request.content.is_eof():
-            return await request.read()
+            return await read_body
         async with asyncio.timeout(context.request_timeout_seconds):
-            return await request.read()
+            return await read_body
     except TimeoutError:
         message = f"the body did not arrive within request_timeout_seconds={context.request_timeout_seconds}"
         raise web.HTTPRequestTimeout(text=message) from None
-    except web.HTTPRequestEntityTooLarge:
-        raise _build_body_size_error(context) from None
     except web.RequestPayloadError:
         raise RequestError("invalid", "the chunked encoding of the body is malformed") from None
+
+
+async def _read_chunks(request: web.Request) -> bytes:
+    context = request.app[CONTEXT_KEY]
+    body, chunk_count = bytearray(), 0
+    async for data, is_end_of_chunk in request.content.iter_chunks():
+        body += data
+        chunk_count += is_end_of_chunk
+        if len(body) > context.max_request_bytes:
+            raise _build_body_size_error(context)
+        if chunk_count > MAX_BODY_CHUNKS:
+            raise RequestError("too_large", f"the body has more than {MAX_BODY_CHUNKS} chunks; send a Content-Length")
+    return bytes(body)
 
 
 def _build_body_size_error(context: ApiContext) -> RequestError:

@@ -242,6 +242,16 @@ async def test_event_source_retries_an_outage_and_stops_only_after_the_end_marke
     assert (await api.send_request("GET", path, token=None, headers={"Last-Event-ID": marker["id"]})).status == 204
 
 
+async def test_event_source_keeps_its_cursor_over_a_connection_without_tokens(api: Api) -> None:
+    """By the WHATWG standard, a connection's first blank line replaces the cursor with that connection's last id."""
+    api.gateway.set_answer("a", "b")
+    receipt = (await api.create_stream()).info.receipt
+    path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
+    for api.gateway.refusal in (None, RequestError("unavailable", "no quorum")):
+        response = await api.send_request("GET", path, token=None, headers={"Last-Event-ID": "1"})
+        assert "id: 1" in (await response.text()).partition("\n\n")[0].splitlines()
+
+
 async def test_admin_sees_routers_and_assignments(api: Api) -> None:
     api.gateway.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt

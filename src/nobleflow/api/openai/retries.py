@@ -12,7 +12,7 @@ from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
-from nobleflow.api.validation import get_idempotency_key
+from nobleflow.api.validation import get_body_bytes, get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
@@ -20,12 +20,12 @@ from nobleflow.protocol.streams import NewStream
 _RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
 
 
-async def choose_idempotency_key(request: web.Request, api_key: ApiKey) -> str | None:
+def choose_idempotency_key(request: web.Request, api_key: ApiKey) -> str | None:
     """Return the client's own key, else a derived one for an official SDK, else None."""
     if not _uses_derived_key(request):
         return get_idempotency_key(request)
     digest = hashlib.sha256(f"{api_key.key_id} {request.path} ".encode())
-    digest.update(await request.read())
+    digest.update(get_body_bytes(request))
     return f"sdk-{digest.hexdigest()[:32]}"
 
 

@@ -41,7 +41,7 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
         body,
         messages=body.list_messages(),
         max_tokens=body.max_completion_tokens or body.max_tokens,
-        idempotency_key=await choose_idempotency_key(request, api_key),
+        idempotency_key=choose_idempotency_key(request, api_key),
     )
     open_reader = await choose_reader_opener(request, new_stream)
     if body.stream:
@@ -66,7 +66,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         messages=body.list_messages(),
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
-        idempotency_key=await choose_idempotency_key(request, api_key),
+        idempotency_key=choose_idempotency_key(request, api_key),
         attributes=msgspec.msgpack.encode(ResponseAttributes(body.temperature, body.top_p, body.metadata)),
     )
     open_reader = await choose_reader_opener(request, new_stream)

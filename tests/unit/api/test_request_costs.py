@@ -1,0 +1,97 @@
+"""Requests that are cheap to send must not be expensive to receive."""
+
+import asyncio
+import json
+import time
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from nobleflow.api.connection import MAX_HEAD_BYTES
+from nobleflow.api.decode_limiter import MAX_WAITING_BODIES, SMALL_BODY_BYTES, DecodeLimiter
+from nobleflow.api.validation import MAX_BODY_CHUNKS
+from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.protocol.errors import RequestError
+from tests.certificates import create_certificates
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, REQUEST, Api, serve_api
+
+LARGE_BODY = bytes(SMALL_BODY_BYTES + 1)
+
+
+async def send_chunks(api: Api, api_key: str, chunk_count: int) -> bytes:
+    """Send a valid body in chunks of one byte, and return the response's head."""
+    reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
+    head = f"POST /v1/streams HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {api_key}\r\nTransfer-Encoding: chunked"
+    chunks = b"".join(b"1\r\n%c\r\n" % byte for byte in json.dumps(REQUEST).encode().ljust(chunk_count))
+    writer.write(head.encode() + b"\r\n\r\n" + chunks + b"0\r\n\r\n")
+    response_head = await reader.readuntil(b"\r\n\r\n")
+    writer.close()
+    return response_head
+
+
+@pytest.mark.parametrize(("chunk_count", "status"), [(MAX_BODY_CHUNKS, 200), (MAX_BODY_CHUNKS + 1, 413)])
+async def test_number_of_chunks_is_limited(api: Api, chunk_count: int, status: int) -> None:
+    assert (await send_chunks(api, API_KEY, chunk_count)).startswith(b"HTTP/1.1 %d" % status)
+
+
+@pytest.mark.parametrize(("api_key", "status"), [(API_KEY, 413), ("wrong", 401)], ids=["too_many", "no_key"])
+async def test_remaining_chunks_of_a_refused_request_are_not_parsed(
+    api: Api, monkeypatch: pytest.MonkeyPatch, api_key: str, status: int
+) -> None:
+    parsed_chunks: list[None] = []
+    end_chunk = aiohttp.StreamReader.end_http_chunk_receiving
+    monkeypatch.setattr(
+        aiohttp.StreamReader, "end_http_chunk_receiving", lambda reader: parsed_chunks.append(end_chunk(reader))
+    )
+    head = await send_chunks(api, api_key, 50_000)
+    assert head.startswith(b"HTTP/1.1 %d" % status) and b"Connection: close" in head
+    await wait_until(lambda: api.server.connection_count == 0)
+    assert 0 < len(parsed_chunks) < 2 * MAX_BODY_CHUNKS
+
+
+async def test_oversized_incomplete_head_is_reset() -> None:
+    async with serve_api(request_timeout_seconds=600) as api:
+        reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
+        writer.write(b"GET /missing HTTP/1.1\r\nHost: test\r\n\r\n")
+        await reader.readuntil(b"}}")
+        writer.write(b"GET / HTTP/1.1\r\n" + b"Name: %b\r\n" % (b"x" * 8000) * (2 * MAX_HEAD_BYTES // 8000))
+        with pytest.raises(ConnectionResetError):
+            await asyncio.wait_for(reader.read(), 30)
+
+
+async def test_large_bodies_share_one_tls_connection(tmp_path: Path) -> None:
+    """The small read buffer pauses reading while decrypted data is pending."""
+    ca_file, cert_file, key_file = create_certificates(tmp_path)
+    async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
+        api.gateway.set_answer("a")
+        url, headers = f"https://127.0.0.1:{api.port}/v1/streams", {"Authorization": f"Bearer {API_KEY}"}
+        ssl_context = create_client_context(ca_file)
+        for size_bytes in (9_000, 17_000, 70_000, 300_000, 1_000_000, 100):
+            body = json.dumps(REQUEST).encode().rjust(size_bytes)
+            async with api.session.post(url, data=body, headers=headers, ssl=ssl_context) as response:
+                assert b"event: done" in await response.read()
+        assert api.server.connection_count == 1
+
+
+async def test_large_bodies_yield_to_other_work_and_their_queue_is_bounded() -> None:
+    limiter = DecodeLimiter()
+    decoded_sizes: list[int] = []
+
+    def decode_slowly(body: bytes) -> None:
+        decoded_sizes.append(len(body))
+        end_cpu_seconds = time.thread_time() + 0.15
+        while time.thread_time() < end_cpu_seconds:
+            pass
+
+    tasks = [asyncio.create_task(limiter.decode_body(decode_slowly, LARGE_BODY)) for _ in range(MAX_WAITING_BODIES + 3)]
+    await asyncio.sleep(0)
+    assert await limiter.decode_body(len, b"{}") == 2
+    assert len(decoded_sizes) == 1
+    error = tasks[-1].exception()
+    assert isinstance(error, RequestError) and error.code == "overloaded"
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    assert await limiter.decode_body(len, LARGE_BODY) == len(LARGE_BODY)
