@@ -61,7 +61,7 @@ class Deployment:
         self.start_process(
             "worker",
             *(*NOBLEFLOW, "worker", "--router", f"wss://{HOST}:{self.public_port}", "--json"),
-            *("--credential-file", self.directory / "credential", "--ca-file", self.certificates.ca_file),
+            *("--credential-file", self.directory / "credential", "--tls-ca-file", self.certificates.ca_file),
         )
         await wait_until(lambda: '"connected"' in (self.directory / "worker.log").read_text(), 60)
 
@@ -154,7 +154,7 @@ async def test_only_tls_is_served_and_operator_routes_stay_private(deployment: D
         _, writer = await asyncio.open_connection(HOST, tls_port, ssl=deployment.tls_context)
         writer.close()
     assert await deployment.get_status_code(f"http://{HOST}:{port}/healthz") is None
-    assert await deployment.get_status_code(f"https://{HOST}:{port}/metrics") == 200
+    assert await deployment.get_status_code(f"https://{HOST}:{port}/metrics") == 401
     for path in ("/metrics", "/admin/status"):
         assert await deployment.get_status_code(deployment.public_url + path) == 404
 

@@ -118,7 +118,7 @@ async def test_tls_is_verified_and_router_text_cannot_control_the_terminal(tmp_p
             " ", "_"
         )
         assert not credentials
-        worker = await start_worker("--router", url, "--ca-file", certificates.ca_file)
+        worker = await start_worker("--router", url, "--tls-ca-file", certificates.ca_file)
         while "Connected to router router\\x1b[2J" not in (line := await read_line(worker)):
             assert line
         assert credentials[0] == f"Bearer {CREDENTIAL}"

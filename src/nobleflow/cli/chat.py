@@ -38,6 +38,7 @@ from nobleflow.network.tls import create_client_context
 app = typer.Typer()
 
 _CANCEL_TIMEOUT_SECONDS = 5.0
+_WAIT_NOTICE_SECONDS = 3.0
 
 
 @dataclass(kw_only=True)
@@ -75,6 +76,7 @@ class _Chat:
             stream = client.create_stream(
                 model=self.model, messages=messages, max_tokens=self.max_tokens, ignore_eos=self.ignore_eos
             )
+            notice = asyncio.get_running_loop().call_later(_WAIT_NOTICE_SECONDS, _print_wait_notice, stream)
             try:
                 text = await self._print_answer(stream)
             except asyncio.CancelledError:
@@ -82,6 +84,8 @@ class _Chat:
                 if stream.receipt is not None:
                     await _cancel_stream(client, stream.receipt)
                 raise
+            finally:
+                notice.cancel()
         self.messages = [*messages, {"role": "assistant", "content": text}]
 
     async def _print_answer(self, stream: AsyncStream) -> str:
@@ -170,6 +174,11 @@ def _run_conversation(chat: _Chat) -> None:
             continue
         except NobleflowError as error:
             print_error(str(error))
+
+
+def _print_wait_notice(stream: AsyncStream) -> None:
+    if stream.receipt is None:
+        print("[not accepted yet: no worker is free, or the cluster is unavailable; retrying]", file=sys.stderr)
 
 
 async def _cancel_stream(client: AsyncClient, receipt: str) -> None:

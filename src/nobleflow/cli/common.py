@@ -67,8 +67,9 @@ def read_cluster_field(data_dir: Path, field: str, option_name: str) -> Any:
     try:
         return msgspec.json.decode(path.read_bytes())[field]
     except (OSError, msgspec.DecodeError, KeyError, TypeError) as error:
+        reason = error.strerror if isinstance(error, OSError) else f"no {field!r} in it"
         raise ConfigError(
-            f"give --{option_name}, or the --data-dir of a running `nobleflow dev` ({path} has no {field!r})"
+            f"give --{option_name}, or the --data-dir of a running `nobleflow dev` ({path}: {reason})"
         ) from error
 
 

@@ -3,6 +3,7 @@
 import importlib
 import sys
 from collections.abc import Iterable
+from typing import Annotated
 
 import typer
 
@@ -11,25 +12,35 @@ from nobleflow.network.errors import ConfigError
 
 # Each module of this package defines `app = typer.Typer()` with these top-level commands and groups.
 MODULE_COMMANDS: dict[str, tuple[str, ...]] = {
-    "bench": ("bench", "bench-host", "bench-describe", "bench-pool"),
-    "chat": ("chat",),
     "demo": ("demo",),
     "dev": ("dev",),
-    "router": ("router", "config"),
+    "chat": ("chat",),
     "worker": ("worker", "fingerprint"),
-    "check": ("check",),
+    "router": ("router", "config"),
     "operations": ("status", "drain", "segment"),
     "secrets": ("secrets",),
     "ledger_node": ("ledger",),  # Adds its commands to the group of cli/ledger.py.
     "accounts": ("wallet", "key", "volunteer", "receipt"),
+    "bench": ("bench", "bench-host", "bench-describe", "bench-pool"),
+    "check": ("check",),
 }
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"nobleflow {version('nobleflow')}")
+        raise typer.Exit
 
 
 def build_app(module_names: Iterable[str] = MODULE_COMMANDS) -> typer.Typer:
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
     @app.callback()
-    def describe_product() -> None:
+    def describe_product(
+        version: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+    ) -> None:
         """A streaming router that continues an answer at the next token when its worker vanishes, and bills once."""
 
     for module_name in module_names:

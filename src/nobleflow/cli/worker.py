@@ -38,6 +38,9 @@ from nobleflow.worker.websocket import WebSocketDialer
 
 CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
 
+_CREDENTIAL_PATTERN = re.compile(r"(?:worker_id +\S+\s+credential +)?(nfw\.[\w.-]{1,256})", re.ASCII)
+"""The credential alone, or the whole output of `nobleflow volunteer enroll`."""
+
 _ServeJobs = Callable[[Generator], Awaitable[None]]
 
 app = typer.Typer()
@@ -73,8 +76,8 @@ def run_worker(
     no_discovery: Annotated[
         bool, declare_option("no-discovery", "Dial only --router, as behind a load balancer.")
     ] = False,
-    ca_file: Annotated[
-        Path | None, declare_option("ca-file", "PEM authorities for wss. Default: the system's.")
+    tls_ca_file: Annotated[
+        Path | None, declare_option("tls-ca-file", "PEM authorities for wss. Default: the system's.")
     ] = None,
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
@@ -84,7 +87,7 @@ def run_worker(
 ) -> None:
     """Write answers for a cluster and earn credits. Ctrl-C gives notice and leaves."""
     router_urls = parse_router_urls(router, allow_plaintext=allow_plaintext)
-    dialer = WebSocketDialer(_read_credential(credential_file), create_client_context(ca_file))
+    dialer = WebSocketDialer(_read_credential(credential_file), create_client_context(tls_ca_file))
 
     def print_event(event: Event) -> None:
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
@@ -179,9 +182,10 @@ def _read_credential(credential_file: Path | None) -> str:
         text = credential_file.read_text() if credential_file else os.environ.get(CREDENTIAL_VARIABLE, "")
     except (OSError, UnicodeDecodeError) as error:
         raise ConfigError(f"cannot read credential_file={credential_file}: {error}") from error
-    if not re.fullmatch(r"nfw\.[\w.-]{1,256}", text.strip(), re.ASCII):
+    match = _CREDENTIAL_PATTERN.fullmatch(text.strip())
+    if match is None:
         raise ConfigError(
             f"--credential-file or ${CREDENTIAL_VARIABLE} must hold the credential (nfw...) that "
             "`nobleflow volunteer enroll` printed"
         )
-    return text.strip()
+    return match[1]

@@ -1,5 +1,6 @@
 """TLS contexts, and the rule that plaintext outside loopback needs an explicit flag."""
 
+import contextlib
 import ssl
 from pathlib import Path
 
@@ -27,6 +28,19 @@ def create_client_context(ca_file: str | Path | None) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=ca_file)
     except OSError as error:
         raise ConfigError(f"cannot load tls_ca_file={ca_file}: {error}") from error
+
+
+def verify_own_certificate(server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str) -> None:
+    """Run a handshake in memory, so that a node whose peers would refuse its certificate does not start."""
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    try:
+        client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
+        for side in (client, server, client):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                side.do_handshake()
+    except ValueError as error:  # Includes ssl.SSLCertVerificationError.
+        raise ConfigError(f"tls_cert_file is not valid for {host=} under tls_ca_file: {error}") from error
 
 
 def require_tls_outside_loopback(host: str, *, has_tls: bool, allow_plaintext: bool) -> None:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from nobleflow.network.secrets_file import read_secrets
-from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.network.tls import create_client_context, create_server_context, verify_own_certificate
 from nobleflow.protocol.credentials import Secrets
 from nobleflow.router.config import RouterConfig
 
@@ -23,9 +23,12 @@ class Security:
 def load_security(config: RouterConfig) -> Security:
     server_context = create_server_context(config.tls_cert_file, config.tls_key_file)
     public_context = create_server_context(config.public_tls_cert_file, config.public_tls_key_file)
+    client_context = create_client_context(config.tls_ca_file) if config.tls_ca_file else None
+    if server_context and client_context:
+        verify_own_certificate(server_context, client_context, config.get_advertise_host())
     return Security(
         secrets=read_secrets(Path(config.secrets_file)),
         public_server_context=public_context or server_context,
         peer_server_context=server_context,
-        link_client_context=create_client_context(config.tls_ca_file) if config.tls_ca_file else None,
+        link_client_context=client_context,
     )

@@ -91,6 +91,8 @@ class WebSocketConnection(WSListener):
             status = error.response.status if error.response else None
             if status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
                 self._fail(f"the router refused the credential (HTTP {status})", is_permanent=True)
+            elif status == HTTPStatus.NOT_FOUND:
+                self._fail("HTTP 404: this is not a router's worker port, which differs from its client port")
             else:
                 self._fail(str(error))
         except (OSError, WSError, ValueError) as error:

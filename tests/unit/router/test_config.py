@@ -4,9 +4,13 @@ from pathlib import Path
 import pytest
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import build_sample_config, list_settings, list_unknown_variables, load_config
+from nobleflow.router.security import load_security
 from scripts.update_configuration_manual import MANUAL_FILE, build_manual
+from tests.certificates import create_certificates
 
 REPOSITORY = Path(__file__).parents[3]
 REQUIRED = {"data_dir": "data", "secrets_file": "secrets.json", "ledger_addresses": "127.0.0.1:8430", "router_id": "r0"}
@@ -81,6 +85,18 @@ def test_address_outside_loopback_needs_tls_or_the_explicit_flag(flags: dict[str
         load_flags(**flags)
     assert load_flags(**flags, allow_plaintext="true").get_client_url().startswith("http://")
     assert load_flags(**flags, **TLS).get_worker_url().startswith("wss://")
+
+
+def test_certificate_that_peers_would_refuse_is_an_error(tmp_path: Path) -> None:
+    ca_file, cert_file, key_file = map(str, create_certificates(tmp_path, "DNS:router-1.example.com"))
+    write_secrets(tmp_path / "secrets.json", generate_secrets())
+    flags = {"secrets_file": str(tmp_path / "secrets.json"), "tls_cert_file": cert_file, "tls_key_file": key_file}
+    load_security(load_flags(**flags, tls_ca_file=ca_file, advertise_host="router-1.example.com"))
+    with pytest.raises(ConfigError, match=r"not valid for host='router-2\.example\.com'"):
+        load_security(load_flags(**flags, tls_ca_file=ca_file, advertise_host="router-2.example.com"))
+    other_ca_file = str(create_certificates(tmp_path / "other").ca_file)
+    with pytest.raises(ConfigError, match="certificate verify failed"):
+        load_security(load_flags(**flags, tls_ca_file=other_ca_file, advertise_host="router-1.example.com"))
 
 
 def test_every_setting_has_help() -> None:
