@@ -2,7 +2,9 @@
 
 import pytest
 
+from nobleflow.protocol.worker import Accepted
 from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 POLICY = CoreConfig(
@@ -237,3 +239,51 @@ def test_force_close_interrupts_and_settles_what_one_member_holds():
     assert client.end.reason == "journal_lost"
     assert cluster.ledger.get_record(client.receipt).charged == len(client.token_ids)
     cluster.run_until(lambda: core.journal.get_phase(segment_id) == "closed")
+
+
+def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch):
+    cluster = create_cluster(worker_count=0)
+    liar = cluster.add_worker()
+    monkeypatch.setattr(
+        liar.agent, "handle_job_accepted", lambda job: liar.agent._link.send(Accepted(job.receipt, 10**8))
+    )
+    cluster.advance_time(2)
+    client = cluster.open_stream(answer_length=50)
+    cluster.advance_time(2)
+    honest_worker = cluster.add_worker()
+
+    assert [assignment.worker_id for assignment in finish_run(cluster, client)] == [honest_worker.worker_id]
+    assert client.end.prompt_token_count == 20
+
+
+def test_stream_leaves_a_worker_whose_prefill_chunk_would_block_it_for_a_minute():
+    cluster = create_cluster(worker_count=0)
+    cluster.add_worker(prefill_tokens_per_second=50, chunk_tokens=4096)
+    cluster.advance_time(2)
+    client, _ = start_stream(cluster)
+    cluster.open_stream(answer_length=5, prompt_length=3000)
+    cluster.advance_time(0.5)
+    cluster.add_worker()
+
+    assert [assignment.cause for assignment in finish_run(cluster, client)] == ["first", "slow"]
+    assert client.get_longest_stall() < 10
+
+
+def test_reader_moves_to_another_member_when_the_local_archive_is_damaged():
+    cluster = create_cluster()
+    client, _ = start_stream(cluster)
+    finish_run(cluster, client)
+    cluster.advance_time(40)
+    core = cluster.routers[0].processes[0].core
+    reader = Client(cluster, client.request, client.receipt)
+    reader.connect(cluster.routers[0])
+    cluster.events.schedule(0.0011, lambda: reader.response.set_paused(True))
+    cluster.advance_time(0.1)
+    assert reader.accepted_at and not reader.token_ids
+    core._source._read_archive.cache_clear()
+    core.journal.read_archive_item = lambda segment_id, item_index: None
+    reader.response.set_paused(False)
+
+    cluster.run_until(lambda: reader.is_finished, timeout_seconds=1)
+
+    assert reader.token_ids == client.token_ids

@@ -84,4 +84,4 @@ class JournalPort(Protocol):
         """Return False while the local disk is slow, nearly full or failing."""
 
     def is_recovered(self) -> bool:
-        """Return whether this process has finished recovering in every segment that it knows to be active."""
+        """Return whether this process has finished recovering in every segment that it knows, open or closed."""

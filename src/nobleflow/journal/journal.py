@@ -149,7 +149,8 @@ class Journal:
         return self._context.storage.is_healthy()
 
     def is_recovered(self) -> bool:
-        return all(replica.is_serving() for replica in self._replicas.values())
+        is_fetching = any(marker.index_location is None for marker in self._store.catalog.markers.values())
+        return not is_fetching and all(replica.is_serving() for replica in self._replicas.values())
 
     def get_statistics(self) -> JournalStatistics:
         counts = Counter(map(self.get_phase, [*self._replicas, *self._store.catalog.markers]))

@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from math import inf
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.relay.lease import LEASE_TIMEOUT_SECONDS
 from nobleflow.relay.outbox import Outbox
@@ -69,6 +71,8 @@ class HandoffSubject(Protocol):
 
     def synchronize_primary(self, primary: JobView, report: JobReport, now: float) -> None: ...
 
+    def is_context_possible(self, report: JobReport) -> bool: ...
+
     def can_adopt_job(self, report: JobReport) -> bool: ...
 
     def interrupt(self) -> None: ...
@@ -117,6 +121,8 @@ class Handoff:
         primary, standby = self.primary, self.standby
         if report.epoch > self._stream.committed_epoch:
             return  # A later leader granted that epoch.
+        if report.condition not in ("lost", "detached") and not self._stream.is_context_possible(report):
+            report = replace(report, condition="invalid")
         if primary and report.worker_id == primary.worker_id and self._stream.can_adopt_job(report):
             if report.connection_number < primary.connection_number:
                 return

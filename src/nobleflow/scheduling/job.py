@@ -4,6 +4,9 @@ from dataclasses import dataclass
 
 from nobleflow.relay.lease import SourceLease
 
+MAX_BLOCKED_SECONDS = 8.0
+"""How long another job's prefill may keep a job from decoding."""
+
 
 @dataclass(slots=True, eq=False)
 class Job:
@@ -26,6 +29,7 @@ class Job:
     holds_slot: bool = True
     has_sent_last_token: bool = False
     is_stalled: bool = False
+    was_late: bool = False
     is_restored: bool = False
     """The job began on an earlier connection, so its prefill position was unknown."""
     prefill_deadline: float = float("inf")
@@ -36,6 +40,12 @@ class Job:
     @property
     def is_prefilling(self) -> bool:
         return self.prefill_position < self.context_token_count
+
+    def is_late(self, now: float) -> bool:
+        """Whether another worker would probably do better, whatever this one predicts for itself."""
+        if self.is_prefilling:
+            return now > self.prefill_deadline
+        return self.expects_progress and now - self.progress_at > MAX_BLOCKED_SECONDS
 
     @property
     def needs_steps(self) -> bool:

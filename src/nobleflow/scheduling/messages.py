@@ -16,7 +16,7 @@ overdue   It reports, but its step is late.
 stalled   It makes steps, but none for this job.
 detached  It left its home with the job, or the home is unreachable. It is expected to re-attach.
 lost      Its connection closed, or it has no such job.
-invalid   It sent tokens that break a limit.
+invalid   It sent tokens that break a limit, or reported an impossible context.
 """
 
 

@@ -22,6 +22,7 @@ class WorkerPool:
         self.starved_until = -inf
         """A handoff of another process found no slot here, so admission pauses to let one become free."""
         self.slow_step_seconds = inf
+        self.median_seconds_per_work = inf
 
     def add_worker(self, worker: WorkerState) -> None:
         self.workers.append(worker)
@@ -51,7 +52,9 @@ class WorkerPool:
         if not self.workers:
             return
         reserve_count = int(len(self.workers) * self._config.reserve_share)
-        for worker in sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work):
+        fastest_first = sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work)
+        self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
+        for worker in fastest_first:
             worker.is_in_reserve = reserve_count > 0 and worker.estimates.is_prefill_measured
             reserve_count -= worker.is_in_reserve
         if self._config.slow_worker_replacement:

@@ -27,6 +27,7 @@ from nobleflow.protocol.worker import (
 from nobleflow.relay.lease import SourceLease
 from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.estimates import compute_prefill_work
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import AssignJob, Condition, JobReport, PrepareJob, RelayRun, RequestSlot
@@ -114,7 +115,7 @@ class WorkerSession:
             if end_offset > job.next_offset:
                 job.next_offset = end_offset
                 job.progress_at = now
-                if job.is_stalled or job.prefill_position < job.context_token_count:
+                if job.is_stalled or job.was_late or job.prefill_position < job.context_token_count:
                     self._record_decoding(job, now)
             elif end_offset < job.next_offset or run.finish_reason is None:
                 continue
@@ -180,6 +181,7 @@ class WorkerSession:
         job.prefill_position = context_token_count if status.is_finished else 0
         job.is_restored = True
         self._add_job(job)
+        self._set_prefill_deadline(job, now)
         self.send_report(job, now)
 
     # Commands from leaders.
@@ -292,7 +294,8 @@ class WorkerSession:
         for job in worker.jobs.values():
             if now - job.progress_at > progress_timeout_seconds:
                 self._check_stall(job, now)
-            if now > job.prefill_deadline and job.is_prefilling:
+            if job.is_late(now):
+                job.was_late = True
                 self.send_report(job, now)
         self._measure_decode_speed(now)
 
@@ -379,13 +382,14 @@ class WorkerSession:
     def _record_decoding(self, job: Job, now: float) -> None:
         """A token proves that the job's prefill is complete and that it is not stalled."""
         self._dequeue_prefill(job)
-        job.is_stalled = False
+        job.is_stalled = job.was_late = False
         self.send_report(job, now)
 
     def _set_prefill_deadline(self, job: Job, now: float) -> None:
         config = self._context.config
         if config.slow_worker_replacement:
-            predicted_seconds = self.worker.predict_queue_seconds(now, job)
+            typical_seconds = compute_prefill_work(job.context_token_count) * self.pool.median_seconds_per_work
+            predicted_seconds = min(self.worker.predict_queue_seconds(now, job), _PREFILL_TOLERANCE * typical_seconds)
             job.prefill_deadline = now + _PREFILL_TOLERANCE * predicted_seconds + config.progress_timeout_seconds
 
     def _expect_first_step(self, now: float) -> None:

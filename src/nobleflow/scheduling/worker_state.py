@@ -70,8 +70,7 @@ class WorkerState:
             return "overdue"
         if self.has_given_notice:
             return "notice"
-        is_prefill_late = job.is_prefilling and now > job.prefill_deadline
-        return "slow" if job.epoch and (self.is_slow or is_prefill_late) else "healthy"
+        return "slow" if job.epoch and (self.is_slow or job.is_late(now)) else "healthy"
 
     def predict_chunk_seconds(self) -> float:
         """Return the duration of the running prefill chunk, or 0."""

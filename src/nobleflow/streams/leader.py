@@ -30,6 +30,7 @@ from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
 logger = logging.getLogger(__name__)
 
 _RESEND_INTERVAL_SECONDS = 0.15
+_TEMPLATE_TOKEN_ALLOWANCE = 4096
 _MAX_MEAN_TOKEN_BYTES = 128
 _LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
 """The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
@@ -351,6 +352,11 @@ class StreamLeader:
         self._segment.append_record(
             Assign(self._stream_index, self._epoch, standby.worker_id, standby.prompt_token_count, cause, unix_time)
         )
+
+    def is_context_possible(self, report: JobReport) -> bool:
+        """A worker's deadlines grow with the context that it reports, and a prompt token takes at least one byte."""
+        max_prompt_token_count = len(self.state.opening.request.generation_request) + _TEMPLATE_TOKEN_ALLOWANCE
+        return report.prompt_token_count <= max_prompt_token_count and report.prefix_token_count <= self._max_tokens
 
     def can_adopt_job(self, report: JobReport) -> bool:
         """A job without an epoch can become the primary only while that epoch has no token from another job."""

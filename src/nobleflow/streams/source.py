@@ -5,7 +5,7 @@ from functools import lru_cache
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, StopJob
-from nobleflow.streams.messages import Query, QueryResult, Refusal, SourceMessage, Subscribe, Unsubscribe
+from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.state import ArchivedStream, decode_archived_stream
 from nobleflow.streams.subscriptions import build_update
@@ -85,6 +85,8 @@ class StreamSource:
         try:
             stream = self._read_ended_stream(message.receipt)
         except _NoCopyError:
+            if isinstance(message, Subscribe) and edge_id == self._context.outbox.local_id:
+                send(edge_id, ReleaseReader(message.reader_id))  # A local lease never times out.
             return
         except _ExpiredError:
             retention = "the stream's tokens are past their retention period"
