@@ -38,6 +38,14 @@ async def test_killed_processes_are_restarted_and_their_streams_continue(start_p
     await probe.verify_streams(stream)
 
 
+async def test_processes_are_pinned_only_with_one_process_for_each_cpu(start_cluster: ClusterFactory) -> None:
+    cpus = sorted(os.sched_getaffinity(0))[:2]
+    cluster = await start_cluster(processes_per_router=len(cpus), server_cpus=cpus)
+    assert sorted(child.cpu_affinity() for child in list_children(cluster.routers[0])) == [[cpu] for cpu in cpus]
+    [child] = list_children((await start_cluster(processes_per_router=1)).routers[0])
+    assert child.cpu_affinity() == sorted(os.sched_getaffinity(0))
+
+
 async def test_processes_die_with_their_supervisor(start_cluster: ClusterFactory) -> None:
     router = (await start_cluster(processes_per_router=2)).routers[0]
     children = list_children(router)

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import re
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -59,6 +60,9 @@ def run_bench(
     routers: Annotated[int, typer.Option(help="Number of routers.")] = 3,
     processes_per_router: Annotated[int, typer.Option(help="Processes of each router.")] = 1,
     ledger: Annotated[LedgerKind, typer.Option(help="One SQLite node, or three PostgreSQL nodes.")] = "sqlite",
+    server_cpus: Annotated[
+        str | None, typer.Option(metavar="FIRST-LAST", help="Pins each router process to one of these CPUs.")
+    ] = None,
     report: ReportOption = None,
     history: HistoryOption = None,
     seed: SeedOption = None,
@@ -73,6 +77,7 @@ def run_bench(
     from nobleflow.bench.run import run_on_local_cluster
 
     router_options = dict(map(_parse_router_option, router_option or ()))
+    cpus = () if server_cpus is None else _parse_cpu_range(server_cpus)
     with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
         faults = [fault for fault in run.workload.faults if fault.start_s < run.workload.duration_s]
         config = ClusterConfig(
@@ -81,6 +86,7 @@ def run_bench(
             processes_per_router=processes_per_router,
             ledger=ledger,
             router_options=router_options,
+            server_cpus=cpus,
             network_faults=any(map(needs_network_faults, faults)),
             disk_faults=any(map(needs_disk_faults, faults)),
         )
@@ -94,6 +100,7 @@ def run_bench(
             routers=routers,
             processes_per_router=processes_per_router,
             ledger=ledger,
+            server_cpus=server_cpus,
             router_options=router_options,
         )
 
@@ -262,6 +269,14 @@ def _print_node_faults(settings: RunSettings) -> None:
             for f in faults
         ],
     )
+
+
+def _parse_cpu_range(text: str) -> range:
+    match = re.fullmatch(r"([0-9]{1,4})-([0-9]{1,4})", text)
+    cpus = range(int(match[1]), int(match[2]) + 1) if match else range(0)
+    if not cpus or not os.sched_getaffinity(0).issuperset(cpus):
+        raise ConfigError(f"server_cpus={text!r} must be a range of usable CPUs, such as 0-3")
+    return cpus
 
 
 def _parse_router_option(text: str) -> tuple[str, object]:

@@ -40,7 +40,7 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     seeds: tuple[str, ...] = ()
     """host:peer_port of some routers, through which this one joins. The list may include this router."""
     processes: Annotated[int, Meta(ge=1, le=MAX_PROCESSES_PER_ROUTER)] = field(default_factory=_count_cores)
-    """The number of router processes. Default: one for each usable core."""
+    """The number of router processes. Default: one for each usable core. With that number, they are pinned."""
     host: str = "127.0.0.1"
     """The address on which all ports listen."""
     advertise_host: str = ""

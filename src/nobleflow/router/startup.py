@@ -69,5 +69,16 @@ def _lock_data_directory(directory: Path, router_id: str) -> IO[str]:
 
 
 def _run_process(config: RouterConfig, process_index: int) -> int:
+    _pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
     return run_event_loop(serve_process(config, process_index, log_handler))
+
+
+def _pin_process(process_index: int, process_count: int) -> None:
+    """Bind this process and its future threads to one CPU, whose cache then holds its working set.
+
+    With fewer processes than CPUs, other routers on the machine could select the same CPU, so the kernel decides.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) == process_count:
+        os.sched_setaffinity(0, {cpus[process_index]})
