@@ -29,6 +29,7 @@ from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import GarbageCollector
+from nobleflow.router.huge_pages import maintain_huge_pages
 from nobleflow.router.peer_calls import Answer, ForceCloseSegment, InspectSegment, Request, SegmentCopy, StartDrain
 from nobleflow.router.process_status import (
     DRAIN_CHECK,
@@ -135,6 +136,7 @@ class RouterProcess:
         self._storage.start(loop, self._core.handle_storage_completion)
         secrets_watcher = asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets))
         collector = asyncio.create_task(self._garbage_collector.run_collections())
+        huge_page_task = asyncio.create_task(maintain_huge_pages())
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
@@ -154,6 +156,7 @@ class RouterProcess:
             await self._api_server.stop()
         secrets_watcher.cancel()
         collector.cancel()
+        huge_page_task.cancel()
         self._storage.close()
         return 0 if is_drained else 1
 
