@@ -186,13 +186,13 @@ async def measure_reconnect(directory: Path, options: argparse.Namespace) -> Non
 
     certificates = create_certificates(directory / "tls")
     ssl_context = create_client_context(certificates.ca_file)
-    process_count = options.streams // 500
+    process_count = options.streams // 250
     plan = LoadPlan(
         process_count=process_count,
-        worker_count=250,
+        worker_count=125,
         slot_count=3,
         decode_tokens_per_second=46,
-        reader_count=500,
+        reader_count=250,
         ca_file=certificates.ca_file if options.tls else None,
     )
     async with start_cluster(directory / "cluster", 4, options.processes_per_router) as (cluster, _):
@@ -263,10 +263,10 @@ MEASUREMENTS = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("paths", nargs="*", default=list(MEASUREMENTS))
-    parser.add_argument("--streams", type=int, default=6000, help="reconnect: a multiple of 500")
+    parser.add_argument("--streams", type=int, default=3000, help="reconnect: a multiple of 250")
     parser.add_argument("--processes-per-router", type=int, default=3, help="reconnect")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="reconnect")
-    parser.add_argument("--archived-streams", type=int, default=20_000, help="empty-disk")
+    parser.add_argument("--archived-streams", type=int, default=10_000, help="empty-disk")
     options = parser.parse_args()
     if unknown_paths := set(options.paths) - set(MEASUREMENTS):
         parser.error(f"{unknown_paths=} must be among {list(MEASUREMENTS)}")

@@ -53,7 +53,8 @@ class DynamoDeployment:
         """Run `module` of this package with the model directory as its first argument."""
         command = [_PYTHON, "-m", f"benchmarks.peers.{module}", self._model_directory, *arguments]
         # Hundreds of workers share this machine. The lease is the shortest that etcd grants by default.
-        limits = {"DYN_RUNTIME_NUM_WORKER_THREADS": 1, "DYN_COMPUTE_THREADS": 1, "ETCD_LEASE_TTL": 2}
+        limits = dict.fromkeys(["DYN_RUNTIME_NUM_WORKER_THREADS", "DYN_COMPUTE_THREADS"], 1)
+        limits["ETCD_LEASE_TTL"] = 2
         return self._processes.start_process(name, command, cpus, {**self._environment, **limits})
 
     def _write_model(self) -> None:

@@ -32,6 +32,7 @@ from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated import SimulatedGenerator
 
+CPUS_PER_WORKER = 4
 KEEPALIVE_INTERVAL_SECONDS = 0.2
 HANG_DETECTION_SECONDS = 3.0
 """A hung worker leaves discovery after this time. It stands in for Dynamo's health check and an orchestrator."""
@@ -185,6 +186,9 @@ def _leave_network(event: WorkerFaultEvent) -> None:
 
 def start_worker_process(model_directory: str, fleet: FleetPlan, plan: WorkerPlan, joined_at: float) -> None:
     async def serve_requests() -> None:
+        # Dynamo starts a thread for each usable CPU, and the whole fleet's would exhaust the process ids.
+        cpus = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, Random(plan.index).sample(cpus, min(len(cpus), CPUS_PER_WORKER)))
         await FleetWorker(fleet, plan).serve_until_drop(model_directory, joined_at)
 
     get_context("fork").Process(target=lambda: uvloop.run(serve_requests())).start()
