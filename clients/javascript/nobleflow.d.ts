@@ -23,7 +23,7 @@ export interface Tokens {
 
 export interface Done {
   token_count: number;
-  reason: "stop" | "length" | "cancelled" | "abandoned";
+  reason: "stop" | "length" | "invalid_prompt" | "cancelled" | "abandoned";
 }
 
 export interface Stream extends AsyncIterable<Tokens> {

@@ -48,7 +48,7 @@ class Tokens(Struct):
 class Done(Struct):
     token_count: int
     reason: str
-    """`stop`, `length`, `cancelled` or `abandoned`."""
+    """`stop`, `length`, `invalid_prompt`, `cancelled` or `abandoned`."""
 
 
 class ErrorDetail(Struct):

@@ -7,6 +7,9 @@ from msgspec import Meta, Struct
 MAX_ANSWER_TOKENS = 131_072
 MAX_TOKEN_TEXT_CHARACTERS = 256
 
+FinishReason = Literal["stop", "length", "invalid_prompt"]
+"""Why a worker ends an answer. Only workers tokenize, so only they can find a prompt too long or otherwise invalid."""
+
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
 TokenText = Annotated[str, Meta(max_length=MAX_TOKEN_TEXT_CHARACTERS)]
 

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-DoneReason = Literal["stop", "length", "cancelled", "abandoned"]
+DoneReason = Literal["stop", "length", "invalid_prompt", "cancelled", "abandoned"]
 InterruptionReason = Literal["no_replacement", "journal_lost"]
 
 
@@ -63,6 +63,10 @@ class StreamEnd(Struct, array_like=True, gc=False):
     @property
     def is_interrupted(self) -> bool:
         return self.reason in ("no_replacement", "journal_lost")
+
+    @property
+    def is_failed(self) -> bool:
+        return self.is_interrupted or self.reason == "invalid_prompt"
 
 
 class Assignment(Struct, array_like=True, gc=False):

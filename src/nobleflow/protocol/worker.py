@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import TokenId, TokenText
+from nobleflow.protocol.generation import FinishReason, TokenId, TokenText
 
 PROTOCOL_VERSION = 1
 WORKER_PATH = "/v1/worker"
@@ -86,7 +86,7 @@ class JobRun(Frame):
     offset: Count
     token_ids: Annotated[list[TokenId], Meta(max_length=MAX_RUN_TOKENS)]
     texts: Annotated[list[TokenText], Meta(max_length=MAX_RUN_TOKENS)]
-    finish_reason: Literal["stop", "length"] | None = None
+    finish_reason: FinishReason | None = None
 
 
 class PrefillProgress(Frame):

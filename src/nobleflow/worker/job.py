@@ -1,9 +1,8 @@
 """One stream on one worker: its prefix, its tokens, and how many of them were sent."""
 
 from dataclasses import dataclass, field
-from typing import Literal
 
-from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.generation import FinishReason, GenerationRequest
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, JobStatus
 
 
@@ -22,7 +21,7 @@ class Job:
     """The tokens that follow the prefix."""
     texts: list[str] = field(default_factory=list)
     """A token that ends inside a character has the empty text; the token that completes it has all of it."""
-    finish_reason: Literal["stop", "length"] | None = None
+    finish_reason: FinishReason | None = None
 
     # The state of the current connection.
     is_attached: bool = False

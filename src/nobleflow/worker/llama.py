@@ -12,7 +12,7 @@ from http import HTTPStatus
 from pathlib import Path
 from random import Random
 
-from nobleflow.protocol.generation import MAX_TOKEN_TEXT_CHARACTERS, GenerationRequest
+from nobleflow.protocol.generation import MAX_TOKEN_TEXT_CHARACTERS, FinishReason, GenerationRequest
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
@@ -65,7 +65,10 @@ class LlamaGenerator:
         self._new_jobs.put_nowait(self._jobs[job])
 
     def assign_job(self, job: Job) -> None:
-        self._has_work.set()
+        if job.finish_reason:
+            self._report_empty_step()
+        else:
+            self._has_work.set()
 
     def remove_job(self, job: Job) -> None:
         self._jobs.pop(job, None)
@@ -81,16 +84,31 @@ class LlamaGenerator:
         job = state.job
         try:
             prompt_token_ids = await self._client.tokenize_prompt(job.request)
-        except LlamaRequestError:
+        except LlamaRequestError as error:
+            if error.status != HTTPStatus.BAD_REQUEST and job in self._jobs:
+                # The prompt may be the cause, and `failed` would let it quarantine every worker in turn.
+                self._listener.handle_job_failed(job, "invalid_request")
             prompt_token_ids = []
         if job not in self._jobs:
             return
-        if not 0 < len(prompt_token_ids) < self._context_tokens - len(job.prefix_token_ids):
-            self._listener.handle_job_failed(job, "invalid_request")
-            return
         state.prompt_token_ids, job.prompt_token_count = prompt_token_ids, len(prompt_token_ids)
         self._listener.handle_job_accepted(job)
-        self._has_work.set()
+        if not 0 < job.prompt_token_count < self._context_tokens:
+            self._finish_without_tokens(job, "invalid_prompt")
+        elif job.context_token_count >= self._context_tokens:
+            self._finish_without_tokens(job, "length")
+        else:
+            self._has_work.set()
+
+    def _finish_without_tokens(self, job: Job, reason: FinishReason) -> None:
+        """Every worker of the pool would decide the same, so a refusal would only send the job to each in turn."""
+        job.finish_reason = reason
+        self.remove_job(job)
+        self._report_empty_step()
+
+    def _report_empty_step(self) -> None:
+        self.step_count += 1
+        self._listener.handle_step(False, True)
 
     async def _run_steps(self) -> None:
         has_tokens = is_urgent = False
@@ -145,9 +163,14 @@ class LlamaGenerator:
                 await self._client.complete(state.slot_index, state.get_context()[:chunk_end], 0, job.request)
             job.prefill_position = min(chunk_end, job.context_token_count)
         except LlamaRequestError as error:
-            if job in self._jobs:
-                is_invalid = error.status == HTTPStatus.BAD_REQUEST
-                self._listener.handle_job_failed(job, "invalid_request" if is_invalid else "failed")
+            if job not in self._jobs:
+                return
+            if error.status != HTTPStatus.BAD_REQUEST:
+                self._listener.handle_job_failed(job, "failed")
+            elif job.prefix_token_ids or job.token_ids:
+                self._listener.handle_job_failed(job, "invalid_request")
+            else:
+                self._finish_without_tokens(job, "invalid_prompt")
 
     async def _generate_tokens(self, state: _SlotJob, token_count: int) -> None:
         job = state.job

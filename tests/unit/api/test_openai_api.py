@@ -123,6 +123,17 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     assert api.gateway.streams == []
 
 
+async def test_prompt_that_the_worker_cannot_use_raises(api: Api, sdk: openai.AsyncOpenAI) -> None:
+    api.gateway.set_answer(end_reason="invalid_prompt")
+    for create, request in ((sdk.chat.completions.create, REQUEST), (sdk.responses.create, RESPONSE_REQUEST)):
+        with pytest.raises(openai.BadRequestError, match="prompt_token_count="):
+            await create(**request)
+        with pytest.raises(openai.APIError, match="prompt_token_count="):
+            async for _ in await create(**request, stream=True):
+                pass
+    assert len(api.gateway.streams) == 4
+
+
 @pytest.mark.parametrize("failure", ["interruption", "lost quorum", "reset"])
 @pytest.mark.parametrize("encoding", ["chat", "responses"])
 async def test_unfinished_stream_raises(api: Api, sdk: openai.AsyncOpenAI, encoding: str, failure: str) -> None:

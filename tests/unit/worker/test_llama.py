@@ -175,10 +175,22 @@ async def test_sampling_parameters_reach_the_server_and_the_seed_varies_by_posit
 
 
 @pytest.mark.parametrize("prompt_token_ids", [[1, 99_999], [1] * 200])
-async def test_invalid_prompt_costs_only_its_job(router, prompt_token_ids):
+async def test_invalid_prompt_ends_its_answer_and_costs_only_its_job(router, prompt_token_ids):
     router.prepare("a", request=GenerationRequest(prompt_token_ids=prompt_token_ids))
-    await wait_until(lambda: Refused("a", "invalid_request") in router.frames)
+    await wait_until(lambda: Accepted("a", len(prompt_token_ids)) in router.frames)
+    router.deliver(Assign("a", 1, 0, [], 0))
+    assert await wait_for_answer(router, "a") == ([], "", "invalid_prompt")
     assert await generate_answer(router, "b") == (ANSWER_IDS, ANSWER, "stop")
+
+
+async def test_replacement_ends_an_answer_that_already_fills_the_context(router):
+    prefix = [1] * (200 - len(PROMPT_IDS))
+    assert await generate_answer(router, "a", prefix=prefix, max_tokens=500) == ([], "", "length")
+
+
+async def test_invalid_prefix_is_not_blamed_on_the_prompt(router):
+    router.prepare("a", request=REQUEST, prefix=[99_999])
+    await wait_until(lambda: Refused("a", "invalid_request") in router.frames)
 
 
 async def test_stopped_job_frees_its_slot(router):

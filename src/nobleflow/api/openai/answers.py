@@ -34,9 +34,15 @@ class AnswerSink(RequestSink):
 
 def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
     cause = INTERRUPTION_MESSAGES.get(end.reason, f"the answer was {end.reason}")
+    if end.reason == "invalid_prompt":
+        cause = (
+            f"the prompt, of prompt_token_count={end.prompt_token_count}, does not fit the model's context_tokens, "
+            "vocabulary or chat template"
+        )
     return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
 
 
 def build_early_end_response(info: StreamInfo, end: StreamEnd) -> web.Response:
     """Return an error that the SDKs do not retry: the delivered tokens are charged, and a retry's would be too."""
-    return build_error_response(502 if end.is_interrupted else 409, end.reason, describe_early_end(info, end))
+    status = 502 if end.is_interrupted else 400 if end.is_failed else 409
+    return build_error_response(status, end.reason, describe_early_end(info, end))

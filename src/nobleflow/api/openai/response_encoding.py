@@ -11,6 +11,7 @@ from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
 _STATUSES = {
     "stop": "completed",
     "length": "incomplete",
+    "invalid_prompt": "failed",
     "cancelled": "cancelled",
     "abandoned": "cancelled",
     "no_replacement": "failed",
@@ -80,7 +81,7 @@ class ResponseEncoder:
             # The API has no event type for a cancelled response.
             self._encode_event(f"response.{'incomplete' if status == 'cancelled' else status}", response=response),
         ]
-        if end.is_interrupted:
+        if end.is_failed:
             # The SDKs yield `response.failed` like any other event, so a consumer of deltas would see a silent end.
             events.append(self._encode_failure(end.reason, describe_early_end(self._info, end)))
         return b"".join(events)
@@ -147,8 +148,9 @@ def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[st
         "output_tokens_details": {"reasoning_tokens": 0},
         "total_tokens": end.prompt_token_count + end.token_count,
     }
-    if end.is_interrupted:
-        response["error"] = {"code": "server_error", "message": describe_early_end(info, end)}
+    if end.is_failed:
+        code = "server_error" if end.is_interrupted else "invalid_prompt"
+        response["error"] = {"code": code, "message": describe_early_end(info, end)}
     elif end.reason == "length":
         response["incomplete_details"] = {"reason": "max_output_tokens"}
     return response

@@ -78,7 +78,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         return build_json_response(build_response(acceptance.info, "queued"))
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
-    if answer.stream_end.is_interrupted:
+    if answer.stream_end.is_failed:
         return build_early_end_response(answer.info, answer.stream_end)
     return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))
 
