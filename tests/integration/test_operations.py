@@ -37,9 +37,13 @@ async def test_any_process_reports_for_its_whole_router_and_cluster(start_probe:
     streams = [probe.create_stream(5) for _ in range(6)]
     await probe.verify_streams(*streams)
 
+    metrics_token = (await run_command("secrets", "metrics-token", probe.cluster.secrets_file)).stdout.strip()
+    assert (await probe.send_request("GET", "/metrics")).status == 401
+    assert (await probe.send_request("GET", "/admin/status", token=metrics_token)).status == 401
+    headers = {"Authorization": f"Bearer {metrics_token}"}
     token_count = 0.0
     for router in probe.cluster.routers:
-        async with probe.session.get(f"{router.url}/metrics") as response:
+        async with probe.session.get(f"{router.url}/metrics", headers=headers) as response:
             samples = [
                 item for family in text_string_to_metric_families(await response.text()) for item in family.samples
             ]

@@ -3,7 +3,13 @@
 from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
-from nobleflow.protocol.credentials import ApiKey, verify_admin_token, verify_api_key, verify_resume_token
+from nobleflow.protocol.credentials import (
+    ApiKey,
+    verify_admin_token,
+    verify_api_key,
+    verify_metrics_token,
+    verify_resume_token,
+)
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
 
@@ -21,6 +27,14 @@ def authorize_api_key(request: web.Request) -> ApiKey:
 def authorize_admin(request: web.Request) -> None:
     if not verify_admin_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the admin token is not valid")
+
+
+def authorize_metrics(request: web.Request) -> None:
+    secrets, token = request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)
+    if not (verify_metrics_token(secrets, token) or verify_admin_token(secrets, token)):
+        raise RequestError(
+            "unauthorized", "the token must be an admin token or that of `nobleflow secrets metrics-token`"
+        )
 
 
 def authorize_receipt(request: web.Request) -> tuple[str, str]:

@@ -10,7 +10,7 @@ import typer
 from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import read_secrets, write_secrets
-from nobleflow.protocol.credentials import Secrets, generate_secret, generate_secrets
+from nobleflow.protocol.credentials import Secrets, derive_metrics_token, generate_secret, generate_secrets
 
 app = typer.Typer()
 secrets_app = typer.Typer(no_args_is_help=True, help="Create and rotate the cluster's secrets.")
@@ -36,6 +36,12 @@ def generate_secrets_file(secrets_file: Path) -> None:
         raise ConfigError(f"secrets_file={secrets_file} exists; replacing it would invalidate every API key")
     _save_secrets(secrets_file, generate_secrets())
     typer.echo(f"wrote {secrets_file}", err=True)
+
+
+@secrets_app.command("metrics-token")
+def print_metrics_token(secrets_file: Path) -> None:
+    """Print the bearer token with which Prometheus may read /metrics. It changes with the admin token."""
+    typer.echo(derive_metrics_token(read_secrets(secrets_file).admin_tokens[0]))
 
 
 @secrets_app.command("rotate")

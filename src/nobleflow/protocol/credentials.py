@@ -68,6 +68,16 @@ def verify_admin_token(secrets: Secrets, token: str) -> bool:
     return token.isascii() and any(hmac.compare_digest(token, expected) for expected in secrets.admin_tokens)
 
 
+def derive_metrics_token(admin_token: str) -> str:
+    """Return a token that allows only /metrics, so that a scraper need not be able to drain routers."""
+    return f"nfm.{_compute_signature(admin_token, 'metrics')}"
+
+
+def verify_metrics_token(secrets: Secrets, token: str) -> bool:
+    expected_tokens = map(derive_metrics_token, secrets.admin_tokens)
+    return token.isascii() and any(hmac.compare_digest(token, expected) for expected in expected_tokens)
+
+
 def _sign_fields(secrets: Secrets, kind: str, *fields: str) -> str:
     for field in fields:
         if not IDENTIFIER_PATTERN.fullmatch(field):

@@ -5,7 +5,7 @@ import time
 
 from aiohttp import web
 
-from nobleflow.api.authentication import authorize_admin
+from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
 from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
 from nobleflow.api.responses import build_json_response
@@ -67,6 +67,7 @@ class AdminApi:
         return _build_check_response(sorted(checks))
 
     async def _export_metrics(self, request: web.Request) -> web.Response:
+        authorize_metrics(request)
         body = format_metrics(await self._get_local_statuses())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
 
@@ -124,7 +125,7 @@ class AdminApi:
         return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
 
     async def _get_local_statuses(self) -> list[ProcessStatus | None]:
-        """These routes need no credential, so a flood of requests must not multiply into calls to every process."""
+        """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""
         now = time.monotonic()
         if self._local_statuses is None or now - self._local_statuses_time > STATUS_CACHE_SECONDS:
             self._local_statuses = asyncio.create_task(self._collect_statuses(self._local_ids))
