@@ -3,12 +3,23 @@
 import http.client
 import urllib.error
 import urllib.request
-from pathlib import Path
+from dataclasses import dataclass
 from typing import TypeVar
 
 import msgspec
 
-from nobleflow.cli.common import CommandError, ExitCode, resolve_admin_token, resolve_router_urls
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    AdminTokenOption,
+    CommandError,
+    DataDirOption,
+    ExitCode,
+    RouterUrlOption,
+    SecretsFileOption,
+    TlsCaFileOption,
+    resolve_admin_token,
+    resolve_router_urls,
+)
 from nobleflow.network.tls import create_client_context
 
 REQUEST_TIMEOUT_SECONDS = 8.0
@@ -16,19 +27,25 @@ REQUEST_TIMEOUT_SECONDS = 8.0
 Document = TypeVar("Document")
 
 
+@dataclass(frozen=True, slots=True)
+class AdminAccess:
+    """The connection options of a command."""
+
+    data_dir: DataDirOption = DEFAULT_DATA_DIR
+    router_url: RouterUrlOption = None
+    admin_token: AdminTokenOption = None
+    secrets_file: SecretsFileOption = None
+    tls_ca_file: TlsCaFileOption = None
+
+
 class AdminClient:
-    def __init__(
-        self,
-        data_dir: Path,
-        router_url: str | None,
-        admin_token: str | None,
-        secrets_file: Path | None,
-        tls_ca_file: Path | None,
-    ) -> None:
-        self.router_urls = resolve_router_urls(router_url, data_dir)
-        self._headers = {"Authorization": f"Bearer {resolve_admin_token(admin_token, secrets_file, data_dir)}"}
+    def __init__(self, access: AdminAccess) -> None:
+        self.router_urls = resolve_router_urls(access.router_url, access.data_dir)
+        admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
+        self._headers = {"Authorization": f"Bearer {admin_token}"}
+        tls_context = create_client_context(access.tls_ca_file)
         self._opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=create_client_context(tls_ca_file))
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
         )
 
     def send_request(self, method: str, path: str, document_type: type[Document]) -> Document:

@@ -95,6 +95,7 @@ def _build_summary(cluster: LocalCluster, control_url: str) -> str:
 Nobleflow is ready. Press Ctrl-C to stop it.
 
   Routers   {"  ".join(cluster.router_urls)}
+  Workers   join at {cluster.worker_urls[0]}
   Model     {cluster.model}
   API key   {cluster.api_key}
   Nodes     {cluster.cluster_file}

@@ -9,22 +9,18 @@ import msgspec
 import typer
 
 from nobleflow.cli.common import (
-    DEFAULT_DATA_DIR,
     AllowPlaintextOption,
     CommandError,
-    DataDirOption,
     ExitCode,
     ForceOption,
     JsonOption,
-    LedgerAddressesOption,
-    SecretsFileOption,
-    TlsCaFileOption,
     TlsCertFileOption,
     TlsKeyFileOption,
     print_error,
     print_record,
 )
 from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.ledger.client import LEDGER_SERVICE
 from nobleflow.ledger.postgres import PostgresStorage
 from nobleflow.ledger.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
@@ -104,18 +100,15 @@ def run_service(
 
 
 @ledger_app.command("audit")
+@expand_option_groups
 def run_audit(
+    ledger: LedgerAccess,
     timeout_seconds: Annotated[float, typer.Option(min=1, help="The audit reads every stored receipt.")] = 3600,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    ledger_addresses: LedgerAddressesOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Recompute every balance from deposits and receipts. Exit code 4 means that the ledger does not balance."""
-    access = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
-    access.execute(GetWallets([]))  # An unreachable ledger fails here, after the short timeout.
-    report = access.execute(Audit(), timeout_seconds)
+    ledger.execute(GetWallets([]))  # An unreachable ledger fails here, after the short timeout.
+    report = ledger.execute(Audit(), timeout_seconds)
     fields = msgspec.structs.asdict(report) | {"is_balanced": not report.violations}
     print_record(fields if as_json else fields | {"violations": len(report.violations)}, as_json=as_json)
     for violation in report.violations:
@@ -125,13 +118,11 @@ def run_audit(
 
 
 @ledger_app.command("release")
+@expand_option_groups
 def release_segment(
+    ledger: LedgerAccess,
     receipt: Annotated[str, typer.Argument(help="Any receipt of the segment.")],
     force: ForceOption = False,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    ledger_addresses: LedgerAddressesOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """After a restore from a backup: release the open reservations of a segment that the routers have closed."""
@@ -143,5 +134,5 @@ def release_segment(
         typer.confirm(
             "The segment's unsettled streams will be neither charged nor paid. Continue?", abort=True, err=True
         )
-    result = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file).execute(ReleaseSegment(segment_id))
+    result = ledger.execute(ReleaseSegment(segment_id))
     print_record({"segment_id": segment_id.hex(), "released_count": result.count}, as_json=as_json)

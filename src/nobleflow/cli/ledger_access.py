@@ -1,13 +1,24 @@
 """How a command reaches the ledger."""
 
+import logging
 from dataclasses import dataclass
-from pathlib import Path
 
-from nobleflow.cli.common import CommandError, ExitCode, resolve_ledger_addresses, resolve_secrets
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    CommandError,
+    DataDirOption,
+    ExitCode,
+    LedgerAddressesOption,
+    SecretsFileOption,
+    TlsCaFileOption,
+    resolve_ledger_addresses,
+    resolve_secrets,
+)
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient, LedgerError, LedgerUnavailableError
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.tls import create_client_context
+from nobleflow.protocol.credentials import Secrets
 from nobleflow.protocol.ledger import Operation, ResultT
 
 COMMAND_TIMEOUT_SECONDS = 10.0
@@ -18,20 +29,24 @@ COMMAND_TIMEOUT_SECONDS = 10.0
 class LedgerAccess:
     """The connection options of a command."""
 
-    data_dir: Path
-    ledger_addresses: str | None
-    secrets_file: Path | None
-    tls_ca_file: Path | None
+    data_dir: DataDirOption = DEFAULT_DATA_DIR
+    ledger_addresses: LedgerAddressesOption = None
+    secrets_file: SecretsFileOption = None
+    tls_ca_file: TlsCaFileOption = None
+
+    def read_secrets(self) -> Secrets:
+        return resolve_secrets(self.secrets_file, self.data_dir)
 
     def execute(self, operation: Operation[ResultT], timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> ResultT:
         addresses = resolve_ledger_addresses(self.ledger_addresses, self.data_dir)
         tls_context = create_client_context(self.tls_ca_file) if self.tls_ca_file else None
-        options = LinkOptions(LEDGER_SERVICE, resolve_secrets(self.secrets_file, self.data_dir), tls_context)
+        options = LinkOptions(LEDGER_SERVICE, self.read_secrets(), tls_context)
 
         async def execute_operation() -> ResultT:
             async with LedgerClient(addresses, options) as client:
                 return await client.execute(operation, timeout_seconds)
 
+        logging.disable(logging.WARNING)  # LedgerUnavailableError names the failure of each link.
         try:
             return run_event_loop(execute_operation())
         except LedgerError as error:

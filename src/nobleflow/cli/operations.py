@@ -8,22 +8,17 @@ import typer
 from msgspec.structs import asdict, astuple
 
 from nobleflow.api.operations import ClusterStatus, DrainResult, ForceCloseResult, SegmentMember, SegmentReport
-from nobleflow.cli.admin_client import AdminClient
+from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
-    DEFAULT_DATA_DIR,
-    AdminTokenOption,
     CommandError,
-    DataDirOption,
     ExitCode,
     ForceOption,
     JsonOption,
-    RouterUrlOption,
-    SecretsFileOption,
-    TlsCaFileOption,
     print_json,
     print_record,
     print_table,
 )
+from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
 
 app = typer.Typer()
@@ -34,16 +29,10 @@ SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, 
 
 
 @app.command("status")
-def show_status(
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    router_url: RouterUrlOption = None,
-    admin_token: AdminTokenOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@expand_option_groups
+def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
     """Show every router and the cluster's totals. Exit with 4 unless all routers serve and the ledger answers."""
-    status = _get_status(AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file))
+    status = _get_status(AdminClient(admin))
     if as_json:
         print_json(status)
     else:
@@ -73,19 +62,16 @@ def show_status(
 
 
 @app.command("drain")
+@expand_option_groups
 def drain_router(
+    admin: AdminAccess,
     router_id: Annotated[str | None, typer.Argument(help="Default: the router at --router-url.")] = None,
     timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the router to exit.")] = 60,
     force: ForceOption = False,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    router_url: RouterUrlOption = None,
-    admin_token: AdminTokenOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Move a router's streams and workers to the others and stop it, as SIGTERM does."""
-    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    client = AdminClient(admin)
     if router_id is None and len(client.router_urls) > 1:
         raise ConfigError("name the router to drain, or give exactly one --router-url")
     status = _get_status(client)
@@ -106,17 +92,10 @@ def drain_router(
 
 
 @segment_app.command("show")
-def show_segment(
-    segment: SegmentArgument,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    router_url: RouterUrlOption = None,
-    admin_token: AdminTokenOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@expand_option_groups
+def show_segment(admin: AdminAccess, segment: SegmentArgument, as_json: JsonOption = False) -> None:
     """Show what each of the segment's three members holds."""
-    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    client = AdminClient(admin)
     report = client.send_request("GET", _build_segment_path(segment), SegmentReport)
     if as_json:
         print_json(report)
@@ -125,21 +104,15 @@ def show_segment(
 
 
 @segment_app.command("force-close")
+@expand_option_groups
 def force_close_segment(
-    segment: SegmentArgument,
-    force: ForceOption = False,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    router_url: RouterUrlOption = None,
-    admin_token: AdminTokenOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
-    as_json: JsonOption = False,
+    admin: AdminAccess, segment: SegmentArgument, force: ForceOption = False, as_json: JsonOption = False
 ) -> None:
     """End the streams of a segment whose unreachable members are lost for good.
 
     The best remaining copy interrupts its open streams and settles them. With no copy, the reservations are released.
     """
-    client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+    client = AdminClient(admin)
     path = _build_segment_path(segment)
     if not force:
         members = client.send_request("GET", path, SegmentReport).members

@@ -5,50 +5,35 @@ from typing import Any
 
 from msgspec.structs import asdict
 
-from nobleflow.cli.admin_client import AdminClient
+from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
-    DEFAULT_DATA_DIR,
-    AdminTokenOption,
     CommandError,
-    DataDirOption,
     JsonOption,
-    LedgerAddressesOption,
-    RouterUrlOption,
-    SecretsFileOption,
-    TlsCaFileOption,
     print_json,
     print_record,
     print_table,
 )
 from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import GetReceipts
 
 
-def show_receipt(
-    receipt: str,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    ledger_addresses: LedgerAddressesOption = None,
-    router_url: RouterUrlOption = None,
-    admin_token: AdminTokenOption = None,
-    secrets_file: SecretsFileOption = None,
-    tls_ca_file: TlsCaFileOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@expand_option_groups
+def show_receipt(ledger: LedgerAccess, admin: AdminAccess, receipt: str, as_json: JsonOption = False) -> None:
     """Show a receipt's charge and payee and, while the journal retains the stream, its workers and its end."""
     try:
         segment_id = parse_receipt(receipt).segment_id
     except ValueError as error:
         raise ConfigError(str(error)) from error
-    ledger = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
     (record,) = ledger.execute(GetReceipts([receipt])).receipts
     if record is None:
         raise CommandError(f"the ledger has no {receipt=}: it was never accepted, or it is past retention")
     fields: dict[str, Any] = asdict(record) | {"segment_id": segment_id.hex()}
     stream, stream_error = None, None
     try:
-        client = AdminClient(data_dir, router_url, admin_token, secrets_file, tls_ca_file)
+        client = AdminClient(admin)
         stream = client.send_request("GET", f"/admin/streams/{receipt}", dict[str, Any])
     except (CommandError, ConfigError) as error:
         stream_error = str(error)

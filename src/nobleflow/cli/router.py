@@ -1,7 +1,7 @@
 """`nobleflow router`, and the commands for its configuration file."""
 
-import inspect
 import os
+from inspect import Parameter
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -9,6 +9,7 @@ import msgspec
 import typer
 
 from nobleflow.cli.common import JsonOption, print_record
+from nobleflow.cli.option_groups import set_signature
 from nobleflow.router.config_sources import (
     CONFIG_FILE_VARIABLE,
     Setting,
@@ -45,13 +46,13 @@ def _build_annotation(setting: Setting) -> Any:
     return Annotated[value_type, typer.Option(f"--{flag}", metavar="VALUE", **option)]  # type: ignore[call-overload]
 
 
-# Typer reads the options from the signature, which is therefore generated from the fields of RouterConfig.
-start_router.__annotations__ = {
+_ANNOTATIONS = {
     "config": Annotated[Path | None, typer.Option(envvar=CONFIG_FILE_VARIABLE, help="A TOML file of settings.")],
     **{setting.name: _build_annotation(setting) for setting in list_settings()},
 }
-start_router.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
-    [inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None) for name in start_router.__annotations__]
+set_signature(
+    start_router,
+    [Parameter(name, Parameter.KEYWORD_ONLY, default=None, annotation=value) for name, value in _ANNOTATIONS.items()],
 )
 app.command("router")(start_router)
 app.add_typer(config_app, name="config")
