@@ -12,6 +12,7 @@ Times are seconds from time 0 of the run. A client's are taken at its socket, on
 network delay; a worker's are taken at its agent. Tokens are stored as fingerprints, the low 16 bits of each id.
 """
 
+import os
 import zlib
 from array import array
 from collections.abc import Iterator, Sequence
@@ -30,6 +31,8 @@ Behaviour = Literal["normal", "duplicate", "resume", "abandon", "cancel", "slow"
 ResponseOutcome = Literal["ended", "error", "disconnected", "closed", "idle_timeout", "malformed", "unfinished"]
 """`ended`: an end marker. `error`: an HTTP error or an error event. `disconnected`: the client left on purpose.
 `closed`: the connection was refused, reset or closed first. `unfinished`: the run ended first."""
+
+_BYTES_PER_READER = 32 << 20
 
 
 class HistoryError(Exception):
@@ -361,6 +364,12 @@ def read_global_records(directory: Path) -> Iterator[GlobalRecord]:
 def read_stream_records(directory: Path, partition_index: int) -> Iterator[StreamRecord]:
     """Yield the records of one partition. Those of different writers are in no particular order."""
     return _read_records(_get_partition_directory(directory, partition_index), msgspec.msgpack.Decoder(StreamRecord))
+
+
+def choose_reader_count(directory: Path) -> int:
+    """Return the number of processes among which to divide the stream partitions of the history in `directory`."""
+    byte_count = sum(path.stat().st_size for path in directory.glob("*/*.history"))
+    return min(1 + byte_count // _BYTES_PER_READER, len(os.sched_getaffinity(0)))
 
 
 def _get_partition_directory(directory: Path, partition_index: int) -> Path:

@@ -5,14 +5,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from nobleflow.bench.cluster.config import MIN_ROUTER_COUNT, Options
-from nobleflow.bench.cluster.node_factory import build_command
+from nobleflow.bench.cluster.node_factory import SEED_COUNT, build_command
 from nobleflow.bench.settings import ClusterDescription, LedgerEntry, RouterEntry
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.worker import WORKER_PATH
 
 LEDGER_PORT_OFFSET = 2
 PEER_PORT_OFFSET = 8
-_SEED_COUNT = 3
 
 
 def describe_cluster(
@@ -47,7 +46,7 @@ def describe_cluster(
             "port": base_port,
             "worker_port": base_port + 1,
             "peer_port": peer_port,
-            "seeds": [f"{seed}:{peer_port}" for seed in router_addresses[:_SEED_COUNT]],
+            "seeds": [f"{seed}:{peer_port}" for seed in router_addresses[:SEED_COUNT]],
             "ledger_addresses": members,
             **router_options,
         }

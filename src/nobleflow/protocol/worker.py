@@ -30,6 +30,8 @@ Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Seconds = Annotated[float, Meta(ge=0, le=3600)]
 Speed = Annotated[float, Meta(ge=0.01, le=1e9)]
 Name = Annotated[str, Meta(max_length=128)]
+RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
+ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
 
 
 class Frame(Struct, array_like=True, gc=False):
@@ -75,7 +77,7 @@ class Refused(Frame, tag="refused"):
     """The worker has no such job: it refuses `Prepare`, cannot follow `Assign`, or its generator failed."""
 
     receipt: Name
-    reason: Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
+    reason: RefusalReason
 
 
 class JobRun(Frame):
@@ -190,7 +192,7 @@ class Move(Frame, tag="move"):
 
 class ClaimResult(Frame, tag="claim_result"):
     receipt: str
-    status: Literal["paid", "pending", "fenced", "expired"]
+    status: ClaimStatus
     amount: int
 
 

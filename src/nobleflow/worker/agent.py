@@ -17,13 +17,14 @@ from nobleflow.protocol.worker import (
     Notice,
     Ping,
     Prepare,
+    RefusalReason,
     Refused,
     RouterFrame,
     Stop,
     Welcome,
 )
 from nobleflow.worker.claims import ClaimTracker
-from nobleflow.worker.interface import Dialer, Generator, RefusalReason, Timer, Timers, WorkerObserver
+from nobleflow.worker.interface import Dialer, Generator, Timer, Timers, WorkerObserver
 from nobleflow.worker.job import Job
 from nobleflow.worker.link import RouterLink
 from nobleflow.worker.reports import Reporter

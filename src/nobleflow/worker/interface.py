@@ -1,18 +1,15 @@
 """The ports of the worker agent: timers, connections, the generator and an observer."""
 
 from collections.abc import Callable
-from typing import Literal, Protocol
+from typing import Protocol
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import Welcome
+from nobleflow.protocol.worker import ClaimStatus, RefusalReason, Welcome
 from nobleflow.worker.job import Job
 
 TIMER_RESOLUTION_SECONDS = 0.002
 """A timer may fire this much early: uvloop rounds both its clock and its delays to milliseconds."""
-
-RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
-ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
 
 
 class WorkerError(Exception):

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import Welcome
-from nobleflow.worker.interface import ClaimStatus, WorkerObserver
+from nobleflow.protocol.worker import ClaimStatus, Welcome
+from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 
 

@@ -2,7 +2,6 @@
 
 import gc
 import multiprocessing
-import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -26,13 +25,13 @@ from nobleflow.bench.history import (
     RequestRecord,
     WalletRead,
     WorkerRecord,
+    choose_reader_count,
     read_global_records,
     read_run_record,
     read_stream_records,
 )
 
 DEFAULT_RESUME_WINDOW_SECONDS = 300.0
-BYTES_PER_PROCESS = 32 << 20
 
 Value = TypeVar("Value")
 
@@ -52,9 +51,7 @@ def check_history(
     read_run_record(directory)
     records = list(read_global_records(directory))
     timeline = Timeline(records)
-    if process_count is None:
-        byte_count = sum(path.stat().st_size for path in directory.glob("*/*.history"))
-        process_count = min(1 + byte_count // BYTES_PER_PROCESS, len(os.sched_getaffinity(0)))
+    process_count = process_count or choose_reader_count(directory)
 
     total = _PartitionSummary()
     for summary in _map_partitions(

@@ -15,7 +15,7 @@ from nobleflow.protocol.credentials import Secrets, sign_worker_credential
 
 _POSTGRES_NODE_COUNT = 3
 _PORTS_PER_POSTGRES_NODE = 6
-_SEED_COUNT = 3
+SEED_COUNT = 3
 
 
 def build_command(*words: str, options: Options) -> list[str]:
@@ -128,7 +128,7 @@ class NodeFactory:
             "worker_port": router.worker_port,
             "peer_port": router.peer_port,
             "processes": self._config.processes_per_router,
-            "seeds": ",".join(seed.peer_address for seed in routers[:_SEED_COUNT]),
+            "seeds": ",".join(seed.peer_address for seed in routers[:SEED_COUNT]),
             "ledger_addresses": ",".join(node.address for node in ledger_nodes),
             **self._config.router_options,
         }

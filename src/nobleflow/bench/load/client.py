@@ -19,8 +19,8 @@ from nobleflow.bench.load.context import LoadContext, Router
 from nobleflow.bench.load.response import Response, build_create_request, build_resume_request
 from nobleflow.bench.schedule import BEHAVIOURS, get_position_index
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.worker.simulated_text import VOCABULARY_SIZE
 
-VOCABULARY_SIZE = 128_000
 RETRY_DELAY_RANGE_SECONDS = (0.25, 1.0)
 
 

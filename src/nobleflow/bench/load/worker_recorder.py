@@ -21,8 +21,8 @@ from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.worker_network import WorkerNetwork
 from nobleflow.bench.settings import BenchError
 from nobleflow.protocol.generation import GenerationRequest
-from nobleflow.protocol.worker import Assign, Prepare, Stop, Welcome
-from nobleflow.worker.interface import ClaimStatus, WorkerObserver
+from nobleflow.protocol.worker import Assign, ClaimStatus, Prepare, Stop, Welcome
+from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated import SimulatedJob
 

@@ -17,13 +17,13 @@ from nobleflow.bench.history import (
     RunRecord,
     ServerSample,
     WorkerRecord,
+    choose_reader_count,
     read_global_records,
     read_run_record,
 )
 from nobleflow.bench.report.attribution import FaultIndex
 from nobleflow.bench.report.samples import Samples, collect_samples
 
-_BYTES_PER_PROCESS = 32 << 20
 _MAX_PROCESS_COUNT = 8
 
 
@@ -69,8 +69,7 @@ def load_measurements(directory: Path) -> Measurements:
         elif isinstance(record, WorkerRecord):
             workers.append(record)
     collect = partial(collect_samples, directory, measurements.run, FaultIndex(measurements.faults, workers))
-    history_bytes = sum(path.stat().st_size for path in directory.glob("*/*.history"))
-    process_count = min(1 + history_bytes // _BYTES_PER_PROCESS, _MAX_PROCESS_COUNT)
+    process_count = min(choose_reader_count(directory), _MAX_PROCESS_COUNT)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         for samples in pool.map(collect, range(PARTITION_COUNT), chunksize=PARTITION_COUNT // _MAX_PROCESS_COUNT):
             measurements.samples.merge(samples)
