@@ -15,7 +15,7 @@ from pathlib import Path
 
 import aiohttp
 
-from audit.commands import NOBLEFLOW, CommandError, run_command
+from audit.commands import NOBLEFLOW, CommandError, read_admin_token, run_command
 from audit.http_api import NETWORK_ERRORS
 from audit.records import MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL
 
@@ -171,10 +171,11 @@ class Cluster:
     async def has_recovered(self, node: Node) -> bool:
         """Apply the documented condition for losing the next disk."""
         if node in self.routers:
+            headers = {"Authorization": f"Bearer {read_admin_token(self.secrets_file)}"}
             try:
                 async with aiohttp.ClientSession(raise_for_status=True, timeout=aiohttp.ClientTimeout(3)) as session:
                     await session.get(f"http://{node.host}:8400/readyz")
-                    metrics = await (await session.get(f"http://{node.host}:8400/metrics")).text()
+                    metrics = await (await session.get(f"http://{node.host}:8400/metrics", headers=headers)).text()
             except NETWORK_ERRORS:
                 return False
             return all(float(line.split()[-1]) == 0 for line in metrics.splitlines() if 'phase="recovering"' in line)

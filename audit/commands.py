@@ -13,6 +13,10 @@ class CommandError(Exception):
     pass
 
 
+def read_admin_token(secrets_file: Path) -> str:
+    return json.loads(secrets_file.read_text())["admin_tokens"][0]
+
+
 async def run_command(*arguments: object, input_text: str = "", allowed_codes: tuple[int, ...] = (0,)) -> str:
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(*map(str, arguments), stdin=pipe, stdout=pipe, stderr=pipe)
@@ -28,7 +32,7 @@ class LedgerCommands:
         self.options = ["--ledger-addresses", ledger_addresses, *self.secrets_options]
         self.semaphore = asyncio.Semaphore(3)
 
-    async def run(self, *arguments: object, allowed_codes: tuple[int, ...] = (0,), timeout_seconds: float = 240) -> Any:
+    async def run(self, *arguments: object, allowed_codes: tuple[int, ...] = (0,), timeout_seconds: float = 600) -> Any:
         """Repeat an idempotent command until it succeeds, and return its JSON output."""
         options = self.secrets_options if arguments[:2] == ("volunteer", "enroll") else self.options
         deadline = asyncio.get_running_loop().time() + timeout_seconds

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import itertools
-import json
 import signal
 import time
 from dataclasses import dataclass
@@ -14,7 +13,7 @@ from random import Random
 import aiohttp
 
 from audit.client import BEHAVIOR_WEIGHTS, StreamClient
-from audit.commands import LedgerCommands
+from audit.commands import LedgerCommands, read_admin_token
 from audit.faulty_worker import FaultyWorker
 from audit.http_api import RouterApi
 from audit.records import (
@@ -60,7 +59,7 @@ class Load:
         self.random = Random(f"{options.seed}/{options.host_index}")
         self.api = RouterApi(session, options.router_urls, self.create_random())
         self.ledger = LedgerCommands(options.ledger_addresses, options.secrets_file)
-        self.admin_token = json.loads(options.secrets_file.read_text())["admin_tokens"][0]
+        self.admin_token = read_admin_token(options.secrets_file)
         self.record = HostRecord(options.resume_window_seconds)
         self.api_keys: dict[str, str] = {}
         self.workers: list[Worker] = []
@@ -87,8 +86,8 @@ class Load:
                 async with asyncio.timeout(timeout_seconds):
                     await self.run_clients()
                     await self.wait_for_settlements()
-            await deposits
-            for task in background_tasks:
+                    await deposits
+            for task in [*background_tasks, deposits]:
                 task.cancel()
         await asyncio.sleep(options.final_read_delay_seconds)
         try:

@@ -71,6 +71,7 @@ class Worker:
         self.author_index = parse_author_index(record.worker_id)
         self.jobs: dict[str, Job] = {}
         self.connection: Connection | None = None
+        self.sessions: list[aiohttp.ClientSession] = []
         self.connection_number = 0
         self.needs_connection = True
         self.is_hello_sent = False
@@ -95,6 +96,8 @@ class Worker:
             self.record_fault()
             self.jobs.clear()
             self.connection, self.needs_connection, self.is_hello_sent = None, True, False
+            while self.sessions:
+                await self.sessions.pop().close()
 
     def record_fault(self) -> None:
         for job in self.jobs.values():
@@ -121,15 +124,13 @@ class Worker:
 
     async def connect(self, url: str) -> bool:
         session = aiohttp.ClientSession(headers={"Authorization": f"Bearer {self.credential}"})
-        connection = None
+        self.sessions = [other for other in self.sessions if not other.closed] + [session]
         try:
             async with asyncio.timeout(0.4):
                 connection = Connection(url, session, await session.ws_connect(url, max_msg_size=8 << 20))
         except NETWORK_ERRORS:
+            await session.close()
             return False
-        finally:
-            if connection is None:
-                await session.close()
         self.connection_number += 1
         self.is_hello_sent = True
         jobs = [self.describe_job(receipt, job) for receipt, job in self.jobs.items()]
