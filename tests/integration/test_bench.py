@@ -23,7 +23,7 @@ from nobleflow.protocol.credentials import generate_secrets
 WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
 
 
-async def run_command(name, *arguments, **options):
+async def run_bench(name, *arguments, **options):
     command = build_command(name, *map(str, arguments), options=options)
     return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=280)
 
@@ -42,7 +42,7 @@ def list_stream_records(history_directory, record_type):
 
 
 async def test_promises_hold_under_mixed_faults(tmp_path):
-    report = read_report(tmp_path, await run_command("bench", WORKLOAD_FILE, scale=0.01, routers=4, history=tmp_path))
+    report = read_report(tmp_path, await run_bench("bench", WORKLOAD_FILE, scale=0.01, routers=4, history=tmp_path))
 
     requests = list_stream_records(tmp_path, RequestRecord)
     assert report["accepted_streams"] > 0.5 * len(requests) > 250
@@ -74,7 +74,7 @@ async def test_promises_hold_under_mixed_faults(tmp_path):
 
 async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, tmp_path):
     write_secrets(tmp_path / "secrets.json", generate_secrets())
-    description = await run_command(
+    description = await run_bench(
         "bench-describe",
         router_hosts="127.0.0.2,127.0.0.3,127.0.0.4",
         ledger_hosts="127.0.0.5",
@@ -94,7 +94,7 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
 
     results = await asyncio.gather(
         *(
-            run_command(
+            run_bench(
                 "bench-host",
                 WORKLOAD_FILE,
                 host_index=index,
@@ -119,7 +119,7 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
 async def test_hosts_with_different_workloads_both_fail(cluster, allocate_port):
     options = {"cluster_file": cluster.cluster_file, "host_count": 2, "coordinator": f"127.0.0.1:{allocate_port()}"}
     results = await asyncio.gather(
-        *(run_command("bench-host", WORKLOAD_FILE, host_index=index, seed=index, **options) for index in range(2))
+        *(run_bench("bench-host", WORKLOAD_FILE, host_index=index, seed=index, **options) for index in range(2))
     )
     for result in results:
         assert result.returncode == 1
@@ -138,7 +138,7 @@ async def test_hosts_with_different_workloads_both_fail(cluster, allocate_port):
     ],
 )
 async def test_invalid_argument_is_refused_before_anything_starts(options, expected_message):
-    result = await run_command("bench", WORKLOAD_FILE, **options)
+    result = await run_bench("bench", WORKLOAD_FILE, **options)
     assert result.returncode == 2
     assert expected_message in result.stderr
     assert "starting" not in result.stderr

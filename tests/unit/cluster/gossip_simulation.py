@@ -1,6 +1,5 @@
 """Memberships that exchange messages in simulated time."""
 
-import heapq
 import itertools
 from collections.abc import Callable
 from random import Random
@@ -9,6 +8,7 @@ from nobleflow.cluster.interface import ProcessInfo, ProcessLoad
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.protocol.identifiers import ProcessId, build_process_id
+from tests.simulation.cluster.events import START_UNIX_TIME, EventQueue
 
 TICK_SECONDS = 0.02
 RETENTION_SECONDS = 30.0
@@ -37,7 +37,7 @@ class SimulatedProcess:
         return self.cluster.now + self.clock_skew_seconds
 
     def time(self) -> float:
-        return 1_800_000_000 + self.monotonic()
+        return START_UNIX_TIME + self.monotonic()
 
     def send_membership_message(self, process_id: ProcessId, message: MembershipMessage) -> None:
         def deliver(receiver: SimulatedProcess) -> None:
@@ -70,17 +70,15 @@ class SimulatedProcess:
         return refusal is None
 
 
-class GossipCluster:
+class GossipCluster(EventQueue):
     def __init__(self, router_count: int, processes_per_router: int = 1, seed: int = 1) -> None:
-        self.now = 0.0
+        super().__init__()
         self.random = Random(seed)
         self.seeds = ["r0:0", "r1:0"]
         self.loss_ratio = 0.0
         self.isolated_router_ids: set[str] = set()
         self.processes: dict[str, SimulatedProcess] = {}
         self.saved_members: dict[str, list[ProcessInfo]] = {}
-        self._events: list[tuple[float, int, Callable[[], object]]] = []
-        self._sequence = itertools.count()
         for router_index, process_index in itertools.product(range(router_count), range(processes_per_router)):
             self.start_process(f"r{router_index}", process_index)
 
@@ -94,22 +92,12 @@ class GossipCluster:
         self.schedule(self.random.uniform(0, 0.5), process.run_tick)
         return process
 
-    def schedule(self, delay_seconds: float, action: Callable[[], object]) -> None:
-        heapq.heappush(self._events, (self.now + delay_seconds, next(self._sequence), action))
-
     def transmit(self, sender: SimulatedProcess, address: str, deliver: Callable[[SimulatedProcess], object]) -> None:
         receiver = self.processes.get(address)
         if receiver is None or self.random.random() < self.loss_ratio:
             return
         if len({process.info.router_id in self.isolated_router_ids for process in (sender, receiver)}) == 1:
             self.schedule(0.001, lambda: deliver(receiver))
-
-    def advance_time(self, seconds: float) -> None:
-        end_time = self.now + seconds
-        while self._events[0][0] <= end_time:
-            self.now, _, action = heapq.heappop(self._events)
-            action()
-        self.now = end_time
 
     def is_converged(self) -> bool:
         """Return whether every process sees exactly the running boots as alive."""
