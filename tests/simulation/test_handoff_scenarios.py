@@ -287,3 +287,17 @@ def test_reader_moves_to_another_member_when_the_local_archive_is_damaged():
     cluster.run_until(lambda: reader.is_finished, timeout_seconds=1)
 
     assert reader.token_ids == client.token_ids
+
+
+def test_long_handoff_borrows_a_quicker_worker_from_another_pool():
+    cluster = create_cluster(worker_count=0)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=4000)
+    cluster.advance_time(0.5)
+    client, worker = start_stream(cluster, prompt_length=2000)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=400)
+    quick_worker = cluster.add_worker(router=cluster.routers[1], prefill_tokens_per_second=4000)
+    cluster.advance_time(1)
+    worker.drop()
+
+    assert [assignment.worker_id for assignment in finish_run(cluster, client)[1:]] == [quick_worker.worker_id]
+    assert client.get_longest_stall() < 1

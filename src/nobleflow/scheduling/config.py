@@ -37,6 +37,8 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """The shortest stall at which a late worker is replaced. Less cuts stalls and costs more volunteers their pay."""
     handoff_target_seconds: PositiveSeconds = 0.3
     """A handoff takes the slowest worker that is predicted to respond within this time."""
+    comparison_threshold_seconds: PositiveSeconds = 0.7
+    """If a handoff is predicted to take longer, a few other pools are asked for a quicker worker."""
     max_interference_seconds: PositiveSeconds = 0.45
     """The longest prefill chunk that a new stream should impose on a worker's other streams."""
     max_first_token_seconds: PositiveSeconds = 2.8

@@ -10,13 +10,23 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.relay.lease import LEASE_TIMEOUT_SECONDS
 from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS, SchedulingConfig
-from nobleflow.scheduling.messages import Condition, JobReport, Priority, ReleaseJob, RenewJob, RequestSlot, StopJob
+from nobleflow.scheduling.messages import (
+    Condition,
+    JobReport,
+    OfferSlot,
+    Priority,
+    ReleaseJob,
+    RenewJob,
+    RequestSlot,
+    StopJob,
+)
 from nobleflow.scheduling.search import SlotSearch
 
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _MAX_FRUITLESS_REATTACHMENTS = 5
+_MIN_GAIN_SECONDS = 0.1
 
 
 @dataclass(slots=True)
@@ -35,6 +45,8 @@ class JobView:
     prefix_token_count: int = 0
     prompt_token_count: int = 0
     assign_at: float = inf
+    first_token_at: float = inf
+    """As predicted when the slot was offered."""
 
     def set_condition(self, condition: Condition, now: float) -> None:
         if condition != self.condition and self.condition != "invalid":
@@ -141,10 +153,10 @@ class Handoff:
             # If the handoff does not commit, the next leader needs this job.
             replaced.home_id = home_id
         else:
-            self.decline_job(home_id, report.worker_id, report.epoch)
+            self._decline_job(home_id, report.worker_id, report.epoch)
         self.decide(now)
 
-    def decline_job(self, home_id: ProcessId, worker_id: str, epoch: int = 0) -> None:
+    def _decline_job(self, home_id: ProcessId, worker_id: str, epoch: int) -> None:
         """Stop a job that is neither the primary nor the standby."""
         for job in (self.primary, self.standby):
             if job and (job.home_id, job.worker_id) == (home_id, worker_id) and not epoch:
@@ -208,9 +220,36 @@ class Handoff:
         assert self._search_priority is not None
         return self._stream.build_slot_request(self._search_priority)
 
-    def use_slot(self, home_id: ProcessId, worker_id: str, now: float) -> None:
+    def use_slot(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        """Start the prefill at once, and only then look for a quicker worker, so that looking costs no time."""
+        config = self._context.config
+        is_slow = offer.first_token_seconds > config.comparison_threshold_seconds
+        if is_slow and config.predictive_handoff and self._search_priority == Priority.HANDOFF:
+            max_seconds = offer.first_token_seconds - _MIN_GAIN_SECONDS
+            request = replace(self.build_slot_request(), max_first_token_seconds=max_seconds)
+            self._context.search.request_quicker_slots(request)
         self._search_priority = None
-        self.standby = JobView(worker_id, home_id, "healthy", now, now)
+        self._start_standby(home_id, offer, now)
+
+    def receive_extra_offer(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        """Exchange the standby for a quicker one, or give the slot back."""
+        assert offer.worker_id is not None
+        standby = self.standby
+        if (
+            standby
+            and now + offer.first_token_seconds + _MIN_GAIN_SECONDS / 2 < standby.first_token_at
+            and offer.worker_id != standby.worker_id
+            and offer.worker_id not in self._stream.build_slot_request(Priority.HANDOFF).excluded_worker_ids
+        ):
+            self._drop_standby()
+            self._start_standby(home_id, offer, now)
+        else:
+            self._decline_job(home_id, offer.worker_id, 0)
+
+    def _start_standby(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        assert offer.worker_id is not None
+        self.standby = JobView(offer.worker_id, home_id, "healthy", now, now)
+        self.standby.first_token_at = now + offer.first_token_seconds
         self._stream.prepare_standby(self.standby)
 
     # The policy.

@@ -146,8 +146,8 @@ class WorkerHome:
 
     # Slots and jobs.
 
-    def hold_slot(self, request: RequestSlot, leader_id: ProcessId, now: float) -> str | None:
-        """Hold a slot for the stream and return its worker's id, or None if the pool has no suitable slot."""
+    def hold_slot(self, request: RequestSlot, leader_id: ProcessId, now: float) -> OfferSlot | None:
+        """Hold a slot for the stream, or return None if the pool has no suitable one."""
         pool = self.pools.get(request.model)
         if pool is None or self.is_draining:
             return None
@@ -161,12 +161,17 @@ class WorkerHome:
         worker = select_worker(pool.workers, request, self._config, self._random, now)
         if worker is None:
             return None
+        seconds = worker.predict_first_token_seconds(request.context_token_count, now)
+        if request.max_first_token_seconds is not None and seconds > request.max_first_token_seconds:
+            return None
         self.sessions[worker.worker_id].hold_slot(request, leader_id, now)
-        return worker.worker_id
+        return OfferSlot(request.receipt, worker.worker_id, seconds)
 
     def receive_message(self, sender_id: ProcessId, message: HomeMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
-            self._context.outbox.send(sender_id, OfferSlot(message.receipt, self.hold_slot(message, sender_id, now)))
+            offer = self.hold_slot(message, sender_id, now)
+            if offer or message.max_first_token_seconds is None:
+                self._context.outbox.send(sender_id, offer or OfferSlot(message.receipt, None))
             return
         session = self.sessions.get(message.worker_id)
         job = session.worker.jobs.get(message.receipt) if session else None

@@ -33,6 +33,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     context_token_count: int
     priority: Priority
     excluded_worker_ids: tuple[str, ...]
+    max_first_token_seconds: float | None = None
+    """Set if the stream already has a slot, and only a quicker one is of use."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
@@ -40,6 +42,7 @@ class OfferSlot(RelayMessage, tag="s_offer"):
 
     receipt: str
     worker_id: str | None
+    first_token_seconds: float = 0.0
 
 
 class PrepareJob(RelayMessage, tag="s_prepare"):

@@ -18,12 +18,13 @@ _SWEEP_SECONDS = 4.0
 _MAX_SWEEP_INTERVAL_SECONDS = 0.2
 _OPTIONAL_INTERVAL_SECONDS = 0.5
 _CONGESTION_SECONDS = 0.25
+_COMPARED_POOL_COUNT = 4
 
 
 class SlotSeeker(Protocol):
     def build_slot_request(self) -> RequestSlot: ...
 
-    def use_slot(self, home_id: ProcessId, worker_id: str, now: float) -> None: ...
+    def use_slot(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None: ...
 
 
 @dataclass(slots=True)
@@ -97,8 +98,13 @@ class SlotSearch:
         if search is None or offer.worker_id in search.request.excluded_worker_ids:
             return False
         self.cancel_search(offer.receipt)
-        search.seeker.use_slot(sender_id, offer.worker_id, now)
+        search.seeker.use_slot(sender_id, offer, now)
         return True
+
+    def request_quicker_slots(self, request: RequestSlot) -> None:
+        process_ids = list(self._get_remote_pools(request.model).free_slot_counts)
+        for process_id in self._random.sample(process_ids, min(len(process_ids), _COMPARED_POOL_COUNT)):
+            self._outbox.send(process_id, request)
 
     def place_new_searches(self, now: float) -> None:
         if self._has_new_searches:
@@ -114,10 +120,9 @@ class SlotSearch:
         for search in sorted(self._searches.values(), key=_rank_search):
             if search.request.priority == Priority.OPTIONAL and now < search.next_request_at:
                 continue
-            worker_id = self._home.hold_slot(search.request, self._outbox.local_id, now)
-            if worker_id is not None:
+            if offer := self._home.hold_slot(search.request, self._outbox.local_id, now):
                 self.cancel_search(search.request.receipt)
-                search.seeker.use_slot(self._outbox.local_id, worker_id, now)
+                search.seeker.use_slot(self._outbox.local_id, offer, now)
             elif now >= search.next_request_at:
                 self._request_remote_slot(search, now)
 

@@ -57,7 +57,7 @@ class StreamSource:
             elif message.condition not in ("lost", "detached") and self.can_answer(message.receipt):
                 self._context.outbox.send(home_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
         elif not self._context.handoffs.search.receive_offer(home_id, message, now):
-            self._decline_offer(home_id, message)
+            self._receive_extra_offer(home_id, message, now)
 
     def receive_reader_message(self, edge_id: ProcessId, message: SourceMessage, now: float) -> None:
         leader = self._streams.get(message.receipt)
@@ -73,10 +73,10 @@ class StreamSource:
         else:
             leader.receive_query(edge_id, message)
 
-    def _decline_offer(self, home_id: ProcessId, offer: OfferSlot) -> None:
+    def _receive_extra_offer(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
         if leader := self._streams.get(offer.receipt):
-            leader.handoff.decline_job(home_id, offer.worker_id)
+            leader.handoff.receive_extra_offer(home_id, offer, now)
         else:
             self._context.outbox.send(home_id, StopJob(offer.receipt, offer.worker_id, 0))
 

@@ -51,6 +51,7 @@ def build_cluster(seed):
         interference_limit=random.random() < 0.8,
         slow_worker_replacement=random.random() < 0.8,
         reserve_share=random.choice([0, 0.3]),
+        comparison_threshold_seconds=random.choice([0.01, 0.7]),
         fence_delay_seconds=random.choice([0, 0.85]),
     )
     router_count, process_count = random.choice([(3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)])
