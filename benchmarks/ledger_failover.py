@@ -85,8 +85,9 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
                 await wait_until_fully_replicated(cluster)
                 rejoin_durations.append(round(time.monotonic() - return_time, 1))
                 await load.wait_for_progress()
+                end_time = time.monotonic()
                 outages.append(round(load.get_longest_outage(start_time, return_time), 2))
-                rejoin_gaps.append(round(load.get_longest_outage(return_time, time.monotonic()), 2))
+                rejoin_gaps.append(round(load.get_longest_outage(return_time, end_time), 2))
         violations = await load.find_violations()
         failover_count = sum(node.log_file.read_bytes().count(b"leader lock revoked") for node in cluster.ledger_nodes)
     result = {

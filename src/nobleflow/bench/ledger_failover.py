@@ -1,6 +1,7 @@
 """Load, verification and role lookup for fault tests of the replicated ledger."""
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 import time
@@ -100,8 +101,9 @@ class LedgerLoad:
 
     def get_longest_outage(self, start_time: float, end_time: float) -> float:
         """Return the longest wait between acknowledged reservations that overlaps the interval."""
-        pairs = itertools.pairwise([*self.reservation_times, time.monotonic()])
-        return max(later - earlier for earlier, later in pairs if later > start_time and earlier < end_time)
+        first_index = bisect.bisect(self.reservation_times, start_time) - 1
+        times = self.reservation_times[first_index : bisect.bisect(self.reservation_times, end_time) + 1]
+        return max(later - earlier for earlier, later in itertools.pairwise([*times, max(times[-1], end_time)]))
 
     async def find_violations(self) -> list[str]:
         """Compare the ledger with what it acknowledged. Call it after `run`."""

@@ -62,8 +62,10 @@ async def run_node(config: NodeConfig) -> None:
         while not stop_requested.is_set():
             try:
                 await Attempt(config, rotation, launcher).run(stop_requested)
-            except* (RestartRequiredError, ServerError) as errors:
-                logger.warning("restarting the servers", extra={"reason": _describe_error(errors)})
+            except ExceptionGroup as errors:
+                # Also after an unexpected error: a restart is always safe, and an exit can stop the other two nodes.
+                _, unexpected = errors.split((RestartRequiredError, ServerError))
+                logger.warning("restarting the servers", extra={"reason": _describe_error(errors)}, exc_info=unexpected)
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
 

@@ -28,7 +28,7 @@ FAILURE_TIMEOUT_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 0.1
 _SUSPICION_SECONDS = 0.3
 _STATE_INTERVAL_SECONDS = 0.5
-_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError)
+_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 logger = logging.getLogger(__name__)
 
