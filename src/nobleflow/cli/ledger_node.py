@@ -96,7 +96,10 @@ def show_status(
     as_json: JsonOption = False,
 ) -> None:
     """Show the role of each replicated ledger node. Exit code 0 means that any one of them may be stopped."""
-    members = parse_members(resolve_ledger_addresses(ledger_addresses, data_dir))
+    addresses = resolve_ledger_addresses(ledger_addresses, data_dir)
+    if len(addresses) == 1:
+        raise ConfigError(f"ledger_addresses={addresses} is a single service; only three replicated nodes have roles")
+    members = parse_members(addresses)
     secrets = resolve_secrets(secrets_file, data_dir)
     _require_postgres_extra()
 

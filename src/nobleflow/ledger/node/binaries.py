@@ -32,7 +32,9 @@ def find_executable(name: str) -> Path:
     ]
     path = shutil.which(name, path=os.pathsep.join(map(str, directories)))
     if path is None:
-        raise MissingExecutableError(f"executable={name!r} was not found; run scripts/install-postgres or extend PATH")
+        raise MissingExecutableError(
+            f"executable={name!r} is not on PATH; install it (in a checkout: scripts/install-postgres)"
+        )
     return Path(path).resolve()
 
 
