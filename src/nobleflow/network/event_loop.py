@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import gc
 import resource
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 import aiofastnet
@@ -18,9 +18,21 @@ _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 
 
+class _EventLoop(uvloop.Loop):
+    def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
+        """Skip a transport that is already closing.
+
+        aiofastnet 1.2 registers its reader after `connection_made` even if that closed the transport, as a failed
+        first write does. The registration would outlive the socket and break the next one with the same descriptor.
+        """
+        transport = getattr(callback, "__self__", None)
+        if not (isinstance(transport, aiofastnet.Transport) and transport.is_closing()):
+            super().add_reader(fd, callback, *args)
+
+
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:
     """Run `main` on uvloop with aiofastnet's transports, which keep accepting connections when saturated."""
-    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(uvloop.new_event_loop)) as runner:
+    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(_EventLoop)) as runner:
         return runner.run(main)
 
 
