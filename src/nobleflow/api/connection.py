@@ -108,6 +108,15 @@ class ClientConnection(web.RequestHandler):
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self.transport.abort()
 
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if request.content_length is None and not request.content.is_eof():
+            # aiohttp would parse the remaining chunks for 2 s, without a limit. After `close` it discards them.
+            self.close()
+            resp.force_close()
+        return await super().finish_response(request, resp, start_time)
+
     def handle_error(
         self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
     ) -> web.StreamResponse:
@@ -115,6 +124,9 @@ class ClientConnection(web.RequestHandler):
         if status == 400:
             # The parser's message quotes the request, which may hold a credential, so it is not logged.
             response = build_error_response(400, "invalid", f"malformed HTTP request: {message}")
+        elif isinstance(exc, ConnectionError | UnicodeEncodeError) and request.headers.get("Expect"):
+            # aiohttp answers this header before any middleware runs, and quotes a value that it does not know.
+            response = build_error_response(417, "invalid", "Expect must be 100-continue")
         else:
             self.logger.error("request handler failed", exc_info=exc, extra={"path": request.path})
             response = build_error_response(500, "internal", "the router failed to handle the request")

@@ -102,10 +102,6 @@ async def _handle_request(request: web.Request, handler: Handler) -> web.StreamR
         response = await _call_handler(request, handler)
     finally:
         connection.is_busy = False
-    if request.content_length is None and not request.content.is_eof():
-        # aiohttp would parse the remaining chunks for 2 s, without a limit. After `close` it discards them unparsed.
-        connection.close()
-        response.force_close()
     if connection.is_draining:
         response.force_close()
     return response

@@ -104,6 +104,8 @@ class _Chat:
             raise
         assert stream.done is not None
         self._print_summary(stream, texts, stream.done.reason)
+        if stream.done.reason == "invalid_prompt":
+            raise ApiError(400, "invalid", "the prompt does not fit the model's context_tokens or chat template")
         return "".join(texts)
 
     def _print_summary(self, stream: AsyncStream, texts: list[str], reason: str) -> None:

@@ -66,7 +66,7 @@ def read_cluster_field(data_dir: Path, field: str, option_name: str) -> Any:
     path = data_dir / "cluster.json"
     try:
         return msgspec.json.decode(path.read_bytes())[field]
-    except (OSError, msgspec.DecodeError, KeyError, TypeError) as error:
+    except (OSError, ValueError, KeyError, TypeError) as error:
         reason = error.strerror if isinstance(error, OSError) else f"no {field!r} in it"
         raise ConfigError(
             f"give --{option_name}, or the --data-dir of a running `nobleflow dev` ({path}: {reason})"

@@ -1,6 +1,7 @@
 """The `nobleflow` command. Only the module of the requested command is imported, which keeps start-up quick."""
 
 import importlib
+import io
 import sys
 from collections.abc import Iterable
 from typing import Annotated
@@ -49,6 +50,8 @@ def build_app(module_names: Iterable[str] = MODULE_COMMANDS) -> typer.Typer:
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")  # The locale's encoding may lack an answer's characters.
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     module_names = [name for name, commands in MODULE_COMMANDS.items() if command in commands]
     try:

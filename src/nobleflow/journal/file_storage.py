@@ -89,7 +89,10 @@ class FileStorage:
             return b""
 
     def get_free_bytes(self) -> int:
-        status = os.statvfs(self._directory_fd)
+        try:
+            status = os.statvfs(self._directory_fd)
+        except OSError:
+            return 0
         return status.f_bavail * status.f_frsize
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:

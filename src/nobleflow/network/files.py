@@ -7,13 +7,18 @@ from pathlib import Path
 
 def replace_file(path: Path, content: bytes) -> None:
     """Replace `path` atomically and durably, with mode 0600 and the owner of the replaced file."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
-        if path.exists():
-            os.fchown(file.fileno(), path.stat().st_uid, -1)
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            if path.exists():
+                os.fchown(descriptor, path.stat().st_uid, -1)
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_name, path)
+    except OSError:
+        os.unlink(temporary_name)
+        raise
     directory = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(directory)

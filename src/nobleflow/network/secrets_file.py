@@ -19,7 +19,7 @@ def read_secrets(path: Path) -> Secrets:
     try:
         mode = path.stat().st_mode & 0o777
         secrets = msgspec.json.decode(path.read_bytes(), type=Secrets)
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, ValueError) as error:
         raise ConfigError(f"cannot read secrets_file={path}: {error}") from error
     if mode & 0o077:
         raise ConfigError(f"secrets_file={path} has mode {mode:04o}; it must be 0600 or stricter")

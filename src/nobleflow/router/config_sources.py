@@ -85,7 +85,7 @@ def load_config(
     values: dict[str, object] = {}
     if config_file is not None:
         try:
-            values = tomllib.loads(config_file.read_text())
+            values = tomllib.loads(config_file.read_text(encoding="utf-8-sig"))
         except (OSError, ValueError) as error:
             raise ConfigError(f"cannot read config={config_file}: {error}") from error
     for setting in list_settings():

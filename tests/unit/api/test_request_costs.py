@@ -20,12 +20,12 @@ from tests.unit.api.fakes import API_KEY, REQUEST, Api, serve_api
 LARGE_BODY = bytes(SMALL_BODY_BYTES + 1)
 
 
-async def send_chunks(api: Api, api_key: str, chunk_count: int) -> bytes:
+async def send_chunks(api: Api, api_key: str, chunk_count: int, header: bytes = b"Accept: */*") -> bytes:
     """Send a valid body in chunks of one byte, and return the response's head."""
     reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
     head = f"POST /v1/streams HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {api_key}\r\nTransfer-Encoding: chunked"
     chunks = b"".join(b"1\r\n%c\r\n" % byte for byte in json.dumps(REQUEST).encode().ljust(chunk_count))
-    writer.write(head.encode() + b"\r\n\r\n" + chunks + b"0\r\n\r\n")
+    writer.write(b"%b\r\n%b\r\n\r\n%b0\r\n\r\n" % (head.encode(), header, chunks))
     response_head = await reader.readuntil(b"\r\n\r\n")
     writer.close()
     return response_head
@@ -36,16 +36,20 @@ async def test_number_of_chunks_is_limited(api: Api, chunk_count: int, status: i
     assert (await send_chunks(api, API_KEY, chunk_count)).startswith(b"HTTP/1.1 %d" % status)
 
 
-@pytest.mark.parametrize(("api_key", "status"), [(API_KEY, 413), ("wrong", 401)], ids=["too_many", "no_key"])
+@pytest.mark.parametrize(
+    ("api_key", "header", "status"),
+    [(API_KEY, b"Accept: */*", 413), ("wrong", b"Accept: */*", 401), ("wrong", b"Expect: \xff", 417)],
+    ids=["too_many", "wrong_key", "before_middleware"],
+)
 async def test_remaining_chunks_of_a_refused_request_are_not_parsed(
-    api: Api, monkeypatch: pytest.MonkeyPatch, api_key: str, status: int
+    api: Api, monkeypatch: pytest.MonkeyPatch, api_key: str, header: bytes, status: int
 ) -> None:
     parsed_chunks: list[None] = []
     end_chunk = aiohttp.StreamReader.end_http_chunk_receiving
     monkeypatch.setattr(
         aiohttp.StreamReader, "end_http_chunk_receiving", lambda reader: parsed_chunks.append(end_chunk(reader))
     )
-    head = await send_chunks(api, api_key, 50_000)
+    head = await send_chunks(api, api_key, 50_000, header)
     assert head.startswith(b"HTTP/1.1 %d" % status) and b"Connection: close" in head
     await wait_until(lambda: api.server.connection_count == 0)
     assert 0 < len(parsed_chunks) < 2 * MAX_BODY_CHUNKS

@@ -1,5 +1,6 @@
 import asyncio
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -34,3 +35,23 @@ async def test_reload_keeps_the_secrets_until_the_file_is_valid(
     write_secrets(path, rotated)
     await wait_until(lambda: secrets == rotated)
     watcher.cancel()
+
+
+def test_failed_replacement_keeps_the_file_and_leaves_no_temporary_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path, secrets = tmp_path / "secrets.json", generate_secrets()
+    write_secrets(path, secrets)
+    monkeypatch.setattr("os.fsync", Mock(side_effect=OSError("No space left on device")))
+    with pytest.raises(OSError, match="No space"):
+        write_secrets(path, generate_secrets())
+    assert list(tmp_path.iterdir()) == [path] and read_secrets(path) == secrets
+
+
+def test_invalid_utf_8_is_a_configuration_error(tmp_path: Path) -> None:
+    """msgspec raises UnicodeDecodeError, not DecodeError, which would end `watch_secrets`."""
+    path = tmp_path / "secrets.json"
+    write_secrets(path, generate_secrets())
+    path.write_bytes(b'{"admin_tokens": ["\xff"]}')
+    with pytest.raises(ConfigError, match="cannot read"):
+        read_secrets(path)

@@ -111,3 +111,9 @@ def test_deployment_example_is_valid() -> None:
     assert (
         load_config(REPOSITORY / "deploy/router.toml", {}, {}).get_client_url() == "https://router-1.example.com:8400"
     )
+
+
+def test_file_is_read_as_utf_8_with_an_optional_byte_order_mark(tmp_path: Path) -> None:
+    path = tmp_path / "router.toml"
+    path.write_text(build_sample_config() + 'zone = "zürich"', encoding="utf-8-sig")
+    assert load_config(path, {}, {}).zone == "zürich"
