@@ -6,6 +6,8 @@ from msgspec import Meta, Struct
 
 MAX_ANSWER_TOKENS = 131_072
 MAX_TOKEN_TEXT_CHARACTERS = 256
+PREFILL_DOUBLING_TOKENS = 10_000
+"""Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
 
 FinishReason = Literal["stop", "length", "invalid_prompt"]
 """Why a worker ends an answer. Only workers tokenize, so only they can find a prompt too long or otherwise invalid."""
@@ -43,3 +45,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)
+
+
+def compute_prefill_work(token_count: int) -> float:
+    """The cost model of the scheduler's predictions and of the simulated generator, in tokens at an empty context."""
+    return token_count * (1 + token_count / PREFILL_DOUBLING_TOKENS)

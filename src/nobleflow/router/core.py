@@ -20,13 +20,13 @@ from nobleflow.relay.outbox import Outbox
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share
+from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.home import WorkerHome
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import HomeMessage, LeaderMessage
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.search import SlotSearch
-from nobleflow.scheduling.session import SessionContext
 from nobleflow.streams.edge import Edge
 from nobleflow.streams.gateway import Gateway
 from nobleflow.streams.leader import LeaderContext, StreamLeader

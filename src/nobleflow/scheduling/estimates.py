@@ -1,9 +1,7 @@
 """What a router has measured about one worker. Declared speeds are only the starting values."""
 
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import Hello
-
-PREFILL_DOUBLING_TOKENS = 10_000
-"""Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
 
 MIN_PREFILL_TOKENS_PER_SECOND = 20.0
 MIN_MARGIN_SECONDS = 0.06
@@ -13,10 +11,6 @@ INITIAL_ROUND_TRIP_SECONDS = 0.1
 _DECLARED_SPEED_WEIGHT = 50.0
 _PREFILL_HISTORY_WEIGHT = 0.7
 _FALSE_ALARM_DECAY_PER_PING = 0.994
-
-
-def compute_prefill_work(token_count: int) -> float:
-    return token_count * (1 + token_count / PREFILL_DOUBLING_TOKENS)
 
 
 class WorkerEstimates:

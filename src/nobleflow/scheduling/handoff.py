@@ -25,7 +25,7 @@ from nobleflow.scheduling.search import SlotSearch
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
-_MAX_FRUITLESS_REATTACHMENTS = 5
+_MAX_STALLED_REATTACHMENTS = 5
 _MIN_GAIN_SECONDS = 0.1
 
 
@@ -68,7 +68,9 @@ class HandoffSubject(Protocol):
     """The stream whose worker is managed."""
 
     receipt: str
-    last_token_at: float | None
+
+    @property
+    def last_token_at(self) -> float | None: ...
 
     @property
     def committed_epoch(self) -> int: ...
@@ -103,11 +105,11 @@ class Handoff:
     __slots__ = (
         "_context",
         "_counted_at",
-        "_fruitless_reattachment_count",
         "_reattached_at",
         "_replaced_jobs",
         "_search_priority",
         "_search_seconds",
+        "_stalled_reattachment_count",
         "_stream",
         "primary",
         "standby",
@@ -124,7 +126,7 @@ class Handoff:
         self._search_priority: Priority | None = None
         self._search_seconds = 0.0
         self._counted_at: float | None = None
-        self._fruitless_reattachment_count = 0
+        self._stalled_reattachment_count = 0
         self._reattached_at = now
 
     # Events.
@@ -195,14 +197,14 @@ class Handoff:
 
     def stop_jobs(self) -> None:
         """The stream's end has committed."""
-        self._withdraw()
+        self._cancel_replacement()
         if self.primary:
             self._stop_job(self.primary)
             self.primary = None
 
     def release_jobs(self) -> None:
         """This process no longer leads the stream. The primary will look for the next leader."""
-        self._withdraw()
+        self._cancel_replacement()
         for job in (self.primary, *self._replaced_jobs.values()):
             if job and job.home_id is not None:
                 self._context.outbox.send(job.home_id, ReleaseJob(self._stream.receipt, job.worker_id))
@@ -257,7 +259,7 @@ class Handoff:
     def decide(self, now: float) -> None:
         primary = self.primary
         if not self._stream.needs_worker() or (primary and primary.condition == "healthy"):
-            self._withdraw()
+            self._cancel_replacement()
             return
         self._context.watched[self] = None
         if primary and primary.condition == "detached" and now < primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS:
@@ -269,7 +271,7 @@ class Handoff:
             self._search_seconds, self._counted_at = 0.0, None
             if now >= self._compute_fence_time(standby):
                 self.primary, self.standby = standby, None
-                self._fruitless_reattachment_count = 0
+                self._stalled_reattachment_count = 0
                 self._context.watched.pop(self)
                 if primary:
                     self._replaced_jobs[primary.worker_id] = primary
@@ -315,10 +317,10 @@ class Handoff:
         has_progressed = (self._stream.last_token_at or -inf) > self._reattached_at
         self._reattached_at = now
         if has_progressed or not self._stream.needs_worker():
-            self._fruitless_reattachment_count = 0
+            self._stalled_reattachment_count = 0
             return
-        self._fruitless_reattachment_count += 1
-        if self._fruitless_reattachment_count > _MAX_FRUITLESS_REATTACHMENTS:
+        self._stalled_reattachment_count += 1
+        if self._stalled_reattachment_count > _MAX_STALLED_REATTACHMENTS:
             primary.set_condition("invalid", now)
 
     def _drop_standby(self) -> None:
@@ -326,7 +328,7 @@ class Handoff:
         self._stop_job(self.standby)
         self.standby = None
 
-    def _withdraw(self) -> None:
+    def _cancel_replacement(self) -> None:
         if self.standby:
             self._drop_standby()
         if self._search_priority is not None:

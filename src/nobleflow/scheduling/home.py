@@ -16,6 +16,7 @@ from nobleflow.protocol.worker import (
     Welcome,
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.listener import SessionListener
@@ -31,7 +32,7 @@ from nobleflow.scheduling.messages import (
 )
 from nobleflow.scheduling.placement import select_worker
 from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.session import SessionContext, WorkerSession
+from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.worker_state import WorkerState
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
@@ -79,7 +80,7 @@ class WorkerHome:
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker, connection, now)
         pool.add_worker(worker)
         self._send_welcome(session)
-        session.review_worker(now)
+        session.monitor.review_worker(now)
         # Workers that reconnect together must not be reviewed together ever after.
         session.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
         worker.detector.expect_report(2 * PING_INTERVAL_SECONDS)
@@ -91,7 +92,7 @@ class WorkerHome:
         if session.is_closed:
             return
         session.is_closed = True
-        session.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
+        session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         del self.sessions[session.worker.worker_id]
         session.connection.close()
@@ -180,7 +181,7 @@ class WorkerHome:
         if isinstance(message, StopJob):
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
-                    session.send_report(job, now, "lost")
+                    session.jobs.send_report(job, now, "lost")
                 session.stop_job(job, now, is_faulty=message.is_faulty)
         elif isinstance(message, ReleaseJob):
             if job.lease.source_id == sender_id:
@@ -195,14 +196,14 @@ class WorkerHome:
                 session.assign_job(job, message, now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
-        for job, session in list(self._context.leased_jobs.items()):
+        for job, worker_id in list(self._context.leased_jobs.items()):
             if job.lease.source_id == process_id:
-                self._search_leader(session, job, now)
+                self._search_leader(self.sessions[worker_id], job, now)
 
     def _search_leader(self, session: WorkerSession, job: Job, now: float) -> None:
         job.lease.start_search(now)
-        self._context.leased_jobs[job] = session
-        session.send_report(job, now)
+        self._context.leased_jobs[job] = session.worker.worker_id
+        session.jobs.send_report(job, now)
 
     # Timers.
 
@@ -212,24 +213,25 @@ class WorkerHome:
         for session in self.sessions.values():
             detector = session.worker.detector
             if read_at > detector.report_deadline or read_at > detector.step_deadline:
-                session.expire_deadlines(read_at, now)
+                session.monitor.expire_deadlines(read_at, now)
             if read_at > session.next_review_at:
-                session.review_worker(now)
+                session.next_review_at = now + PING_INTERVAL_SECONDS
+                session.monitor.review_worker(now)
                 if session.known_router_urls is not self._router_urls:
                     self._send_welcome(session)
                 if detector.is_silent and read_at - detector.heard_at > _DISCONNECT_SILENCE_SECONDS:
                     silent_sessions.append(session)
         for session in silent_sessions:
             self.close_session(session, keeps_jobs=False)
-        for job, session in list(self._context.leased_jobs.items()):
+        for job, worker_id in list(self._context.leased_jobs.items()):
             if job.lease.is_renewal_due(now):
-                self._renew_lease(session, job, now)
+                self._renew_lease(self.sessions[worker_id], job, now)
 
     def handle_stall(self, now: float) -> None:
         """This process did not run for a while, so its workers' silence proves nothing."""
         for session in self.sessions.values():
             session.worker.detector.postpone_deadlines(now + REATTACHMENT_TIMEOUT_SECONDS)
-            session.restart_reviews(now)
+            session.monitor.restart_reviews(now)
 
     def refresh_router_urls(self) -> None:
         urls = (
@@ -244,7 +246,7 @@ class WorkerHome:
         if search_seconds > _ABANDON_AFTER_SEARCH_SECONDS or (search_seconds and not job.is_prepared):
             session.stop_job(job, now)
             return
-        session.send_report(job, now)
+        session.jobs.send_report(job, now)
         if search_seconds > _MOVE_AFTER_SEARCH_SECONDS:
             self.move_worker(session, self._select_member_url(job.receipt), now)
 

@@ -5,7 +5,8 @@ from typing import Protocol
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.worker import (
-    MAX_JOBS,
+    MAX_CLAIM_BURST,
+    MAX_CLAIMS_PER_SECOND,
     Accepted,
     Claim,
     Hello,
@@ -18,9 +19,6 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.session import ProtocolError, WorkerSession
-
-CLAIMS_PER_SECOND = 20
-CLAIM_BURST = MAX_JOBS
 
 
 class SessionOwner(Protocol):
@@ -39,7 +37,7 @@ class SessionListener:
         self._connection = connection
         self._session: WorkerSession | None = None
         self._is_rejected = False
-        self._claim_allowance = float(CLAIM_BURST)
+        self._claim_allowance = float(MAX_CLAIM_BURST)
         self._claimed_at = clock.monotonic()
 
     def receive_frame(self, frame: WorkerFrame) -> None:
@@ -89,7 +87,7 @@ class SessionListener:
             case Notice():
                 if not session.worker.has_given_notice:
                     session.worker.has_given_notice = True
-                    session.publish_condition(now)
+                    session.jobs.publish_condition(now)
             case Moved():
                 self._owner.close_session(session, keeps_jobs=True)
             case _:
@@ -97,7 +95,9 @@ class SessionListener:
 
     def _admit_claim(self, now: float) -> bool:
         """A claim beyond the rate gets no answer. It moves no money, so the worker loses nothing by asking again."""
-        self._claim_allowance = min(self._claim_allowance + (now - self._claimed_at) * CLAIMS_PER_SECOND, CLAIM_BURST)
+        self._claim_allowance = min(
+            self._claim_allowance + (now - self._claimed_at) * MAX_CLAIMS_PER_SECOND, MAX_CLAIM_BURST
+        )
         self._claimed_at = now
         if self._claim_allowance < 1:
             return False

@@ -26,13 +26,13 @@ def select_worker(
 
     if request.priority == Priority.HANDOFF and config.predictive_handoff:
         candidates = [worker for worker in workers if worker.free_slot_count and is_eligible(worker)]
-        return _select_prompt_worker(candidates, request.context_token_count, config, now)
+        return _select_replacement(candidates, request.context_token_count, config, now)
     return _select_random_slot(
         workers, is_eligible, lambda worker: _compute_penalty(worker, request.context_token_count, config, now), random
     )
 
 
-def _select_prompt_worker(
+def _select_replacement(
     candidates: Sequence[WorkerState], context_token_count: int, config: SchedulingConfig, now: float
 ) -> WorkerState | None:
     """Return the slowest worker that meets the handoff target, which saves the fast ones for long contexts.

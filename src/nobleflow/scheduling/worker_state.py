@@ -8,6 +8,7 @@ from nobleflow.scheduling.detector import FailureDetector
 from nobleflow.scheduling.estimates import WorkerEstimates
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Condition
+from nobleflow.scheduling.pings import PingTracker
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
 _COMMIT_SECONDS = 0.03
@@ -23,6 +24,7 @@ class WorkerState:
         "has_given_notice",
         "is_in_reserve",
         "jobs",
+        "pings",
         "prefill_progress_at",
         "prefilling_jobs",
         "slot_count",
@@ -37,6 +39,7 @@ class WorkerState:
         self.slot_count = hello.slot_count
         self.estimates = WorkerEstimates(hello)
         self.detector = FailureDetector(config, self.estimates, now)
+        self.pings = PingTracker(self.estimates)
         self.jobs: dict[str, Job] = {}
         self.prefilling_jobs: list[Job] = []
         """Oldest first, which is the order in which a worker prefills."""

@@ -7,7 +7,6 @@ leadership, and a new leader builds its own from the committed state alone.
 import logging
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from math import inf
 from typing import Protocol
 
 from nobleflow.protocol.clock import Clock
@@ -16,8 +15,8 @@ from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.worker import JobRun
 from nobleflow.relay.outbox import Outbox
-from nobleflow.scheduling.handoff import Handoff, HandoffContext, JobView
-from nobleflow.scheduling.messages import AssignJob, JobReport, PrepareJob, Priority, RenewJob, RequestSlot
+from nobleflow.scheduling.handoff import Handoff, HandoffContext
+from nobleflow.streams.assigner import WorkerAssigner
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, Subscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
@@ -29,8 +28,6 @@ from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
 
 logger = logging.getLogger(__name__)
 
-_RESEND_INTERVAL_SECONDS = 0.15
-_TEMPLATE_TOKEN_ALLOWANCE = 4096
 _MAX_MEAN_TOKEN_BYTES = 128
 _LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
 """The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
@@ -60,18 +57,13 @@ class LeaderContext:
 
 class StreamLeader:
     __slots__ = (
+        "_assigner",
         "_byte_allowance",
         "_cancel_queries",
         "_context",
-        "_epoch",
         "_is_active",
-        "_is_ending",
-        "_is_journaling",
         "_live_readers",
         "_longest_stall_seconds",
-        "_max_tokens",
-        "_next_offset",
-        "_requested_resend_at",
         "_segment",
         "_started_at",
         "_stop_matcher",
@@ -79,8 +71,13 @@ class StreamLeader:
         "_subscriptions",
         "_unread_since",
         "_writer_id",
+        "epoch",
         "handoff",
+        "is_ending",
+        "is_journaling",
         "last_token_at",
+        "max_tokens",
+        "next_offset",
         "receipt",
         "state",
     )
@@ -97,18 +94,18 @@ class StreamLeader:
         self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
         self._cancel_queries: dict[int, ProcessId] = {}
         self._writer_id = state.assignments[-1].worker_id if state.epoch else None
-        self.handoff = Handoff(context.handoffs, self, self._writer_id, now)
+        self._assigner = WorkerAssigner(self, context.outbox, context.metrics)
+        self.handoff = Handoff(context.handoffs, self._assigner, self._writer_id, now)
         self._is_active = True
         self._started_at = self._unread_since = now
-        self._requested_resend_at = -inf
         self.last_token_at: float | None = None
         self._longest_stall_seconds = 0.0
         # The state that the proposed records will produce.
-        self._max_tokens = state.info.max_tokens if state.info else 0
-        self._epoch = state.epoch
-        self._next_offset = state.token_count
-        self._is_ending = state.end is not None
-        self._is_journaling = False
+        self.max_tokens = state.info.max_tokens if state.info else 0
+        self.epoch = state.epoch
+        self.next_offset = state.token_count
+        self.is_ending = state.end is not None
+        self.is_journaling = False
         stop = state.opening.request.stop
         self._stop_matcher = StopMatcher(stop, read_tokens(state.token_log, 0).texts) if stop else None
 
@@ -126,14 +123,14 @@ class StreamLeader:
 
     def stop(self) -> None:
         """The stream has left memory, or this process no longer leads it."""
-        self._is_active = self._is_journaling = False
+        self._is_active = self.is_journaling = False
         del self._context.streams[self.receipt]
         self.state.listener = None
         if self.state.end is not None:
             self._context.metrics.pending_settlement_count -= 1
         self.handoff.release_jobs()
         self._subscriptions.release_readers()
-        del self.handoff  # Without this cycle, the prompt and tokens are freed at once.
+        del self.handoff, self._assigner  # Without this cycle, the prompt and tokens are freed at once.
 
     def handle_committed_record(self, record: Record) -> None:
         state, metrics = self.state, self._context.metrics
@@ -142,7 +139,7 @@ class StreamLeader:
                 metrics.accepted_stream_count += 1
                 self._subscriptions.publish_update(state.info, 0, None)
             case Assign():
-                self._announce_assignment(record)
+                self._assigner.announce_assignment(record, self._context.clock.monotonic())
             case End():
                 increment_count(metrics.end_counts, record.reason)
                 if state.token_count > 1:
@@ -161,24 +158,24 @@ class StreamLeader:
         self._subscriptions.remove_expired(read_at)
         self._update_journaling(now)
         self.handoff.check_leases(read_at, now)
-        is_unread = self._max_tokens and not self._is_journaling
+        is_unread = self.max_tokens and not self.is_journaling
         if is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
-            self._end_stream("abandoned")
+            self.end_stream("abandoned")
 
     def _start_generation(self, now: float) -> None:
         if self._segment.is_forced:
-            self._end_stream("journal_lost")
+            self.end_stream("journal_lost")
         # A leader can fail between the last tokens and their END.
         elif self._stop_matcher and self._stop_matcher.has_match:
-            self._end_stream("stop")
-        elif self._next_offset == self._max_tokens:
-            self._end_stream("length")
+            self.end_stream("stop")
+        elif self.next_offset == self.max_tokens:
+            self.end_stream("length")
         else:
             self._update_journaling(now)
 
-    def _end_stream(self, reason: DoneReason | InterruptionReason) -> None:
-        if not self._is_ending:
-            self._is_ending = True
+    def end_stream(self, reason: DoneReason | InterruptionReason) -> None:
+        if not self.is_ending:
+            self.is_ending = True
             self._segment.append_record(End(self._stream_index, reason))
             self._update_journaling(self._context.clock.monotonic())
 
@@ -205,10 +202,10 @@ class StreamLeader:
         if result.status != "reserved":
             self._segment.append_record(Reject(self._stream_index))
             return
-        self._max_tokens = result.reserved
+        self.max_tokens = result.reserved
         self._segment.append_record(Accept(self._stream_index, result.reserved))
         if self._subscriptions.is_empty and self.state.opening.request.idempotency_key is None:
-            self._end_stream("cancelled")  # The client is gone and can never learn the receipt.
+            self.end_stream("cancelled")  # The client is gone and can never learn the receipt.
         else:
             self._start_generation(self._context.clock.monotonic())
 
@@ -253,31 +250,40 @@ class StreamLeader:
             return
         if query.cancels and self.state.end is None:
             self._cancel_queries[query.request_id] = edge_id
-            self._end_stream("cancelled")
+            self.end_stream("cancelled")
         else:
             self._context.outbox.send(edge_id, QueryResult(query.request_id, self.state.build_summary()))
 
     def _update_journaling(self, now: float) -> None:
         """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""
         self._live_readers = self._subscriptions.list_live_readers()
-        has_audience = self.state.opening.request.is_background or not self._subscriptions.is_empty
-        is_journaling = has_audience and self._max_tokens > 0 and not self._is_ending
-        if is_journaling == self._is_journaling:
+        has_consumer = self.state.opening.request.is_background or not self._subscriptions.is_empty
+        is_journaling = has_consumer and self.max_tokens > 0 and not self.is_ending
+        if is_journaling == self.is_journaling:
             return
-        self._is_journaling = is_journaling
+        self.is_journaling = is_journaling
         self._unread_since = now
         if is_journaling:
-            self.last_token_at = now if self._next_offset else None
-            self._send_assignment(now)
+            self.last_token_at = now if self.next_offset else None
+            self._assigner.send_assignment(now)
         self.handoff.decide(now)
 
     # Tokens.
 
+    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str) -> None:
+        self.epoch += 1
+        self._writer_id = worker_id
+        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
+        unix_time = self._context.clock.time()
+        self._segment.append_record(
+            Assign(self._stream_index, self.epoch, worker_id, prompt_token_count, cause, unix_time)
+        )
+
     def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
         """Propose the tokens that continue the stream. This is the fence against replaced workers."""
-        if not self._is_journaling or run.epoch != self._epoch or worker_id != self._writer_id:
+        if not self.is_journaling or run.epoch != self.epoch or worker_id != self._writer_id:
             return
-        token_ids, texts, offset = run.token_ids, run.texts, self._next_offset
+        token_ids, texts, offset = run.token_ids, run.texts, self.next_offset
         if run.offset != offset:
             if not 0 < offset - run.offset <= len(token_ids):
                 return  # A duplicate, or a gap, which the job's next report repairs.
@@ -286,7 +292,7 @@ class StreamLeader:
             line = encode_line(offset, token_ids, texts)
             token_count = len(token_ids)
             is_oversized = len(line) > _MAX_MEAN_TOKEN_BYTES * token_count and not self._spend_byte_allowance(line)
-            if is_oversized or offset + token_count > self._max_tokens:
+            if is_oversized or offset + token_count > self.max_tokens:
                 self._writer_id = None
                 self.handoff.reject_primary(now)
                 return
@@ -295,18 +301,18 @@ class StreamLeader:
                 token_count = stop_matcher.consume_texts(texts)
                 line = encode_line(offset, token_ids[:token_count], texts[:token_count])
             self._segment.append_record(Tokens(self._stream_index, run.epoch, offset, token_count, line), len(line))
-            self._next_offset = offset + token_count
+            self.next_offset = offset + token_count
             if self.last_token_at is None:
                 self._context.metrics.first_token.record_value(now - self._started_at)
             elif now - self.last_token_at > self._longest_stall_seconds:
                 self._longest_stall_seconds = now - self.last_token_at
             self.last_token_at = now
             if stop_matcher and stop_matcher.has_match:
-                self._end_stream("stop")
-            elif self._next_offset == self._max_tokens:
-                self._end_stream(run.finish_reason or "length")
+                self.end_stream("stop")
+            elif self.next_offset == self.max_tokens:
+                self.end_stream(run.finish_reason or "length")
         if run.finish_reason:
-            self._end_stream(run.finish_reason)
+            self.end_stream(run.finish_reason)
 
     def handle_committed_tokens(self, record: Tokens) -> None:
         self._context.metrics.delivered_token_count += record.token_count
@@ -317,91 +323,3 @@ class StreamLeader:
     def _spend_byte_allowance(self, line: bytes) -> bool:
         self._byte_allowance -= len(line)
         return self._byte_allowance >= 0
-
-    # Workers: the stream's side of HandoffSubject.
-
-    @property
-    def committed_epoch(self) -> int:
-        return self.state.epoch
-
-    def needs_worker(self) -> bool:
-        return self._is_journaling
-
-    def build_slot_request(self, priority: Priority) -> RequestSlot:
-        state, primary = self.state, self.handoff.primary
-        request = state.opening.request
-        context_token_count = (state.prompt_token_count or request.prompt_token_estimate) + state.token_count
-        excluded_worker_ids = [assignment.worker_id for assignment in state.assignments]
-        if primary and self._epoch != state.epoch:
-            excluded_worker_ids += [primary.worker_id, *self.handoff.list_replaced_worker_ids()]
-        return RequestSlot(self.receipt, request.model, context_token_count, priority, tuple(excluded_worker_ids))
-
-    def prepare_standby(self, standby: JobView) -> None:
-        """Send only committed tokens, which every later prefix extends."""
-        assert standby.home_id is not None
-        generation_request = self.state.opening.request.generation_request
-        prefix_token_ids = read_tokens(self.state.token_log, 0).token_ids
-        command = PrepareJob(self.receipt, standby.worker_id, generation_request, self._max_tokens, prefix_token_ids)
-        self._context.outbox.send(standby.home_id, command)
-
-    def propose_assignment(self, standby: JobView, cause: str) -> None:
-        self._epoch += 1
-        self._writer_id = standby.worker_id
-        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
-        unix_time = self._context.clock.time()
-        self._segment.append_record(
-            Assign(self._stream_index, self._epoch, standby.worker_id, standby.prompt_token_count, cause, unix_time)
-        )
-
-    def is_context_possible(self, report: JobReport) -> bool:
-        """A worker's deadlines grow with the context that it reports, and a prompt token takes at least one byte."""
-        max_prompt_token_count = len(self.state.opening.request.generation_request) + _TEMPLATE_TOKEN_ALLOWANCE
-        return report.prompt_token_count <= max_prompt_token_count and report.prefix_token_count <= self._max_tokens
-
-    def can_adopt_job(self, report: JobReport) -> bool:
-        """A job without an epoch can become the primary only while that epoch has no token from another job."""
-        if self._epoch != self.state.epoch:
-            return report.epoch == 0
-        start_offset = self.state.assignments[-1].start_offset
-        if report.epoch:
-            return report.epoch == self._epoch
-        return self._next_offset == start_offset and report.prefix_token_count <= start_offset
-
-    def synchronize_primary(self, primary: JobView, report: JobReport, now: float) -> None:
-        """Ask for a resend if the job's home has seen tokens that did not arrive here, and renew the job's lease."""
-        is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._next_offset
-        is_new = report.awaits_assign and primary.connection_number != primary.assigned_connection_number
-        if is_behind and (is_new or now - self._requested_resend_at > _RESEND_INTERVAL_SECONDS):
-            self._send_assignment(now)
-        assert primary.home_id is not None
-        self._context.outbox.send(primary.home_id, RenewJob(self.receipt, primary.worker_id))
-
-    def interrupt(self) -> None:
-        logger.warning("no replacement was found", extra={"receipt": self.receipt, "offset": self._next_offset})
-        self._end_stream("no_replacement")
-
-    def _announce_assignment(self, record: Assign) -> None:
-        if record.epoch > 1:
-            increment_count(self._context.metrics.handoff_counts, record.cause)
-            fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
-            logger.info("handoff", extra={**fields, "offset": self.state.token_count, "reason": record.cause})
-            self.handoff.stop_replaced_job(self.state.assignments[-2].worker_id)
-        self._send_assignment(self._context.clock.monotonic())
-
-    def _send_assignment(self, now: float) -> None:
-        primary, state = self.handoff.primary, self.state
-        if primary is None or primary.home_id is None or self._epoch != state.epoch or self._is_ending:
-            return
-        if not self._is_journaling and primary.assigned_connection_number == primary.connection_number:
-            return
-        self._requested_resend_at = now
-        primary.assigned_connection_number = primary.connection_number
-        start_offset = state.assignments[-1].start_offset
-        prefix_offset = min(primary.prefix_token_count, start_offset)
-        missing_token_ids = []
-        if prefix_offset < start_offset:
-            missing_token_ids = read_tokens(state.token_log, prefix_offset).token_ids[: start_offset - prefix_offset]
-        command = AssignJob(
-            self.receipt, primary.worker_id, self._epoch, prefix_offset, missing_token_ids, self._next_offset
-        )
-        self._context.outbox.send(primary.home_id, command)

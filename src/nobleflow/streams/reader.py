@@ -91,7 +91,7 @@ class Reader:
     def close(self) -> None:
         if not self.is_closed and self.lease is not None and self.lease.source_id is not None:
             self._context.outbox.send(self.lease.source_id, Unsubscribe(self._receipt, self.reader_id))
-        self._forget()
+        self._unregister()
 
     # The source's messages.
 
@@ -126,7 +126,7 @@ class Reader:
         if self.is_closed:
             return
         if update.end and self._next_offset == update.end.token_count:
-            self._forget()
+            self._unregister()
             self.sink.end(update.end)
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
         elif update.run and self._next_offset == previous_offset:
@@ -185,7 +185,7 @@ class Reader:
             self._receipt, self.reader_id, self._wallet_id, self._next_offset, not self.is_started, is_paused
         )
 
-    def _forget(self) -> None:
+    def _unregister(self) -> None:
         self.is_closed = True
         self._context.readers.pop(self.reader_id, None)
         self._context.backlog_token_counts.pop(self, None)

@@ -5,15 +5,15 @@ from dataclasses import dataclass
 from functools import partial
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.worker import Claim, ClaimResult
+from nobleflow.protocol.worker import MAX_CLAIM_BURST, MAX_CLAIMS_PER_SECOND, Claim, ClaimResult
 from nobleflow.worker.interface import Timer, Timers, WorkerObserver
 
 FIRST_CLAIM_DELAY_SECONDS = 1.0
 MAX_CLAIM_DELAY_SECONDS = 30.0
 MAX_OPEN_CLAIMS = 1024
-# Half of the router's rate limit, because the network can deliver delayed claims together.
-CLAIMS_PER_SECOND = 10.0
-CLAIM_BURST = 64
+# Well below the router's rate limit, because the network can deliver delayed claims together.
+CLAIMS_PER_SECOND = MAX_CLAIMS_PER_SECOND / 2
+CLAIM_BURST = MAX_CLAIM_BURST // 4
 
 
 @dataclass(slots=True)

@@ -6,19 +6,18 @@ from dataclasses import dataclass, field
 from random import Random
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
 
 BATCH_COST_RATIO = 0.15
-PREFILL_DOUBLING_TOKENS = 10_000
 MAX_CATCH_UP_SECONDS = 0.25
 """A step starts when the previous one was due, so timer delays do not accumulate. A longer delay is a suspension."""
 
 
 def get_prefill_seconds(token_count: int, prefill_tokens_per_second: float) -> float:
-    return token_count * (1 + token_count / PREFILL_DOUBLING_TOKENS) / prefill_tokens_per_second
+    return compute_prefill_work(token_count) / prefill_tokens_per_second
 
 
 @dataclass(slots=True, eq=False)

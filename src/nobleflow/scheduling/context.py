@@ -1,0 +1,28 @@
+"""The state that the worker sessions of one process share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.worker import (
+    Claim,
+    ClaimResult,
+    JobRun,
+)
+from nobleflow.relay.outbox import Outbox
+from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.job import Job
+
+
+@dataclass(slots=True)
+class SessionContext:
+    config: SchedulingConfig
+    clock: Clock
+    outbox: Outbox
+    leased_jobs: dict[Job, str]
+    """The jobs whose leader is remote or unknown, with the ids of their workers."""
+    token_hold_seconds: float = 0.0
+    # The stream layer is built on top of the pools, and sets these two afterwards.
+    receive_local_run: Callable[[str, JobRun, float], None] = field(init=False)
+    """The shortcut for `RelayRun` when this process leads the stream: worker id, run and time."""
+    answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)

@@ -1,0 +1,82 @@
+"""One worker's jobs: their slots, their prefill queue, and the reports to their leaders."""
+
+from typing import Literal
+
+from nobleflow.scheduling.context import SessionContext
+from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.messages import Condition, JobReport
+from nobleflow.scheduling.pool import WorkerPool
+from nobleflow.scheduling.worker_state import WorkerState
+
+
+class JobTable:
+    __slots__ = ("_context", "_pool", "_worker")
+
+    def __init__(self, context: SessionContext, pool: WorkerPool, worker: WorkerState) -> None:
+        self._context = context
+        self._pool = pool
+        self._worker = worker
+
+    def add_job(self, job: Job) -> None:
+        worker = self._worker
+        worker.jobs[job.receipt] = job
+        if not job.lease.is_local:
+            self._context.leased_jobs[job] = worker.worker_id
+        if job.is_prefilling:
+            self.enqueue_prefill(job, job.progress_at)
+        worker.used_slot_count += job.holds_slot
+        self._pool.update_free_slots(worker)
+
+    def remove_job(self, job: Job) -> None:
+        self.release_slot(job)
+        del self._worker.jobs[job.receipt]
+        self._context.leased_jobs.pop(job, None)
+
+    def release_slot(self, job: Job) -> None:
+        worker = self._worker
+        self.dequeue_prefill(job)
+        if job.holds_slot:
+            job.holds_slot = False
+            worker.used_slot_count -= 1
+            self._pool.update_free_slots(worker)
+            if not worker.used_slot_count and not worker.detector.is_silent:
+                worker.detector.expect_report(worker.pings.idle_interval_seconds)
+
+    def abandon_jobs(self, condition: Literal["lost", "detached"], now: float) -> None:
+        for job in list(self._worker.jobs.values()):
+            self.send_report(job, now, condition)
+            self.remove_job(job)
+
+    def enqueue_prefill(self, job: Job, start_at: float) -> None:
+        if not self._worker.prefilling_jobs:
+            self._worker.prefill_progress_at = start_at
+        self._worker.prefilling_jobs.append(job)
+
+    def dequeue_prefill(self, job: Job) -> None:
+        if job.is_prefilling:
+            job.prefill_position = job.context_token_count
+            self._worker.prefilling_jobs.remove(job)
+
+    def publish_condition(self, now: float) -> None:
+        self._pool.update_free_slots(self._worker)
+        for job in self._worker.jobs.values():
+            self.send_report(job, now)
+
+    def send_report(self, job: Job, now: float, condition: Condition | None = None) -> None:
+        worker = self._worker
+        report = JobReport(
+            job.receipt,
+            worker.worker_id,
+            worker.connection_number,
+            job.epoch,
+            condition or worker.get_condition(job, now),
+            job.is_accepted,
+            job.awaits_assign,
+            job.prefix_token_count,
+            job.prompt_token_count,
+            worker.predict_assign_seconds(job, now) if job.awaits_assign else 0.0,
+            job.next_offset,
+            job.has_sent_last_token,
+        )
+        for process_id in job.lease.start_renewal(now):
+            self._context.outbox.send(process_id, report)
