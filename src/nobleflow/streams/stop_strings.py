@@ -5,7 +5,8 @@ class StopMatcher:
     def __init__(self, stop_strings: tuple[str, ...], earlier_texts: list[str]) -> None:
         self._stop_strings = stop_strings
         self._tail_length = max(map(len, stop_strings))
-        self._tail = "".join(earlier_texts)[-self._tail_length :]
+        self._tail = "".join(earlier_texts[:-1])
+        self.consume_texts(earlier_texts[-1:])
 
     @property
     def has_match(self) -> bool:

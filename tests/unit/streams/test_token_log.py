@@ -43,3 +43,8 @@ def test_stop_string_ends_at_the_same_token_wherever_the_leader_changes(texts, s
     token_count = takeover_count + (0 if matcher.has_match else matcher.consume_texts(texts[takeover_count:]))
 
     assert (token_count, matcher.has_match) == (expected_count, bool(matching_counts))
+
+
+def test_new_leader_finds_a_stop_string_inside_the_last_token():
+    assert StopMatcher(("ab",), ["x", "abcdef"]).has_match
+    assert StopMatcher(("ab",), ["xa", "bcdef"]).has_match
