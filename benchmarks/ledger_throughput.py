@@ -1,6 +1,6 @@
 """Measures reservations and settlements per second through the real client, service and PostgreSQL.
 
-    python benchmarks/ledger_throughput.py DIRECTORY --rates 8000 16000 40000 --standbys 2
+    python -m benchmarks.ledger_throughput DIRECTORY --rates 8000 16000 40000 --standbys 2
 
 Arrivals are open-loop, and latency counts from the scheduled time. Every reservation carries a new idempotency key
 and is settled 10 to 20 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
@@ -30,7 +30,6 @@ import psutil
 from nobleflow.bench.cluster import PortAllocator
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.binaries import find_postgres_directory
-from nobleflow.ledger.node.standalone import run_standalone_postgres
 from nobleflow.ledger.state import PARTITION_SECONDS
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions
@@ -38,6 +37,7 @@ from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Audit, GetWallets, Reserve, Settle
+from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 
 HOT_WALLET_SHARE = 0.2
 WORKER_COUNT = 30_000

@@ -13,7 +13,6 @@ import pytest
 
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
-from nobleflow.ledger.node.standalone import run_standalone_postgres
 from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage import Query, StorageUnavailableError
 from nobleflow.network.link import LinkOptions, serve_links
@@ -30,6 +29,7 @@ from nobleflow.protocol.ledger import (
     RevokeWorker,
     Settle,
 )
+from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import (
     LINK_OPTIONS,
     SMALL_SERVER,
