@@ -131,7 +131,7 @@ class TimingJudge:
         self.require("needless_interruption", not idle_worker_ids, self.list_faults(*window), receipt, **evidence)
 
     def check_reattachment(self, request: Request, final: FinalStream) -> None:
-        """An honest worker that re-attached in time is not replaced as `lost` or `detached`."""
+        """An honest worker that re-attached in time is not replaced."""
         self.verdict.checked_counts["reattachment"] += 1
         for previous, successor in itertools.pairwise(final.details["assignments"]):
             worker = self.workers.get(previous["worker_id"])
@@ -142,9 +142,11 @@ class TimingJudge:
             outage_seconds = sum(
                 end - start for start, end in worker.disconnected_intervals if start < window[1] and end > window[0]
             )
-            if successor["cause"] in ("lost", "detached") and outage_seconds < REATTACH_SECONDS:
-                # A worker can be connected to a router that cannot reach the leader, which is not yet attached.
+            if outage_seconds < REATTACH_SECONDS:
+                # A late report may be this process's own delay, and a connection to a router that cannot reach the
+                # leader is not yet an attachment.
                 faults = self.list_faults(*window)
-                is_excused = len(faults) > 1 or any(fault.kind not in ("kill", "drain") for fault in faults)
+                is_excused = successor["cause"] not in ("lost", "detached") or len(faults) > 1
+                is_excused |= any(fault.kind not in ("kill", "drain") for fault in faults)
                 evidence = {"handoff": successor, "worker_id": worker.worker_id, "outage_seconds": outage_seconds}
                 self.require("reattachment", False, is_excused, request.receipt, **evidence)
