@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import aiofastnet
 import uvloop
+from aiofastnet.selector_transport import SelectorSocketTransport  # type: ignore[import-not-found]
 
 from nobleflow.network.errors import ConfigError
 
@@ -20,13 +21,13 @@ _M_MMAP_THRESHOLD = -3
 
 class _EventLoop(uvloop.Loop):
     def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
-        """Skip a transport that is already closing.
+        """Skip a plaintext transport that is already closing.
 
         aiofastnet 1.2 registers its reader after `connection_made` even if that closed the transport, as a failed
         first write does. The registration would outlive the socket and break the next one with the same descriptor.
         """
         transport = getattr(callback, "__self__", None)
-        if not (isinstance(transport, aiofastnet.Transport) and transport.is_closing()):
+        if not (isinstance(transport, SelectorSocketTransport) and transport.is_closing()):
             super().add_reader(fd, callback, *args)
 
 
