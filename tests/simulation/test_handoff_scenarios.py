@@ -301,3 +301,71 @@ def test_long_handoff_borrows_a_quicker_worker_from_another_pool():
 
     assert [assignment.worker_id for assignment in finish_run(cluster, client)[1:]] == [quick_worker.worker_id]
     assert client.get_longest_stall() < 1
+
+
+def test_router_that_was_cut_off_briefly_does_not_blame_its_worker():
+    cluster = create_cluster(worker_count=0)
+    worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(0.5)
+    client, _ = start_stream(cluster)
+    cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(2)
+    for other_id in ("router1", "router2"):
+        cluster.network.blocked_links += [("router0", other_id), (other_id, "router0")]
+    worker.outage_until = cluster.events.now + 1.4
+    cluster.advance_time(0.45)
+    cluster.network.blocked_links.clear()
+
+    finish_run(cluster, client)
+
+    assert cluster.ledger.state.earnings == {worker.worker_id: 200}
+
+
+def test_router_that_wakes_does_not_report_a_closed_connection_as_a_loss():
+    cluster = create_cluster(worker_count=0)
+    worker = cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1.5)
+    client, _ = start_stream(cluster)
+    cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(2)
+    [link] = cluster.routers[1].processes[0].connections
+    cluster.routers[1].pause()
+    link.process.machine.run_event(link._close_at_router)
+    worker.outage_until = cluster.events.now + 2
+    cluster.advance_time(1)
+    cluster.checker.resumed_at["router1"] = cluster.events.now
+    cluster.routers[1].resume()
+
+    finish_run(cluster, client)
+
+    assert cluster.ledger.state.earnings == {worker.worker_id: 200}
+
+
+def test_tokens_that_a_local_leader_missed_are_requested_again():
+    cluster = create_cluster(worker_count=0)
+    cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(0.5)
+    client, _ = start_stream(cluster, answer_length=60)
+    context = cluster.routers[0].processes[0].core._sessions
+    receive_run = context.receive_local_run
+    missed_offsets = {30, 59}
+    context.receive_local_run = lambda worker_id, run, now: (
+        missed_offsets.remove(run.offset) if run.offset in missed_offsets else receive_run(worker_id, run, now)
+    )
+
+    assert len(finish_run(cluster, client)) == 1
+    assert len(client.token_ids) == 60 and not missed_offsets
+
+
+def test_job_that_every_worker_refuses_does_not_take_their_slots_from_other_streams():
+    cluster = create_cluster(worker_count=6)
+    invalid_clients = [cluster.open_stream(answer_length=5, prompt_length=0) for _ in range(3)]
+    cluster.advance_time(2)
+    clients = []
+    for _ in range(20):
+        clients.append(cluster.open_stream(answer_length=2))
+        cluster.advance_time(0.3)
+    cluster.advance_time(5)
+
+    assert {client.end.reason for client in invalid_clients} == {"no_replacement"}
+    assert [client.error for client in clients] == [None] * 20

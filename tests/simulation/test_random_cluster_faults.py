@@ -5,7 +5,7 @@ import pytest
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
-from nobleflow.streams import gateway, leader, reader
+from nobleflow.streams import assigner, gateway, leader, reader
 from tests.simulation.cluster.scenario import run_scenario
 
 SEEDS_PER_TEST = 25
@@ -23,6 +23,11 @@ def test_promises_hold_under_random_faults(first_seed):
     assert token_count > 0
 
 
+@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239])
+def test_seed_that_once_left_a_job_or_a_stream_open(seed):
+    assert run_scenario(seed)["tokens"] > 0
+
+
 def test_a_seed_reproduces_its_run():
     assert run_scenario(7) == run_scenario(7)
 
@@ -36,7 +41,7 @@ def pay_last_worker_for_all_tokens(self):
     return (self.assignments[-1].worker_id, self.token_count) if self.assignments else (None, 0)
 
 
-def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=leader.read_tokens):
+def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=assigner.read_tokens):
     run = read_tokens(log, offset, max_bytes)
     run.token_ids.reverse()
     return run
@@ -47,7 +52,7 @@ def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=leader.read_to
     [
         (Leadership, "advance_commit", commit_without_followers),
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
-        (leader, "read_tokens", read_reversed_tokens),
+        (assigner, "read_tokens", read_reversed_tokens),
         (leader.StreamLeader, "_settle_credits", lambda self: None),
         (reader.Reader, "check_silence", lambda self, now: None),
         (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),

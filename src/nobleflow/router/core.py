@@ -25,6 +25,7 @@ from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.home import WorkerHome
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import HomeMessage, LeaderMessage
+from nobleflow.scheduling.own_health import STALL_SECONDS
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.search import SlotSearch
 from nobleflow.streams.edge import Edge
@@ -42,7 +43,6 @@ PeerMessage = JournalMessage | HomeMessage | LeaderMessage | SourceMessage | Edg
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
 _CHECKS_PER_FULL_ROUND = 4
-_STALL_SECONDS = 0.5
 
 
 class CoreHost(Protocol):
@@ -123,6 +123,7 @@ class RouterCore:
         self._home.revoke_workers(worker_ids)
 
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
+        self._sessions.health.peer_heard_at = self._clock.monotonic()
         self._dispatch_messages(sender_id, messages)
         self._send_messages()
 
@@ -155,10 +156,13 @@ class RouterCore:
         read_at, now = self._checked_at, self._clock.monotonic()
         self._checked_at = now
         self._shedder.record_timer_lag(now - read_at - TIMER_INTERVAL_SECONDS)
-        if now - read_at > _STALL_SECONDS:
+        if now - read_at > STALL_SECONDS:
             self._home.handle_stall(now)
             for stream in self._streams.values():
                 stream.handoff.handle_stall(now)
+        expects_peers = bool(self._streams or self._sessions.leased_jobs)
+        if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
+            self._home.publish_conditions(now)
         self.journal.check_timeouts()
         had_quorum = self._opener.has_quorum
         self._opener.review_followers(now)

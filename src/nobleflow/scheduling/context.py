@@ -12,6 +12,7 @@ from nobleflow.protocol.worker import (
 from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.own_health import OwnHealth
 
 
 @dataclass(slots=True)
@@ -21,6 +22,7 @@ class SessionContext:
     outbox: Outbox
     leased_jobs: dict[Job, str]
     """The jobs whose leader is remote or unknown, with the ids of their workers."""
+    health: OwnHealth = field(default_factory=OwnHealth)
     token_hold_seconds: float = 0.0
     # The stream layer is built on top of the pools, and sets these two afterwards.
     receive_local_run: Callable[[str, JobRun, float], None] = field(init=False)

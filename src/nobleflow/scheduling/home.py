@@ -233,6 +233,10 @@ class WorkerHome:
             session.worker.detector.postpone_deadlines(now + REATTACHMENT_TIMEOUT_SECONDS)
             session.monitor.restart_reviews(now)
 
+    def publish_conditions(self, now: float) -> None:
+        for session in self.sessions.values():
+            session.jobs.publish_condition(now)
+
     def refresh_router_urls(self) -> None:
         urls = (
             peer.info.worker_url for peer in self._membership.list_peers() if peer.is_alive and peer.load.is_serving

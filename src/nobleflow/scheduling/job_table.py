@@ -64,12 +64,15 @@ class JobTable:
 
     def send_report(self, job: Job, now: float, condition: Condition | None = None) -> None:
         worker = self._worker
+        condition = condition or worker.get_condition(job, now)
+        if condition in ("silent", "overdue", "lost") and self._context.health.is_suspect(now):
+            condition = "detached"
         report = JobReport(
             job.receipt,
             worker.worker_id,
             worker.connection_number,
             job.epoch,
-            condition or worker.get_condition(job, now),
+            condition,
             job.is_accepted,
             job.awaits_assign,
             job.prefix_token_count,

@@ -14,7 +14,7 @@ notice    The worker announced its departure.
 silent    Its reports are late.
 overdue   It reports, but its step is late.
 stalled   It makes steps, but none for this job.
-detached  It left its home with the job, or the home is unreachable. It is expected to re-attach.
+detached  It left its home with the job, or the home is unreachable or suspects itself. It should re-attach.
 lost      Its connection closed, or it has no such job.
 invalid   It sent tokens that break a limit, or reported an impossible context.
 """

@@ -11,6 +11,7 @@ from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_PERIOD_SECONDS = 15.0
 _SLOW_REVIEW_COUNT = 4
+_IDLE_REPORT_SECONDS = 0.5
 
 
 class WorkerMonitor:
@@ -61,8 +62,9 @@ class WorkerMonitor:
         for job in worker.jobs.values():
             if now - job.progress_at > progress_timeout_seconds:
                 self._check_stall(job, now)
-            if job.is_late(now):
-                job.was_late = True
+            job.was_late = job.was_late or job.is_late(now)
+            # A local lease needs no renewal, but a job that sends no tokens must still be compared with its stream.
+            if job.lease.is_local and (job.was_late or now - job.progress_at > _IDLE_REPORT_SECONDS):
                 self._jobs.send_report(job, now)
         self._measure_decode_speed(now)
 

@@ -20,6 +20,7 @@ def select_worker(
     def is_eligible(worker: WorkerState) -> bool:
         return (
             request.receipt not in worker.jobs
+            and request.receipt not in worker.refused_receipts
             and worker.worker_id not in request.excluded_worker_ids
             and not (worker.is_slow and request.priority == Priority.OPTIONAL)
         )

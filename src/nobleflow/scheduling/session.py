@@ -25,6 +25,7 @@ from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
+_MAX_REFUSED_RECEIPTS = 64
 _PREFILL_TOLERANCE = 3
 
 
@@ -132,6 +133,9 @@ class WorkerSession:
             return
         if refused.reason == "failed":
             self.suspend_offers(self.worker.detector.start_quarantine(now))
+        elif refused.reason == "invalid_request":
+            # The job is at fault, so the worker stays available for other streams.
+            self.worker.refused_receipts = (*self.worker.refused_receipts[1 - _MAX_REFUSED_RECEIPTS :], job.receipt)
         else:
             self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
         self.jobs.send_report(job, now, "lost")

@@ -27,6 +27,7 @@ class WorkerState:
         "pings",
         "prefill_progress_at",
         "prefilling_jobs",
+        "refused_receipts",
         "slot_count",
         "slow_until",
         "used_slot_count",
@@ -45,6 +46,7 @@ class WorkerState:
         """Oldest first, which is the order in which a worker prefills."""
         self.prefill_progress_at = now
         """When the running prefill chunk began, as seen from here."""
+        self.refused_receipts: tuple[str, ...] = ()
         self.used_slot_count = 0
         self.free_slot_count = 0
         """Slots that may be offered now. The pool maintains it."""

@@ -90,6 +90,8 @@ class WorkerAssigner:
 
     def can_adopt_job(self, report: JobReport) -> bool:
         """A job without an epoch can become the primary only while that epoch has no token from another job."""
+        if not report.is_accepted:
+            return False
         if self._stream.epoch != self._stream.state.epoch:
             return report.epoch == 0
         start_offset = self._stream.state.assignments[-1].start_offset
@@ -101,10 +103,16 @@ class WorkerAssigner:
         """Ask for a resend if the job's home has seen tokens that did not arrive here, and renew the job's lease."""
         is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
         is_new = report.awaits_assign and primary.connection_number != primary.assigned_connection_number
-        if is_behind and (is_new or now - self._requested_resend_at > _RESEND_INTERVAL_SECONDS):
+        if is_new:
             self.send_assignment(now)
+        elif is_behind:
+            self.request_resend(now)
         assert primary.home_id is not None
         self._outbox.send(primary.home_id, RenewJob(self.receipt, primary.worker_id))
+
+    def request_resend(self, now: float) -> None:
+        if now - self._requested_resend_at > _RESEND_INTERVAL_SECONDS:
+            self.send_assignment(now)
 
     def interrupt(self) -> None:
         logger.warning("no replacement was found", extra={"receipt": self.receipt, "offset": self._stream.next_offset})

@@ -285,8 +285,10 @@ class StreamLeader:
             return
         token_ids, texts, offset = run.token_ids, run.texts, self.next_offset
         if run.offset != offset:
+            if run.offset > offset:
+                self._assigner.request_resend(now)
             if not 0 < offset - run.offset <= len(token_ids):
-                return  # A duplicate, or a gap, which the job's next report repairs.
+                return
             token_ids, texts = token_ids[offset - run.offset :], texts[offset - run.offset :]
         if token_ids:
             line = encode_line(offset, token_ids, texts)

@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.worker import JobRun
-from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, StopJob
+from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, ReleaseJob, StopJob
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.state import ArchivedStream, decode_archived_stream
@@ -54,8 +54,10 @@ class StreamSource:
         if isinstance(message, JobReport):
             if leader:
                 leader.handoff.receive_report(home_id, message, now)
-            elif message.condition not in ("lost", "detached") and self.can_answer(message.receipt):
+            elif self.can_answer(message.receipt):
                 self._context.outbox.send(home_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
+            elif home_id == self._context.outbox.local_id:
+                self._context.outbox.send(home_id, ReleaseJob(message.receipt, message.worker_id))
         elif not self._context.handoffs.search.receive_offer(home_id, message, now):
             self._receive_extra_offer(home_id, message, now)
 

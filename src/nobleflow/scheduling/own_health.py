@@ -1,0 +1,31 @@
+"""Notices when this process itself was paused or cut off, so that it does not blame its workers."""
+
+from math import inf
+
+STALL_SECONDS = 0.5
+_ISOLATION_SECONDS = 0.35
+"""A process with streams or jobs hears from a peer at least every 0.2 s."""
+_RECOVERY_SECONDS = 1.5
+"""The time that TCP needs to deliver what workers sent during a short fault."""
+
+
+class OwnHealth:
+    def __init__(self) -> None:
+        self.peer_heard_at = inf
+        self._checked_at = inf
+        self._suspect_until = -inf
+
+    def is_suspect(self, now: float) -> bool:
+        """After a pause, input can be read before the timer runs, so the pause is also detected here."""
+        return now < self._suspect_until or now - self._checked_at > STALL_SECONDS
+
+    def check_timeouts(self, read_at: float, now: float, *, expects_peers: bool) -> bool:
+        """Return whether this process has just become suspect."""
+        self._checked_at = now
+        if not expects_peers:
+            self.peer_heard_at = now
+        if now - read_at <= STALL_SECONDS and read_at - self.peer_heard_at <= _ISOLATION_SECONDS:
+            return False
+        was_suspect = now < self._suspect_until
+        self._suspect_until = now + _RECOVERY_SECONDS
+        return not was_suspect
