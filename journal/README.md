@@ -1,0 +1,43 @@
+# Design journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice and the wrong guesses.
+Figures are those of the time. The [manual](../README.md#documentation) describes the present.
+
+| Streams and routers | |
+|---|---|
+| [Segments and receipts](segments-and-receipts.md) | Short-lived logs instead of snapshots and reconfiguration, and receipts instead of a directory |
+| [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's edge, leader and home |
+| [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
+| [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
+| [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
+
+| Replicated journal | |
+|---|---|
+| [Restart rules](restart-rules.md) | Staying safe when a member returns with an old or empty disk |
+| [Elections](journal-elections.md) | Avoiding split votes without a random delay |
+| [Storage](journal-storage.md) | One log per process, compared with embedded stores |
+
+| Ledger | |
+|---|---|
+| [Transactions](ledger-transactions.md) | Rules in Python, optimistic commits and shards |
+| [Retention](ledger-retention.md) | Deleting old receipts without losing the audit or charging twice |
+| [Failover time](ledger-failover-time.md) | Failing over sooner than Patroni's 20 s lease |
+| [Start gate](ledger-failover-start-gate.md) | Ledger nodes with old or empty disks |
+| [Node processes](ledger-failover-processes.md) | PostgreSQL, Patroni and etcd as one process group with one secret |
+
+| Clients and workers | |
+|---|---|
+| [Client write path](client-write-path.md) | The cost of writing server-sent events |
+| [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
+| [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
+| [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |
+| [llama-server continuation](llama-server-continuation.md) | Continuing a real model from token ids |
+
+| Verification | |
+|---|---|
+| [First working version](first-working-version.md) | The baseline commit and its test results |
+| [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
+| [Load generator](load-generator.md) | Thousands of clients and workers on real connections |
+| [History checker](history-checker.md) | Judging the promises from what clients and workers recorded |
+| [Dependency review](dependency-review.md) | The code read against the libraries and servers that it relies on |
+| [Maintainer review](maintainer-review.md) | The manual followed by a newcomer, and the code's structure |
