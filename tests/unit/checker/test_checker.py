@@ -187,6 +187,11 @@ def update(record, **fields):
 
 EMIT_TIMES = ArrivalTimes(array("I", [7, 8]).tobytes(), array("d", [12, 20]).tobytes())
 
+
+def expire_readback(history, time):
+    update(history.read.readback, status=410, spans=[], end=None, sent_at=time, closed_at=time)
+
+
 LEGAL_CHANGES = {
     "none": lambda h: None,
     "rejections": lambda h: (h.add_request(402), h.add_request(429)),
@@ -228,6 +233,7 @@ LEGAL_CHANGES = {
         update(h.new_job, generated_token_count=9),
     ),
     "expired resume window": lambda h: h.abandon(8, "abandoned", 310),
+    "abandoned stream past its retention": lambda h: (h.abandon(8), expire_readback(h, 1000)),
     "reservation after a settlement": lambda h: h.add_second_stream(6),
 }
 
@@ -254,6 +260,8 @@ ILLEGAL_CHANGES = [
     ("no_end_marker", lambda h: update(h.resume, end=None, outcome="unfinished")),
     ("no_end_marker", lambda h: (h.abandon(8), update(h.request, behaviour="normal"))),
     ("no_end_marker", lambda h: h.add_request(503)),
+    ("no_end_marker", lambda h: (h.abandon(8), expire_readback(h, 500))),
+    ("no_end_marker", lambda h: (h.abandon(8), expire_readback(h, 1000), update(h.request, behaviour="normal"))),
     ("conflicting_end_markers", lambda h: h.add_duplicate(end=EndMarker("done", "cancelled", 10, 6))),
     ("wrong_end_reason", lambda h: update(h.new_job, finish_reason=None)),
     ("wrong_end_reason", lambda h: update(h.new_job, generated_token_count=7)),

@@ -33,7 +33,8 @@ def check_termination(stream: StreamHistory, timeline: Timeline, resume_window_s
     end = stream.end
     # A slow reader can need longer than the drain.
     expects_end = stream.request.behaviour not in ("abandon", "slow")
-    if end is None or (expects_end and not any(response.end for response in stream.request.responses)):
+    is_client_without_end = expects_end and not any(response.end for response in stream.request.responses)
+    if is_client_without_end or (end is None and not _has_expired(stream)):
         stream.report("no_end_marker", "the client saw neither a done nor an interrupted marker")
     if end is None:
         return
@@ -55,6 +56,12 @@ def find_failed_search(stream: StreamHistory, timeline: Timeline) -> Search | No
     if timeline.has_router_fault(start_time, end.received_at) or not _has_reader(stream, start_time, end.received_at):
         return None
     return Search(stream.receipt, start_time, end.received_at, [job.worker_id for job in stream.jobs])
+
+
+def _has_expired(stream: StreamHistory) -> bool:
+    """In a long run, an abandoned stream's retention ends before the final reads, so nobody sees its end marker."""
+    readback = stream.read.readback if stream.read else None
+    return readback is not None and readback.status == HTTPStatus.GONE and not stream.is_retained(readback.closed_at)
 
 
 def _check_keepalives(stream: StreamHistory, response: ResponseRecord, timeline: Timeline) -> None:
