@@ -102,7 +102,8 @@ other work also used:
 | Pinned | 142, falling to 36 | 16,600 | 60.7 | 32,600 | Overload, with 8,972 violations; those inspected were silences |
 
 In the last run each router used a third of a core and shed no load. The likely cause, which was not isolated, is that
-the load shedder requires 92% utilization, and a process that is denied its CPU never reaches that.
+the load shedder required 92% utilization, which a process that is denied its CPU never reaches. It now also sheds when
+its timers are 80 ms late on average; that run was not repeated.
 
 So a router pins only when it has as many processes as CPUs, which is the default on a machine of its own. With fewer
 processes it does not pin. `nobleflow bench` pins only with `--server-cpus`. Latency on dedicated CPUs was not measured.

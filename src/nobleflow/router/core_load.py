@@ -6,6 +6,8 @@ _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
+_STARVED_LAG_SECONDS = 0.08
+"""A process that other work keeps from its CPU never reaches the utilization, but its timers are always late."""
 
 
 def compute_batching_share(stream_count: int) -> float:
@@ -33,7 +35,8 @@ class LoadShedder:
     def record_utilization(self, ratio: float, stream_count: int) -> None:
         """Called four times a second."""
         self._utilization += (ratio - self._utilization) / 3
-        if self._utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS:
+        is_saturated = self._utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS
+        if is_saturated or self._lag_seconds > _STARVED_LAG_SECONDS:
             self.stream_limit = max(_BUSY_STREAM_COUNT, 0.99 * min(self.stream_limit, stream_count))
         elif self.stream_limit > 1.5 * stream_count:
             self.stream_limit = inf

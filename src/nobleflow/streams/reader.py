@@ -12,7 +12,7 @@ from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import ReaderUpdate, Subscribe, Unsubscribe
 
 KEEPALIVE_CHECK_SECONDS = 0.25
-"""A keepalive follows two checks without output, so the longest silence is three of these."""
+"""The longest silence is two of these, which leaves half of the promised second for a stall of this process."""
 SEARCH_TIMEOUT_SECONDS = 1.3
 """Longer than an election. After it the client is sent to another router."""
 START_TIMEOUT_SECONDS = 4.0
@@ -176,7 +176,7 @@ class Reader:
                 self.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
         elif not self._is_paused:
             self._idle_check_count += 1
-            if self._idle_check_count % 2 == 0:
+            if self._idle_check_count % 2 == 1:
                 self.sink.send_keepalive()
 
     def _build_request(self) -> Subscribe:

@@ -1,0 +1,34 @@
+from math import inf
+
+import pytest
+
+from nobleflow.router.core_load import LoadShedder
+
+STREAM_COUNT = 1000
+
+
+def record_seconds(shedder, seconds, utilization, lag_seconds):
+    for _ in range(4 * seconds):
+        for _ in range(4):
+            shedder.record_timer_lag(lag_seconds)
+        shedder.record_utilization(utilization, STREAM_COUNT)
+
+
+@pytest.mark.parametrize(("utilization", "lag_seconds"), [(1.0, 0.03), (0.3, 0.2)], ids=["saturated", "starved"])
+def test_overload_limits_streams_until_it_ends(utilization, lag_seconds):
+    shedder = LoadShedder()
+    record_seconds(shedder, 5, utilization, lag_seconds)
+    assert 0.8 * STREAM_COUNT < shedder.stream_limit < STREAM_COUNT
+
+    record_seconds(shedder, 20, 0.7, 0.002)
+    assert shedder.stream_limit == inf
+
+
+def test_busy_process_that_keeps_up_and_one_long_pause_shed_nothing():
+    shedder = LoadShedder()
+    record_seconds(shedder, 10, 0.98, 0.005)
+    record_seconds(shedder, 2, 0.5, 0.002)
+    shedder.record_timer_lag(20)
+    shedder.record_utilization(0.5, STREAM_COUNT)
+
+    assert shedder.stream_limit == inf
