@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from pathlib import Path
 from typing import Any
@@ -19,7 +20,11 @@ def read_admin_token(secrets_file: Path) -> str:
 
 async def run_command(*arguments: object, input_text: str = "", allowed_codes: tuple[int, ...] = (0,)) -> str:
     pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(*map(str, arguments), stdin=pipe, stdout=pipe, stderr=pipe)
+    # Unbuffered, CPython drops the rest of a large write to a pipe if the write is interrupted.
+    environment = os.environ | {"PYTHONUNBUFFERED": ""}
+    process = await asyncio.create_subprocess_exec(
+        *map(str, arguments), stdin=pipe, stdout=pipe, stderr=pipe, env=environment
+    )
     output, errors = await process.communicate(input_text.encode())
     if process.returncode not in allowed_codes:
         raise CommandError(f"{arguments} exited with {process.returncode}: {errors.decode()[-500:]}")
