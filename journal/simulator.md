@@ -38,6 +38,9 @@ Of the next 118,000 seeds, four failed. None broke a safety check, and all four 
 **The wrong guess** was that the local path is a safe special case of the remote one. It was the only part that was not
 level-triggered, and three of the four failures were there.
 
+With those fixed, one of 96,000 more seeds failed (2014459). On a slow disk, the search for a first worker had begun
+0.6 s before `ACCEPT` committed, so the client saw the interruption 9.6 s after its receipt. The 10 s now count from the commit.
+
 ## What it did not find
 
 | Bug | Found by | Why the simulator missed it |

@@ -23,8 +23,8 @@ def test_promises_hold_under_random_faults(first_seed):
     assert token_count > 0
 
 
-@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239])
-def test_seed_that_once_left_a_job_or_a_stream_open(seed):
+@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239, 2014459])
+def test_seed_that_once_failed(seed):
     assert run_scenario(seed)["tokens"] > 0
 
 

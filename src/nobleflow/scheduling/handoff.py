@@ -75,6 +75,9 @@ class HandoffSubject(Protocol):
     @property
     def committed_epoch(self) -> int: ...
 
+    def is_accepted(self) -> bool:
+        """The first search starts before ACCEPT commits, but the client's wait starts only then."""
+
     def needs_worker(self) -> bool: ...
 
     def build_slot_request(self, priority: Priority) -> RequestSlot: ...
@@ -303,7 +306,7 @@ class Handoff:
 
     def _count_search_time(self, now: float) -> None:
         """Only time in which this process ran and the stream had no working worker counts toward an interruption."""
-        if self.primary and self.primary.condition in ("slow", "notice"):
+        if not self._stream.is_accepted() or (self.primary and self.primary.condition in ("slow", "notice")):
             self._search_seconds, self._counted_at = 0.0, None
             return
         if self._counted_at is not None:

@@ -56,6 +56,9 @@ class WorkerAssigner:
     def committed_epoch(self) -> int:
         return self._stream.state.epoch
 
+    def is_accepted(self) -> bool:
+        return self._stream.state.info is not None
+
     def needs_worker(self) -> bool:
         return self._stream.is_journaling
 
