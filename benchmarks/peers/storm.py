@@ -86,10 +86,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3])
-    parser.add_argument("--scale", type=float, default=0.02)
+    parser.add_argument("--scale", type=float, default=0.01)
     parser.add_argument("--systems", nargs="+", choices=["nobleflow", "dynamo"], default=["nobleflow", "dynamo"])
     parser.add_argument("--router-mode", default="least-loaded", help="Dynamo's --router-mode")
-    parser.add_argument("--timeout", type=int, default=1, help="DYN_HTTP_BACKEND_STREAM_TIMEOUT_SECS")
+    parser.add_argument("--timeout", type=int, default=2, help="DYN_HTTP_BACKEND_STREAM_TIMEOUT_SECS")
     parser.add_argument("--inhibition", type=int, default=5, help="DYN_RUNTIME_INHIBITED_DURATION_SECS")
     parser.add_argument(
         "--keepalives",

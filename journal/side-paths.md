@@ -1,0 +1,51 @@
+# Side paths
+
+`benchmarks/side_paths.py` times each path together with 16 observer streams. The observers found the worst defect: the
+time of the path itself looked harmless. Current figures are in docs/side-paths.md.
+
+## Backlog reads blocked the event loop
+A resume of 32,000 tokens took 49 ms, as expected. But 48 of them at once stopped the observers for 2.7 s, five election
+timeouts, and any customer could cause that.
+
+A backlog is read in parts of 16 KiB, each requested when the previous one arrives. That paces a remote source. A local
+source is addressed through the same outbox, and the core delivers local messages until none is left, so the whole
+backlog of every reader ran inside one callback.
+
+| Option | Verdict |
+|---|---|
+| Rely on socket backpressure | The original design. The gap shows that it does not stop a fast reader in time. |
+| One part per reader per flush | Not built: the work per flush grows with the readers, and more than 16 streams in turn would miss the archive cache on every part. |
+| Four parts per flush, shortest backlog first | Chosen. The work is bounded, few streams are in use at a time, and a client that only reconnected goes first. |
+
+| Longest gap, ms | Before (busy machine) | After (busy machine) | After (idle machine) |
+|---|---|---|---|
+| 48 native reads of 32,000 tokens | 2,669 | 196 | 79 |
+| The same through the Responses API | 2,013 | 127 | 130 |
+| The same with the Python client | 1,044 | 92 | 81 |
+
+The cost: a busy process flushes every 10 ms, so by calculation it replays at most 6.5 MB/s, and a lone reader of 32,000
+tokens needs about 0.4 s there. A waiting reader renews its lease as paused, or each renewal would fetch a part.
+
+## A cancelled TLS dial aborted the process
+The first reconnect storm with TLS killed a load process with SIGABRT and no message. `strace` showed a descriptor that
+was closed without being removed from epoll, reused, and then an abort in libuv's batch of `epoll_ctl` calls.
+
+If `create_connection(host, port, ssl=...)` of aiofastnet 1.2 is cancelled just as the handshake ends, it starts an
+asynchronous TLS shutdown and then closes the socket itself. The reader stays registered for the next socket with that
+number. The window is one iteration of the loop, which is long in an overloaded process whose dials are timing out.
+Workers and peer links both dialed this way.
+
+Wrong guesses: resets, refusals and silent servers during the handshake; none of them reproduced it. The fix connects
+the socket first (`network/dialing.py`), so that only the transport closes it. The first regression test passed on the
+old code too, because uvloop's `remove_reader` always returns None.
+
+## Not fixed
+- **Restart of all routers with TLS:** a stall of 14 s against 2 s in plaintext, and no recovery within 20 s at twice
+  the load. Smaller TLS buffers were a wrong guess: they cut virtual memory from 560 to 69 KB per endpoint, but neither
+  resident memory (50 KB) nor CPU. A profile put over half of the 10 ms per handshake in generic elliptic-curve code,
+  because the test machine's OpenSSL configuration puts P-384 first. We left that configuration as it is. The load
+  processes were saturated too, so the routers' share is unknown. Next: measure with X25519 and separate load machines,
+  then bound the handshakes in progress.
+- **48 prompts of 32,000 ids at once** cause a gap of 213 ms. A few hundred would reach the election timeout.
+- **The Responses API reads a whole stream to send its last event:** 51 ms for 32,000 tokens. Its closing events need
+  the whole text.
