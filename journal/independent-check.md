@@ -1,0 +1,67 @@
+# An independent check of the promises
+
+The project's own tests and checker share their authors' assumptions. [`audit/`](../audit/README.md) was written from the
+requirements, the README, `docs/` and `--help`, without reading `src/`, `tests/` or the other journal entries. The documents
+were enough: the worker and the client passed their first run unchanged.
+
+## Design
+
+| Problem | Choice | Why |
+|---|---|---|
+| Telling whose token a client got | The id holds the author and a checksum of the epoch and the whole context. | The judge recomputes every token from the assignments, so one stale token or changed prefix fails, even without the worker's record. |
+| A surviving worker can resend lost tokens and hide a loss | In half of the episodes the faulty workers crash with the nodes. | Only the journal can then restore the prefix. |
+| A sync is too fast for a power loss to land inside it | Freeze the file system for 1 s, copy the device, and restart from the copy. | Anything acknowledged in that second is gone. |
+| Random overlaps rarely reach the worst case | A scripted episode cuts off one node, erases a second and removes the third. | The two that remain are a majority without the newest data. |
+| Several machines, with no channel between them | Each load process judges its own wallets, streams and workers. | Records can be judged together later. |
+| A judge that cannot fail | `doctor` changes one value of a real record at a time. | It detected 35 of 35 changes. |
+
+## Results
+
+23 runs on 13 commits, on a 32-vCPU virtual machine that other work kept at a load average of 35 to 260: 128,641 streams,
+13.6 million tokens and over 700 node faults, of which about 150 returned an old or an empty disk. Clusters had 3 to 5
+routers of 1 to 3 processes, with SQLite (15 runs) or three PostgreSQL nodes (8 runs). Most runs lasted 200 s.
+Workers sent over two million forged runs.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| Exact resume on any router | Offsets and event ids of about 750,000 responses | Held |
+| A delivered token is durable | Each response against a full read after the faults | Held |
+| One explicit end for all readers | All readers, `cancel` and `assignments`; the reason against what happened | Held |
+| Interrupted only after 10 s without a replacement | About 570 interruptions, against generation times and idle workers | Held |
+| Interrupted within 15 s | The 70 or so with a known loss time and no router fault | Held |
+| Reserved at acceptance, settled once, for the delivered tokens | Every receipt, during and after the faults; balances; `ledger audit` | Held |
+| No negative wallet | About 15,000 samples of wallets that ran empty | Held |
+| One stream for each idempotency key | Retries and concurrent duplicates against the ledger's list | Held |
+| Fencing, exact prefix, no return to a replaced worker | Every token recomputed; every `assign` against the journal | Held |
+| Only the last worker of a done stream earns | Every receipt, each worker's total, about 148,000 claims | Held |
+| Billing pauses without a reader | Two token counts after each of about 5,800 disconnects | Held. 12 were inconclusive because of a router fault. |
+| Abandoned only after the resume window | About 3,900 streams, with a window of 30 s | Held |
+| Readable for 10 minutes | Every stream at the end of its run; 550 of them 500 to 561 s after their end | Held |
+| An answer within about 4 s | Every request, with a limit of 5 s | Held. 5 exceeded it while the client was stalled. |
+| A keepalive every second | About 415,000 responses | Finding 4: 6 gaps of 1.01 to 1.02 s. About 185 more fell in stalls of the client. |
+| Workers that re-attach in 3 s keep their epoch | Every handoff away from an honest worker | Finding 3 |
+| Nodes recover, and none fails by itself | Readiness after the faults, exits and logs | All recovered. Findings 1 and 2. |
+
+`audit/README.md` lists what is not checked. The several-machine mode was tried only in six network namespaces.
+
+## Findings
+
+None of them lost a token or changed a charge.
+
+| | Seed and commit | What happened | Afterwards |
+|---|---|---|---|
+| 1 | 2, 617c391 | A PostgreSQL primary was cut off while the other two nodes had faults. Its node exited on an uncaught asyncpg `InternalClientError`. | Fixed in 5d8d840, and not seen again |
+| 2a | By hand | aiofastnet registers a reader even for a transport that was closed in `connection_made`. The next connection with that descriptor crashed the process, so exceeding `max_connections` crashed it 5 times in 4 s. | Fixed in 37919ba; the same test then gave no crash. |
+| 2b | 14, 20, 25; up to 7b03b35 | The same crash under load; with seed 20, about 12 s after a paused router woke. If a reset arrives behind unread data, uvloop runs the read callback once and closes its poll handle. aiofastnet reads only the data, and never sees the reset. | Open at 7b03b35. Seed 20 with `--routers 5 --ledger sqlite --duration 200` showed it in 3 of 3 runs. |
+| 3 | 13, 065b7bd; 20, 5aa3c7c | A router that was cut off for under 1 s, or paused, reported its workers as silent or lost when it returned. 23 of about 31,000 streams lost their worker's pay. | Fixed in be74d9a. Since then 4 such handoffs in 42,000 streams, all inconclusive, at a load average above 150. |
+| 4 | 21, 87b648f; 24, b8fa90f | The first keepalive came up to 0.75 s after a token, so a router stall of 0.25 s broke the limit. | Fixed in e28efe1, and not seen again |
+| 5 | | The runbook said that `/readyz` is enough before replacing the next disk, and the journal's page said that it is not. | `/readyz` now covers closed segments. |
+
+## What failed in the check itself
+
+- The first explanation of finding 2 was real, but was not the one that the runs had hit. Only repeating seed 20 showed that.
+- `ip netns exec` copies the mount table, so a disk stayed mounted through its power loss. `nsenter --net` does not.
+- Six runs are not counted: the first of seed 2, whose ledger stayed down after finding 1, and five that could not start
+  after `/metrics` began to need a token.
+- A seventh lost one load process's list of receipts. With `PYTHONUNBUFFERED`, CPython drops the rest of an interrupted
+  write to a pipe. The other process's record passed, apart from finding 2b.
