@@ -1,6 +1,7 @@
 """`nobleflow ledger serve`, `audit` and `release`."""
 
 import asyncio
+import contextlib
 import signal
 from pathlib import Path
 from typing import Annotated
@@ -27,6 +28,7 @@ from nobleflow.ledger.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
 from nobleflow.ledger.service import serve_ledger
 from nobleflow.ledger.sqlite import SqliteStorage
 from nobleflow.ledger.storage import LedgerStorage
+from nobleflow.ledger.writer_process import WriterProcess, start_writer_processes
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
@@ -81,8 +83,8 @@ def run_service(
     options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
     address = format_address(host, port)
 
-    async def serve_until_signal() -> None:
-        service_task = asyncio.create_task(serve_ledger(storage, address, options, retention))
+    async def serve_until_signal(writers: list[WriterProcess]) -> None:
+        service_task = asyncio.create_task(serve_ledger(storage, address, options, retention, writers))
         secrets_task = asyncio.create_task(watch_secrets(secrets_file, options.secrets))
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)
@@ -91,10 +93,12 @@ def run_service(
         if not service_task.cancelled():
             service_task.result()
 
-    configure_logging()
     configure_server_process()
     try:
-        run_event_loop(serve_until_signal())
+        with contextlib.ExitStack() as stack:
+            writers = stack.enter_context(start_writer_processes(dsn)) if dsn else []
+            configure_logging()
+            run_event_loop(serve_until_signal(writers))
     except OSError as error:
         raise CommandError(f"cannot serve on {address}: {error}") from error
 

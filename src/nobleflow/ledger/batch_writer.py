@@ -1,21 +1,18 @@
 """Commits a batch of operations. A large one runs as parallel transactions, on different shards of the wallets."""
 
 import asyncio
-import logging
-import time
 import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
-from nobleflow.ledger.rules import apply_operation, collect_keys
-from nobleflow.ledger.state import LedgerState
-from nobleflow.ledger.storage import ALL_SHARDS, ConstraintError, LedgerStorage
+from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage
+from nobleflow.ledger.transactions import LocalWriter
+from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.protocol.ledger import (
     FindIdempotencyKey,
     GetEarnings,
     GetReceipts,
     GetWallets,
-    OperationError,
     Reserve,
     Result,
     Settle,
@@ -25,22 +22,26 @@ from nobleflow.protocol.ledger import (
 MIN_OPERATIONS_PER_TRANSACTION = 64
 """A batch is not split further: each transaction has a fixed cost (journal/ledger-transactions.md)."""
 
-logger = logging.getLogger(__name__)
-
 
 class BatchWriter:
-    def __init__(self, storage: LedgerStorage) -> None:
+    def __init__(self, storage: LedgerStorage, writer_processes: Sequence[WriterProcess] = ()) -> None:
         self._storage = storage
+        self._local_writer = LocalWriter(storage)
+        self._writer_processes = writer_processes
         self.revocation_count = 0
         """As of the last commit."""
 
+    async def open(self) -> None:
+        """Call it again after an error of `commit_batch`. A writer process connects only when a batch needs it."""
+        for process in self._writer_processes:
+            process.expire_connection()
+        await self._storage.open()
+
     async def commit_batch(self, operations: list[TransactionOperation]) -> list[Result]:
         """Return the results in order. After StorageUnavailableError, any of the operations may have committed."""
-        transaction_count = min(
-            self._storage.max_parallel_transactions, len(operations) // MIN_OPERATIONS_PER_TRANSACTION
-        )
+        transaction_count = min(len(self._writer_processes) + 1, len(operations) // MIN_OPERATIONS_PER_TRANSACTION)
         if transaction_count < 2:
-            return await self._commit_transaction(operations, ALL_SHARDS)
+            return await self._commit_transaction(self._local_writer, operations, ALL_SHARDS)
         operation_shards = [_select_shard(operation) for operation in operations]
         queues: dict[int | None, list[TransactionOperation]] = {shard: [] for shard in (None, *ALL_SHARDS)}
         for shard, operation in zip(operation_shards, operations, strict=True):
@@ -48,36 +49,32 @@ class BatchWriter:
 
         results: dict[int | None, Iterator[Result]] = {}
 
-        async def commit_shards(shards: list[int]) -> None:
+        async def commit_shards(writer: LocalWriter | WriterProcess, shards: list[int]) -> None:
             group = [operation for shard in shards for operation in queues[shard]]
-            group_results = iter(await self._commit_transaction(group, shards))
+            group_results = iter(await self._commit_transaction(writer, group, shards))
             for shard in shards:
                 results[shard] = iter(list(islice(group_results, len(queues[shard]))))
 
         if queues[None]:
-            results[None] = iter(await self._commit_transaction(queues[None], ALL_SHARDS))
+            results[None] = iter(await self._commit_transaction(self._local_writer, queues[None], ALL_SHARDS))
         shard_groups = _balance_shards([len(queues[shard]) for shard in ALL_SHARDS], transaction_count)
-        for error in await asyncio.gather(*map(commit_shards, shard_groups), return_exceptions=True):
+        # The local writer starts last, so it delays no child. It is in every batch, so a closed storage is noticed.
+        writers: list[LocalWriter | WriterProcess] = [
+            *self._writer_processes[: len(shard_groups) - 1],
+            self._local_writer,
+        ]
+        for error in await asyncio.gather(*map(commit_shards, writers, shard_groups), return_exceptions=True):
             if error:
                 raise error
         return [next(results[shard]) for shard in operation_shards]
 
-    async def _commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> list[Result]:
-        def apply_operations(state: LedgerState) -> tuple[list[Result], int]:
-            return [apply_operation(state, operation) for operation in operations], state.totals.revocation_count
-
-        keys = collect_keys(operations, time.time())
-        try:
-            results, self.revocation_count = await self._storage.run_transaction(keys, apply_operations, shards)
-        except ConstraintError as error:
-            # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
-            if len(operations) > 1:
-                middle = len(operations) // 2
-                first_results = await self._commit_transaction(operations[:middle], shards)
-                return first_results + await self._commit_transaction(operations[middle:], shards)
-            logger.error("operation violates a constraint", extra={"reason": str(error)})
-            return [OperationError("conflict", f"the database refused the operation; run an audit: {error}")]
-        return results
+    async def _commit_transaction(
+        self, writer: LocalWriter | WriterProcess, operations: list[TransactionOperation], shards: Sequence[int]
+    ) -> list[Result]:
+        commit = await writer.commit_transaction(operations, shards)
+        if commit.revocation_count is not None:
+            self.revocation_count = commit.revocation_count
+        return commit.results
 
 
 def _balance_shards(operation_counts: list[int], group_count: int) -> list[list[int]]:

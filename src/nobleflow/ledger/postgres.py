@@ -57,28 +57,27 @@ _SCAN_SETTINGS = _SESSION_SETTINGS | {
 
 
 class PostgresStorage:
-    max_parallel_transactions = 4
-
-    def __init__(self, dsn: str) -> None:
+    def __init__(self, dsn: str, writer_index: int = 0) -> None:
+        """Storages with the same `writer_index` share rows of `earnings`, so their commits wait for each other."""
         self._dsn = dsn
-        self._writers: list[asyncpg.Connection] = []
-        self._idle_writer_indexes = set(range(self.max_parallel_transactions))
+        self._writer_index = writer_index
+        self._writer: asyncpg.Connection | None = None
         self._scan_pool: asyncpg.Pool | None = None
 
     async def open(self) -> None:
-        """On a standby this fails but keeps the connections, so that a promotion is noticed quickly and cheaply."""
-        if self._scan_pool or any(connection.is_closed() for connection in self._writers):
+        """On a standby this fails but keeps the connection, so that a promotion is noticed quickly and cheaply."""
+        if self._scan_pool or (self._writer and self._writer.is_closed()):
             self.close()
         async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
-            while len(self._writers) < self.max_parallel_transactions:
-                self._writers.append(await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS))
-            if await self._writers[0].fetchval("SELECT pg_is_in_recovery()"):
+            connection = self._writer or await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS)
+            self._writer = connection
+            if await connection.fetchval("SELECT pg_is_in_recovery()"):
                 raise StandbyError("the database is a standby")
-            has_migrations = bool(read_migrations("postgres", await _read_schema_version(self._writers[0])))
+            has_migrations = bool(read_migrations("postgres", await _read_schema_version(connection)))
         # Unlike a transaction of the service, a migration may take long.
         async with _translate_errors(None, self.close):
             if has_migrations:
-                await _apply_migrations(self._writers[0])
+                await _apply_migrations(connection)
             self._scan_pool = await asyncpg.create_pool(
                 self._dsn,
                 min_size=0,
@@ -90,21 +89,16 @@ class PostgresStorage:
     async def run_transaction(
         self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
-        if not self._writers:
+        connection = self._writer
+        if connection is None:
             raise StorageUnavailableError("the database is closed")
-        writer_index = min(self._idle_writer_indexes)
-        connection = self._writers[writer_index]
         load_query = build_load_query(keys)
-        self._idle_writer_indexes.remove(writer_index)
-        try:
-            async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
-                while True:
-                    snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
-                    outcome = apply(snapshot.state)
-                    if await _store_changes(connection, snapshot, shards, writer_index):
-                        return outcome
-        finally:
-            self._idle_writer_indexes.add(writer_index)
+        async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
+            while True:
+                snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
+                outcome = apply(snapshot.state)
+                if await _store_changes(connection, snapshot, shards, self._writer_index):
+                    return outcome
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         # Dropping a partition is visible to older snapshots, so the lock must precede the snapshot.
@@ -125,10 +119,10 @@ class PostgresStorage:
                 )
 
     def close(self) -> None:
-        for resource in (*self._writers, self._scan_pool):
+        for resource in (self._writer, self._scan_pool):
             if resource:
                 resource.terminate()
-        self._writers, self._scan_pool = [], None
+        self._writer = self._scan_pool = None
 
     @asynccontextmanager
     async def _acquire_scan_connection(self) -> AsyncIterator[asyncpg.Connection]:

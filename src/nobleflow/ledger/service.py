@@ -7,6 +7,7 @@ import asyncio
 import logging
 import time
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +16,7 @@ from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.retention import RetentionPolicy, enforce_retention
 from nobleflow.ledger.scans import run_scan
 from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
+from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
 from nobleflow.protocol.ledger import (
@@ -46,10 +48,14 @@ _encode_response = msgspec.msgpack.Encoder().encode
 
 
 async def serve_ledger(
-    storage: LedgerStorage, address: str, link_options: LinkOptions, retention: RetentionPolicy | None = None
+    storage: LedgerStorage,
+    address: str,
+    link_options: LinkOptions,
+    retention: RetentionPolicy | None = None,
+    writer_processes: Sequence[WriterProcess] = (),
 ) -> None:
     """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
-    service = LedgerService(storage, retention)
+    service = LedgerService(storage, BatchWriter(storage, writer_processes), retention)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
     try:
@@ -69,14 +75,14 @@ class _QueuedRequest(NamedTuple):
 
 
 class LedgerService:
-    def __init__(self, storage: LedgerStorage, retention: RetentionPolicy | None) -> None:
+    def __init__(self, storage: LedgerStorage, writer: BatchWriter, retention: RetentionPolicy | None) -> None:
         self._storage = storage
         self._retention = retention
         self._sessions: set[_Session] = set()
         self._requests: deque[_QueuedRequest] = deque()
         self._has_work = asyncio.Event()
         self._is_active = False
-        self._writer = BatchWriter(storage)
+        self._writer = writer
         self._write_lock = asyncio.Lock()
 
     def accept_link(self, link: Link) -> "_Session":
@@ -119,7 +125,7 @@ class LedgerService:
         logged_reason = None
         while True:
             try:
-                await self._storage.open()
+                await self._writer.open()
                 logged_reason = None
                 logger.info("ledger service active")
                 await self._run_while_active()

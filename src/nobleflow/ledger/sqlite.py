@@ -45,8 +45,6 @@ _TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 class SqliteStorage:
     """Writes run on the event loop: the service has nothing else to do while its one transaction is open."""
 
-    max_parallel_transactions = 1
-
     def __init__(self, directory: Path) -> None:
         self._path = directory / DATABASE_FILE_NAME
         self._connection: sqlite3.Connection | None = None

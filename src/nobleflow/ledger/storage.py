@@ -54,8 +54,6 @@ class Query(NamedTuple):
 class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
-    max_parallel_transactions: int
-
     async def open(self) -> None:
         """Connect and migrate. Call it again after an error of `run_transaction`."""
 
@@ -64,8 +62,8 @@ class LedgerStorage(Protocol):
     ) -> OutcomeT:
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
-        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue. Calls may
-        overlap if their shards are disjoint.
+        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue. Calls on one
+        storage must not overlap. Those on two storages do not conflict if their shards are disjoint.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:

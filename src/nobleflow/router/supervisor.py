@@ -3,22 +3,20 @@
 The supervisor has no thread and no event loop, so a fork is safe and a restart needs no imports.
 """
 
-import ctypes
 import logging
-import multiprocessing
-import os
 import signal
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from multiprocessing.process import BaseProcess
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.forking import fork_child
 
 EXIT_CONFIG_ERROR = 2
 MIN_RESTART_INTERVAL_SECONDS = 1.0
 
-_PR_SET_PDEATHSIG = 1
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 _HANDLED_SIGNALS = {*_STOP_SIGNALS, signal.SIGCHLD}
 
@@ -58,18 +56,9 @@ class Supervisor:
         for process_index, start_time in enumerate(self._next_start_times):
             if process_index not in self._children and now >= start_time:
                 self._next_start_times[process_index] = now + MIN_RESTART_INTERVAL_SECONDS
-                child = multiprocessing.get_context("fork").Process(
-                    target=self._run_child, args=(process_index, os.getpid())
-                )
-                child.start()
-                self._children[process_index] = child
+                self._children[process_index] = fork_child(partial(self._run_child, process_index))
 
-    def _run_child(self, process_index: int, supervisor_pid: int) -> None:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != supervisor_pid:
-            return
-        # Ctrl-C reaches the whole process group; only the supervisor acts on it.
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
+    def _run_child(self, process_index: int) -> None:
         try:
             sys.exit(self._run_process(process_index))
         except ConfigError as error:

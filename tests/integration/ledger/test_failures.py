@@ -9,12 +9,15 @@ from types import SimpleNamespace
 
 import asyncpg
 import msgspec
+import psutil
 import pytest
 
+from nobleflow.bench.cluster.process_tree import has_exited
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage import Query, StorageUnavailableError
+from nobleflow.ledger.writer_process import WRITER_PROCESS_COUNT
 from nobleflow.network.link import LinkOptions, serve_links
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
@@ -36,6 +39,7 @@ from tests.integration.ledger.support import (
     Client,
     Database,
     build_reserve,
+    create_segment_id,
     run_ledger,
     run_service,
 )
@@ -47,10 +51,10 @@ WAITING_FOR_STANDBY = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 @pytest.fixture
 def start_service(database, tmp_path):
     write_secrets(tmp_path / "secrets.json", LINK_OPTIONS.secrets)
-    storage_option = f"--dsn={database.dsn}" if database.dsn else f"--data-dir={database.directory}"
     with contextlib.ExitStack() as stack:
 
-        def start(port):
+        def start(port, dsn=database.dsn):
+            storage_option = f"--dsn={dsn}" if dsn else f"--data-dir={database.directory}"
             options = [storage_option, f"--port={port}", f"--secrets-file={tmp_path / 'secrets.json'}"]
             process = stack.enter_context(
                 subprocess.Popen([sys.executable, "-m", "nobleflow", "ledger", "serve", *options])
@@ -137,7 +141,43 @@ async def test_client_leaves_a_paused_service_whose_late_commits_change_nothing(
         await traffic.stop_and_audit()
 
 
-async def test_competing_services_commit_sharded_batches_serializably(postgres_database, allocate_port):
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=lambda item: item.name)
+async def test_writer_processes_exit_with_the_service(start_service, allocate_port, signal_number):
+    port = allocate_port()
+    service = start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        await client.get_wallets(["alice"])
+    writers = psutil.Process(service.pid).children()
+    assert len(writers) == WRITER_PROCESS_COUNT
+    service.send_signal(signal_number)
+    await wait_until(lambda: service.poll() is not None and all(map(has_exited, writers)))
+
+
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_killed_writer_process_stops_the_service_and_loses_nothing(start_service, allocate_port):
+    port = allocate_port()
+    service = start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        traffic = Traffic(client)
+        await traffic.start()
+        await traffic.wait_for_progress()
+        for writer in psutil.Process(service.pid).children():
+            writer.kill()
+        wallet_ids = [f"wallet-{index}" for index in range(20)]
+        large_batch = asyncio.gather(*(client.execute(GetWallets([wallet_id])) for wallet_id in wallet_ids * 20))
+        await wait_until(lambda: service.poll() is not None)
+        assert service.returncode == 1
+        start_service(port)
+        await large_batch
+        await traffic.stop_and_audit()
+
+
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_competing_services_commit_sharded_batches_serializably(start_service, allocate_port):
+    ports = [allocate_port(), allocate_port()]
+    for port in ports:
+        start_service(port)
     wallet_ids = [f"wallet-{index}" for index in range(8)]
 
     async def reserve_credits(client):
@@ -146,8 +186,8 @@ async def test_competing_services_commit_sharded_batches_serializably(postgres_d
         return await asyncio.gather(*map(client.execute, operations))
 
     async with (
-        run_ledger(postgres_database.create_storage(), allocate_port()) as first,
-        run_ledger(postgres_database.create_storage(), allocate_port()) as second,
+        Client([f"127.0.0.1:{ports[0]}"], LINK_OPTIONS) as first,
+        Client([f"127.0.0.1:{ports[1]}"], LINK_OPTIONS) as second,
     ):
         await first.create_wallets(wallet_ids, 500)
         await second.get_wallets(wallet_ids)
@@ -158,17 +198,20 @@ async def test_competing_services_commit_sharded_batches_serializably(postgres_d
     assert report.deposits == report.reserved == report.open_receipt_count == 8 * 520
 
 
-async def test_terminated_database_connections_lose_and_double_nothing(postgres_database, allocate_port):
-    async with run_ledger(postgres_database.create_storage(), allocate_port()) as client:
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_terminated_database_connections_lose_and_double_nothing(database, start_service, allocate_port):
+    port = allocate_port()
+    start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
         traffic = Traffic(client)
         await traffic.start()
-        for shard in range(4):
+        for connection_index in (0, 1, 0, 2):
             await traffic.wait_for_progress()
-            await postgres_database.run_sql(
+            await database.run_sql(
                 f"""SELECT pg_terminate_backend(pid) FROM (
-                        SELECT pid FROM pg_stat_activity WHERE usename = user AND pid <> pg_backend_pid()
-                        ORDER BY backend_start LIMIT 1 OFFSET {shard}
-                    ) AS writer"""
+                       SELECT pid FROM pg_stat_activity WHERE usename = user AND pid <> pg_backend_pid()
+                       ORDER BY backend_start LIMIT 1 OFFSET {connection_index}
+                   ) AS writer"""
             )
         await traffic.stop_and_audit()
 
@@ -273,6 +316,32 @@ async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, 
         await set_standby_names(private_database, "")
         repeat, wallets, _, report = await asyncio.gather(*tasks)
         assert repeat.balance == wallets.wallets[0].balance == report.balances == 101
+
+
+@pytest.mark.parametrize("database", ["sqlite"], indirect=True)
+async def test_no_answer_reveals_a_sharded_batch_that_no_standby_has(private_database, start_service, allocate_port):
+    port, wallet_ids = allocate_port(), [f"wallet-{index}" for index in range(20)]
+    start_service(port, private_database.dsn)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        await client.create_wallets(wallet_ids, 1000)
+        segment_id = create_segment_id()
+        await client.execute(build_reserve(wallet_id="missing", segment_id=segment_id))  # Creates the partition.
+        await set_standby_names(private_database, "missing")
+        operations = [build_reserve(wallet_id=wallet_id, segment_id=segment_id) for wallet_id in wallet_ids * 20]
+        tasks = [asyncio.create_task(client.execute(operation)) for operation in operations]
+
+        async def cancel_waits():
+            await private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}")
+            return await private_database.run_sql("SELECT sum(open_count) FROM wallets") == [(len(operations),)]
+
+        await wait_until(cancel_waits)
+        answered, _ = await asyncio.wait(tasks, timeout=1)
+        assert not answered
+
+        await set_standby_names(private_database, "")
+        assert {result.status for result in await asyncio.gather(*tasks)} == {"reserved"}
+        report = await client.execute(Audit())
+    assert (report.violations, report.reserved) == ([], 10 * len(operations))
 
 
 async def test_service_beside_a_standby_becomes_active_at_the_promotion(tmp_path, allocate_port):

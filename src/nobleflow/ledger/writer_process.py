@@ -1,0 +1,109 @@
+"""Child processes that commit parallel transactions of a large batch, each on its own PostgreSQL connection.
+
+One Python thread is saturated at about 16,000 operations per second (journal/ledger-transactions.md).
+"""
+
+import asyncio
+import contextlib
+import signal
+import socket
+from collections.abc import Iterator, Sequence
+from functools import partial
+
+import msgspec
+
+from nobleflow.ledger.postgres import PostgresStorage
+from nobleflow.ledger.storage import StorageUnavailableError
+from nobleflow.ledger.transactions import Commit, LocalWriter
+from nobleflow.network.event_loop import run_event_loop
+from nobleflow.network.forking import fork_child
+from nobleflow.network.logs import configure_logging
+from nobleflow.protocol.ledger import TransactionOperation
+
+WRITER_PROCESS_COUNT = 4
+"""With the service, five writers: one for a hot shard, and four for the other seven shards."""
+_HEADER_BYTES = 4
+
+_encode_message = msgspec.msgpack.Encoder().encode
+_decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool]).decode
+_decode_outcome = msgspec.msgpack.Decoder(Commit | str).decode
+"""A string is the message of a StorageUnavailableError."""
+
+
+class WriterProcess:
+    """Calls a `LocalWriter` in a child. It needs no timeout, because the child's transaction has one."""
+
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel = channel
+        self._needs_connection = True
+
+    def expire_connection(self) -> None:
+        """Make the child connect before its next transaction. An idle connection may be half-open after a failover."""
+        self._needs_connection = True
+
+    async def commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> Commit:
+        """Raise ChildProcessError if the child has exited. The writer is unusable after a cancellation."""
+        needs_connection, self._needs_connection = self._needs_connection, False
+        try:
+            await _send_message(self._channel, (operations, list(shards), needs_connection))
+            outcome: Commit | str = _decode_outcome(await _receive_message(self._channel))
+        except ConnectionError as error:
+            raise ChildProcessError("a writer process has exited") from error
+        if isinstance(outcome, str):
+            raise StorageUnavailableError(outcome)
+        return outcome
+
+
+@contextlib.contextmanager
+def start_writer_processes(dsn: str) -> Iterator[list[WriterProcess]]:
+    """Fork, so call this before any thread or event loop starts. The children never outlive this process."""
+    with contextlib.ExitStack() as stack:
+        writers = []
+        for writer_index in range(1, WRITER_PROCESS_COUNT + 1):
+            channel, child_channel = socket.socketpair()
+            stack.enter_context(channel)
+            with child_channel:
+                child = fork_child(partial(_run_child, PostgresStorage(dsn, writer_index), child_channel))
+            stack.callback(child.join)
+            stack.callback(child.kill)
+            channel.setblocking(False)
+            writers.append(WriterProcess(channel))
+        yield writers
+
+
+def _run_child(storage: PostgresStorage, channel: socket.socket) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # systemd signals every process; the service stops its children.
+    configure_logging()
+    channel.setblocking(False)
+    with contextlib.suppress(ConnectionError):
+        run_event_loop(_serve_transactions(storage, channel))
+
+
+async def _serve_transactions(storage: PostgresStorage, channel: socket.socket) -> None:
+    writer = LocalWriter(storage)
+    while True:
+        operations, shards, needs_connection = _decode_transaction(await _receive_message(channel))
+        outcome: Commit | str
+        try:
+            if needs_connection:
+                await storage.open()
+            outcome = await writer.commit_transaction(operations, shards)
+        except StorageUnavailableError as error:
+            outcome = str(error)
+        await _send_message(channel, outcome)
+
+
+async def _send_message(channel: socket.socket, message: object) -> None:
+    payload = _encode_message(message)
+    await asyncio.get_running_loop().sock_sendall(channel, len(payload).to_bytes(_HEADER_BYTES) + payload)
+
+
+async def _receive_message(channel: socket.socket) -> bytearray:
+    """Requests and responses alternate, so `channel` never holds more than one message."""
+    data = bytearray()
+    while len(data) < _HEADER_BYTES + int.from_bytes(data[:_HEADER_BYTES]):
+        chunk = await asyncio.get_running_loop().sock_recv(channel, 1 << 16)
+        if not chunk:
+            raise ConnectionResetError("the other process closed the channel")
+        data += chunk
+    return data[_HEADER_BYTES:]

@@ -1,0 +1,26 @@
+"""Child processes that never outlive their parent."""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+from collections.abc import Callable
+from multiprocessing.process import BaseProcess
+
+_PR_SET_PDEATHSIG = 1
+
+
+def fork_child(run_child: Callable[[], None]) -> BaseProcess:
+    """Call `run_child` in a new process. The caller must have no other thread and no event loop."""
+    parent_pid = os.getpid()
+
+    def run_until_parent_exits() -> None:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() == parent_pid:
+            # Ctrl-C reaches the whole process group; only the parent acts on it.
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            run_child()
+
+    child = multiprocessing.get_context("fork").Process(target=run_until_parent_exits)
+    child.start()
+    return child
