@@ -4,7 +4,9 @@ import asyncio
 import ctypes
 import gc
 import resource
+import weakref
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 import aiofastnet
@@ -20,15 +22,37 @@ _M_MMAP_THRESHOLD = -3
 
 
 class _EventLoop(uvloop.Loop):
-    def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
-        """Skip a plaintext transport that is already closing.
+    """Repairs two ways in which aiofastnet 1.2 on uvloop 0.24 leaves a dead registration behind.
 
-        aiofastnet 1.2 registers its reader after `connection_made` even if that closed the transport, as a failed
-        first write does. The registration would outlive the socket and break the next one with the same descriptor.
-        """
+    Either one breaks the next connection that gets the same descriptor.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._readers: dict[int, weakref.ref[Callable[[], object]]] = {}
+
+    def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
+        # aiofastnet registers a plaintext reader even if `connection_made` closed the transport.
         transport = getattr(callback, "__self__", None)
-        if not (isinstance(transport, SelectorSocketTransport) and transport.is_closing()):
-            super().add_reader(fd, callback, *args)
+        if isinstance(transport, SelectorSocketTransport) and transport.is_closing():
+            return
+
+        # On a socket error, uvloop calls the reader once and silently drops it. If data came before the reset, that
+        # call reads only the data. The weak reference notices the drop, and the next call then reads the error.
+        def restore_reader(reference: object) -> None:
+            if self._readers.get(fd) is reference:
+                self.remove_reader(fd)
+                self.add_reader(fd, callback, *args)
+
+        reader = partial(callback, *args)
+        self._readers[fd] = weakref.ref(
+            reader, lambda dropped: self.is_closed() or self.call_soon(restore_reader, dropped)
+        )
+        super().add_reader(fd, reader)
+
+    def remove_reader(self, fd: Any) -> bool:  # type: ignore[override]
+        self._readers.pop(fd, None)
+        return bool(super().remove_reader(fd))
 
 
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:

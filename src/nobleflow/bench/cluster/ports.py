@@ -2,13 +2,15 @@
 
 import random
 import socket
+from pathlib import Path
 
 from nobleflow.bench.cluster.errors import ClusterError
 
-# Below the ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
 _FIRST_PORT = 10_000
 _BLOCK_SIZE = 100
-_BLOCK_COUNT = 220
+# Below the ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
+_FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+_BLOCK_COUNT = min(max((_FIRST_EPHEMERAL_PORT - _FIRST_PORT) // _BLOCK_SIZE, 20), 220)
 
 
 class PortAllocator:
