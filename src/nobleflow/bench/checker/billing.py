@@ -1,10 +1,11 @@
 """Promises 3 and 4 for one receipt: the charge, the pay and the answers to claims."""
 
+import math
 from array import array
 from http import HTTPStatus
 from typing import NamedTuple
 
-from nobleflow.bench.checker.stream import StreamHistory, get_end_offset
+from nobleflow.bench.checker.stream import StreamHistory, count_tokens, get_end_offset
 from nobleflow.bench.checker.timeline import Timeline
 from nobleflow.bench.history import EndMarker, ReceiptView
 
@@ -27,19 +28,24 @@ def check_billing(stream: StreamHistory, timeline: Timeline) -> Settlement:
     elif view is None or view.state != "settled":
         stream.report("unsettled_receipt", f"status={stream.read.receipt_status}, {view}")
         view = None
-    if stream.end is None:
-        # Already reported. The ledger's own figures keep the sums from reporting it again.
-        return (
-            Settlement(view.charged or 0, view.paid_worker_id, view.paid_amount or 0)
-            if view
-            else Settlement(0, None, 0)
-        )
-    settlement = _compute_settlement(stream, stream.end, view)
+    end = stream.end or (_infer_end(stream, view) if view else None)
+    if end is None:
+        return Settlement(0, None, 0)
+    settlement = _compute_settlement(stream, end, view)
     if view is not None:
         _check_receipt(stream, view, settlement)
     _check_claims(stream, settlement)
-    _check_reader_presence(stream, stream.end, timeline)
+    _check_reader_presence(stream, end, timeline)
     return settlement
+
+
+def _infer_end(stream: StreamHistory, view: ReceiptView) -> EndMarker:
+    """Nobody saw the end marker, so the charge may be any count between the tokens received and those generated."""
+    spans = [span for response in stream.responses for span in response.spans]
+    received_count = max((span.offset + count_tokens(span.fingerprints) for span in spans), default=0)
+    generated_count = max(map(get_end_offset, stream.jobs), default=0)
+    token_count = max(received_count, min(view.charged or 0, generated_count))
+    return EndMarker("done" if view.paid_amount else "interrupted", "unknown", token_count, math.inf)
 
 
 def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView | None) -> Settlement:
