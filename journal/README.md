@@ -7,8 +7,10 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Segments and receipts](segments-and-receipts.md) | Short-lived logs instead of snapshots and reconfiguration, and receipts instead of a directory |
 | [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's edge, leader and home |
+| [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
+| [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
 
 | Replicated journal | |
@@ -36,8 +38,11 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | Verification | |
 |---|---|
 | [First working version](first-working-version.md) | The baseline commit and its test results |
+| [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
 | [Load generator](load-generator.md) | Thousands of clients and workers on real connections |
 | [History checker](history-checker.md) | Judging the promises from what clients and workers recorded |
+| [Independent check](independent-check.md) | The promises checked by a program written from the manual alone |
+| [Comparison](peer-comparison.md) | Dynamo, sglang-router and nginx |
 | [Dependency review](dependency-review.md) | The code read against the libraries and servers that it relies on |
 | [Maintainer review](maintainer-review.md) | The manual followed by a newcomer, and the code's structure |

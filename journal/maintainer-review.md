@@ -64,7 +64,13 @@ The simulator's seeds had found none of these.
 | A worker could hold a stream without limit by overstating the prompt's length, from which its deadlines are computed. | Simulated misbehaviour altered tokens and receipts, never counts. | Fixed: the request's size bounds the count. |
 | A reader of an ended stream got keepalives for ever if the local copy stopped answering, because a local lease never expires. | It needs a paused reader and a damaged or recovering archive. | Fixed: the source releases the reader. |
 | After a takeover, a stop string in the middle of the last token was missed. | It needs an entry cut between `TOKENS` and `END`, and the property test's tokens had at most three characters. | Fixed. |
-| A refusal suspends the worker for 0.2 to 0.7 s even when the job is at fault (`invalid_request`), and the search tries the next worker at once. | Simulated workers never refuse a request. | **Open.** In the simulator, with 12 nearly idle workers, one such stream cost 1 of 40 other requests a 429, and three cost 8. |
+| A refusal suspended the worker for 0.2 to 0.7 s even when the job was at fault (`invalid_request`), and the search tried the next worker at once. | Simulated workers never refuse a request. | Fixed: the worker is skipped only for that stream. In the simulator, with 12 nearly idle workers, three such streams cost 8 of 40 other requests a 429 before, and none after. |
 
-For the last, dropping the suspension would let a worker that refuses everything delay every handoff by its round trip.
-Workers end unusable prompts with `invalid_prompt` instead of refusing, so it takes an unusable prefix or a failing tokenizer.
+The last fix has a price: a worker that refuses everything this way can delay each handoff by its round trip.
+
+## Corrected checks, read by someone else
+
+The checker was changed to accept a stream that expired before anyone saw its end. That also switched off its billing
+rules, which had relied on the missing end being reported: any charge and any payment passed. They now apply, with
+the charge bounded by the tokens received and generated. An unpaid last worker still passes there, as the stream may
+have been interrupted.
