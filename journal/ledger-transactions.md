@@ -50,14 +50,36 @@ transactions, which would remove some loads and no store. The probes had to run 
 - **Small batches wait 30 ms longer.** At 800 operations/s, service and database went from 0.41 to 0.21 cores (the first
   run had a busier machine), and p99 from 49 to 77 ms. That delay is only on a stream's first token.
 
-## Result: the rate is met, the latency is not
-16,000/s was sustained in all seven runs of the final design, three of them with two synchronous standbys. The best p99 was
+## Result with one process: the rate is met, the latency is not
+16,000/s was sustained in all seven runs of this design, three of them with two synchronous standbys. The best p99 was
 104 ms, at a load average of 13; the others were 269 to 409 ms. The maximum was 16,400/s, and 13,700/s with standbys, both on
-a saturated machine. It has not been measured on an idle one. `docs/ledger.md` lists every run.
+a saturated machine.
 
-The service's thread is now the limit, at 0.8 cores, and its profile is flat: asyncpg's encoding and sending 26%, the event
-loop and row decoding 20%, validation 7%, replies 6%. The next step is two service processes with half of the shards each.
-The database allows that already; clients would have to route by shard.
+The service's thread was then the limit, at 0.8 cores, and its profile was flat: asyncpg's encoding and sending 26%, the event
+loop and row decoding 20%, validation 7%, replies 6%.
+
+## Attempt 3: writer processes, p99 of 75 ms
+The service still decodes, batches and splits. It sends each group of shards but one to a forked child, which runs the same
+rules on its own connection. The clients, the link protocol and the schema did not change. Old and new alternated on one
+database, in runs of 15 s without standbys; only the last run was audited.
+
+| Design | 8,000/s: p50/p99 ms, service cores | 16,000/s | More |
+|---|---|---|---|
+| One process, four connections | 38/102, 0.53 | 44/129, 50/112, 76/158; 0.79 | Maximum 18,500/s |
+| Five children | 39/67, 0.80 | 40/79, 39/64; 1.31 | 24,000/s at 57/119 |
+| The same, 96 operations per transaction instead of 64 | 48/98, 0.64 | 46/94; 1.15 | |
+| **Four children and the service** | 38/68, 0.66 | 38/76, 40/74; 1.18 | Maximum 26,200/s |
+
+The cost is 0.13 cores at the peak. A batch under 128 operations never leaves the service, so low load and the probes of a
+failover take the same path as before. Two defects of the five-children version were found by reading it, not by a test:
+
+- A child reconnected only after its own error. After a failover that leaves connections half-open, each idle child would
+  have cost another 5 s timeout. Now every child reconnects after any error.
+- The service's own connection was idle under load. Had a retention pass closed it, scans would have failed until the next
+  small batch. Now the service commits one group of every batch, which also saved a process and some CPU.
+
+Not built: two services with half of the shards each, because clients would have to route by shard and fail over twice;
+and independent pipelines or cheaper encoding in one process, because they leave one thread near saturation.
 
 ## An answer must not reveal an unreplicated commit
 With synchronous replication, a commit becomes visible without a standby if its wait is cancelled or the server restarts.
