@@ -44,8 +44,9 @@ old code too, because uvloop's `remove_reader` always returns None.
   the load. Smaller TLS buffers were a wrong guess: they cut virtual memory from 560 to 69 KB per endpoint, but neither
   resident memory (50 KB) nor CPU. A profile put over half of the 10 ms per handshake in generic elliptic-curve code,
   because the test machine's OpenSSL configuration puts P-384 first. We left that configuration as it is. The load
-  processes were saturated too, so the routers' share is unknown. Next: measure with X25519 and separate load machines,
-  then bound the handshakes in progress.
+  processes were saturated too, so the routers' share is unknown. Accepting only 8 connections per poll, so that
+  handshakes cannot fill one pass of the loop, gained nothing: one pair of runs on a busier machine gave a p99 of 15.6 s
+  with it and 12.5 s without, so it was not kept. Next: measure with X25519 and separate load machines.
 - **48 prompts of 32,000 ids at once** cause a gap of 213 ms. A few hundred would reach the election timeout.
 - **The Responses API reads a whole stream to send its last event:** 51 ms for 32,000 tokens. Its closing events need
   the whole text.
