@@ -69,12 +69,16 @@ class FileStorage:
             thread.start()
             self._threads.append(thread)
 
-    def close(self) -> None:
-        """Finish the submitted batches and release the lock. Call it before the event loop is closed."""
+    def stop_writers(self) -> None:
+        """Finish the submitted batches. Call it before the event loop is closed. Files stay readable."""
         for batches in self._batches.values():
             batches.put(None)
         for thread in self._threads:
             thread.join()
+
+    def close(self) -> None:
+        """Also release the files and the lock. A later read would look like corruption."""
+        self.stop_writers()
         for name in list(self._file_descriptors):
             self._close_file(name)
         os.close(self._directory_fd)

@@ -157,7 +157,7 @@ class RouterProcess:
         secrets_watcher.cancel()
         collector.cancel()
         huge_page_task.cancel()
-        self._storage.close()
+        self._storage.stop_writers()
         return 0 if is_drained else 1
 
     async def _drain(self, worker_server: asyncio.Server) -> bool:
