@@ -84,7 +84,8 @@ class Response:
 
     def send_keepalive(self):
         assert self._is_started and not self._is_finished
-        if self.is_open:
+        # A client that has stopped reading gets no keepalives, but it can still get the end marker.
+        if self.is_open and not self.is_paused:
             self._client.cluster.checker.record_silence(self.process, self.received_at)
         self.received_at = self._events.now
 
