@@ -70,6 +70,8 @@ database, in runs of 15 s without standbys; only the last run was audited.
 | The same, 96 operations per transaction instead of 64 | 48/98, 0.64 | 46/94; 1.15 | |
 | **Four children and the service** | 38/68, 0.66 | 38/76, 40/74; 1.18 | Maximum 26,200/s |
 
+With two synchronous standbys and only 2 million receipts, one run at 16,000/s gave 43/80 ms, against 59/132 ms with one process.
+
 The cost is 0.13 cores at the peak. A batch under 128 operations never leaves the service, so low load and the probes of a
 failover take the same path as before. Two defects of the five-children version were found by reading it, not by a test:
 
