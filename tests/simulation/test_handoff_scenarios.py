@@ -359,7 +359,7 @@ def test_tokens_that_a_local_leader_missed_are_requested_again():
 
 def test_job_that_every_worker_refuses_does_not_take_their_slots_from_other_streams():
     cluster = create_cluster(worker_count=6)
-    invalid_clients = [cluster.open_stream(answer_length=5, prompt_length=0) for _ in range(3)]
+    invalid_clients = [cluster.open_stream(answer_length=5, prompt_length=0) for _ in range(10)]
     cluster.advance_time(2)
     clients = []
     for _ in range(20):

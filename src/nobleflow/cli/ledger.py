@@ -99,6 +99,8 @@ def run_service(
             writers = stack.enter_context(start_writer_processes(dsn)) if dsn else []
             configure_logging()
             run_event_loop(serve_until_signal(writers))
+    except ChildProcessError as error:
+        raise CommandError(str(error)) from error
     except OSError as error:
         raise CommandError(f"cannot serve on {address}: {error}") from error
 

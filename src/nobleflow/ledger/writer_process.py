@@ -12,7 +12,7 @@ from functools import partial
 
 import msgspec
 
-from nobleflow.ledger.postgres import PostgresStorage
+from nobleflow.ledger.postgres import CONNECT_TIMEOUT_SECONDS, TRANSACTION_TIMEOUT_SECONDS, PostgresStorage
 from nobleflow.ledger.storage import StorageUnavailableError
 from nobleflow.ledger.transactions import Commit, LocalWriter
 from nobleflow.network.event_loop import run_event_loop
@@ -23,6 +23,8 @@ from nobleflow.protocol.ledger import TransactionOperation
 WRITER_PROCESS_COUNT = 4
 """With the service, five writers: one for a hot shard, and four for the other seven shards."""
 _HEADER_BYTES = 4
+_RESPONSE_TIMEOUT_SECONDS = 2 * (CONNECT_TIMEOUT_SECONDS + TRANSACTION_TIMEOUT_SECONDS)
+"""Twice the timeouts of the child, so only a stopped child exceeds it."""
 
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool]).decode
@@ -31,7 +33,7 @@ _decode_outcome = msgspec.msgpack.Decoder(Commit | str).decode
 
 
 class WriterProcess:
-    """Calls a `LocalWriter` in a child. It needs no timeout, because the child's transaction has one."""
+    """Calls a `LocalWriter` in a child."""
 
     def __init__(self, channel: socket.socket) -> None:
         self._channel = channel
@@ -42,11 +44,15 @@ class WriterProcess:
         self._needs_connection = True
 
     async def commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> Commit:
-        """Raise ChildProcessError if the child has exited. The writer is unusable after a cancellation."""
+        """Raise ChildProcessError if the child has exited or stopped. The writer is unusable after a cancellation."""
         needs_connection, self._needs_connection = self._needs_connection, False
         try:
-            await _send_message(self._channel, (operations, list(shards), needs_connection))
-            outcome: Commit | str = _decode_outcome(await _receive_message(self._channel))
+            async with asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):
+                await _send_message(self._channel, (operations, list(shards), needs_connection))
+                outcome: Commit | str = _decode_outcome(await _receive_message(self._channel))
+        except TimeoutError as error:
+            # Not StorageUnavailableError: after a retry, the late response would be read as that of the next batch.
+            raise ChildProcessError(f"a writer process did not respond in {_RESPONSE_TIMEOUT_SECONDS:g} s") from error
         except ConnectionError as error:
             raise ChildProcessError("a writer process has exited") from error
         if isinstance(outcome, str):

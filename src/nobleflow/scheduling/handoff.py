@@ -27,6 +27,8 @@ _SEARCH_SLACK_SECONDS = 0.2
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _MAX_STALLED_REATTACHMENTS = 5
 _MIN_GAIN_SECONDS = 0.1
+_MAX_DEMAND_REFUSALS = 3
+"""After this many refusals the job is probably invalid, so its search no longer limits admission."""
 
 
 @dataclass(slots=True)
@@ -109,6 +111,7 @@ class Handoff:
         "_context",
         "_counted_at",
         "_reattached_at",
+        "_refusal_count",
         "_replaced_jobs",
         "_search_priority",
         "_search_seconds",
@@ -127,6 +130,8 @@ class Handoff:
         self._replaced_jobs: dict[str, JobView] = {}
         """Former primaries whose replacement has not committed yet."""
         self._search_priority: Priority | None = None
+        self._refusal_count = 0
+        """Standbys in a row that were lost before they accepted the job."""
         self._search_seconds = 0.0
         self._counted_at: float | None = None
         self._stalled_reattachment_count = 0
@@ -268,10 +273,11 @@ class Handoff:
         if primary and primary.condition == "detached" and now < primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS:
             return
         if self.standby and self.standby.condition != "healthy":
+            self._refusal_count += self.standby.condition == "lost" and not self.standby.is_accepted
             self._drop_standby()
         standby = self.standby
         if standby and standby.is_accepted:
-            self._search_seconds, self._counted_at = 0.0, None
+            self._search_seconds, self._counted_at, self._refusal_count = 0.0, None, 0
             if now >= self._compute_fence_time(standby):
                 self.primary, self.standby = standby, None
                 self._stalled_reattachment_count = 0
@@ -282,7 +288,7 @@ class Handoff:
             return
         if standby is None and (priority := self._get_priority()) != self._search_priority:
             self._search_priority = priority
-            self._context.search.start_search(self, now)
+            self._context.search.start_search(self, now, is_demand=self._refusal_count < _MAX_DEMAND_REFUSALS)
         self._count_search_time(now)
 
     def _get_priority(self) -> Priority:

@@ -33,6 +33,8 @@ class _Search:
     request: RequestSlot
     started_at: float
     sweep_index: int
+    is_demand: bool
+    """Whether admission keeps a slot free for this search."""
     next_request_at: float = -inf
     awaits_advertised_offer: bool = False
 
@@ -63,7 +65,8 @@ class SlotSearch:
         if local_spare_count > 0:
             return True
         is_congested = any(
-            search.request.model == model
+            search.is_demand
+            and search.request.model == model
             and search.request.priority != Priority.OPTIONAL
             and now - search.started_at > _CONGESTION_SECONDS
             for search in self._searches.values()
@@ -74,17 +77,17 @@ class SlotSearch:
         if pool := self._home.pools.get(model):
             pool.demand_count += count
 
-    def start_search(self, seeker: SlotSeeker, now: float) -> None:
+    def start_search(self, seeker: SlotSeeker, now: float, *, is_demand: bool) -> None:
         """Queue the stream. Streams that queue together are placed together, handoffs and long contexts first."""
         request = seeker.build_slot_request()
         self.cancel_search(request.receipt)
-        self._searches[request.receipt] = _Search(seeker, request, now, self._random.getrandbits(30))
-        self.add_demand(request.model, 1)
+        self._searches[request.receipt] = _Search(seeker, request, now, self._random.getrandbits(30), is_demand)
+        self.add_demand(request.model, int(is_demand))
         self._has_new_searches = True
         self._outbox.request_flush()
 
     def cancel_search(self, receipt: str) -> None:
-        if search := self._searches.pop(receipt, None):
+        if (search := self._searches.pop(receipt, None)) and search.is_demand:
             self.add_demand(search.request.model, -1)
 
     def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+import socket
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ import psutil
 import pytest
 
 from nobleflow.bench.cluster.process_tree import has_exited
+from nobleflow.ledger import writer_process
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.state import StateKeys
@@ -171,6 +173,15 @@ async def test_killed_writer_process_stops_the_service_and_loses_nothing(start_s
         start_service(port)
         await large_batch
         await traffic.stop_and_audit()
+
+
+async def test_writer_process_that_does_not_respond_is_a_fatal_error(monkeypatch):
+    monkeypatch.setattr(writer_process, "_RESPONSE_TIMEOUT_SECONDS", 0.01)
+    channel, child_channel = socket.socketpair()
+    with channel, child_channel:
+        channel.setblocking(False)
+        with pytest.raises(ChildProcessError, match="did not respond"):
+            await writer_process.WriterProcess(channel).commit_transaction([], [0])
 
 
 @pytest.mark.parametrize("database", ["postgres"], indirect=True)
