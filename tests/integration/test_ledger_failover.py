@@ -69,6 +69,23 @@ async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_
         await load.wait_for_progress()
 
 
+async def test_servers_of_a_killed_guardian_end_and_the_node_rejoins(start_cluster: ClusterFactory) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster):
+        _, standby, _ = await wait_until_fully_replicated(cluster)
+        [guardian] = [
+            process
+            for process in psutil.Process(standby.pid).children()
+            if "nobleflow.ledger.node.patroni_main" in process.cmdline()
+        ]
+        servers = list_descendants(guardian.pid)
+        assert "postgres" in [process.name() for process in servers]
+
+        guardian.kill()
+
+        await wait_until(lambda: not any(process.is_running() for process in servers))
+
+
 async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resumes(
     start_cluster: ClusterFactory,
 ) -> None:

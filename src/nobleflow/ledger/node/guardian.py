@@ -24,6 +24,11 @@ _FORWARDED_SIGNALS: dict[int, int] = {
 }
 
 
+def adopt_orphans() -> None:
+    """Make this process the parent of each descendant whose own parent exits."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
 def signal_descendants(signal_number: int, *, excluded_pid: int = 0) -> None:
     """Repeat until no new descendant appears, because a process can fork before it receives the signal."""
     signalled_pids = {excluded_pid}
@@ -61,12 +66,13 @@ def kill_descendants() -> None:
 def main() -> None:
     node_process_group = os.getpgrp()
     os.setpgid(0, 0)
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    adopt_orphans()
     lock_descriptor, *command = sys.argv[1:]
     os.set_inheritable(int(lock_descriptor), False)
     # A signal that arrives before its handler is installed must not terminate the guardian and leave the command.
     signal.pthread_sigmask(signal.SIG_BLOCK, _FORWARDED_SIGNALS)
-    pid = os.posix_spawn(command[0], command, os.environ, setpgroup=node_process_group, setsigmask=())
+    command = ["setpriv", "--pdeathsig=KILL", *command]
+    pid = os.posix_spawnp(command[0], command, os.environ, setpgroup=node_process_group, setsigmask=())
     for handled_signal in _FORWARDED_SIGNALS:
         signal.signal(handled_signal, lambda received, _: os.kill(pid, _FORWARDED_SIGNALS[received]))
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _FORWARDED_SIGNALS)

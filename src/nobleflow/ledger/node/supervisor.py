@@ -18,6 +18,7 @@ from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
 from nobleflow.ledger.node.gate import StartGate
+from nobleflow.ledger.node.guardian import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
 from nobleflow.ledger.node.patroni_state import ClusterState, create_cluster_state, read_cluster_state
 from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason
@@ -57,6 +58,7 @@ async def run_node(config: NodeConfig) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, request_stop)
 
+    adopt_orphans()
     with lock_directory(config.data_directory) as lock_descriptor:
         launcher = Launcher(config, lock_descriptor)
         while not stop_requested.is_set():
@@ -67,6 +69,8 @@ async def run_node(config: NodeConfig) -> None:
                 _, unexpected = errors.split((RestartRequiredError, ServerError))
                 logger.warning("restarting the servers", extra={"reason": _describe_error(errors)}, exc_info=unexpected)
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
+            finally:
+                kill_descendants()  # A guardian that was killed leaves PostgreSQL running.
 
 
 def _describe_error(error: BaseException) -> str:
