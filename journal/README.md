@@ -38,6 +38,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | Verification | |
 |---|---|
 | [First working version](first-working-version.md) | The baseline commit and its test results |
+| [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the peak on 16 to 56 machines |
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
 | [Load generator](load-generator.md) | Thousands of clients and workers on real connections |

@@ -15,6 +15,11 @@ Fault tools kill and pause a node by its process group. Patroni starts the postm
 It also means that PostgreSQL never runs without Patroni. The guardian holds the data directory's lock until it has reaped
 the last process, so an immediate restart waits instead of colliding with an orphan.
 
+**We had not asked what happens when the guardian itself is killed.** The independent check did, in 2 of 16 runs. Patroni
+and PostgreSQL kept running, the node started second copies for ever, and in one run an orphan's shared memory made the
+database look unreadable, which kept the whole ledger down. The node's process is now a subreaper too and kills whatever
+is left between two attempts, and a guardian's command dies with it.
+
 ## Running as root
 
 PostgreSQL refuses root, and an interpreter or a test directory below `/root` is unreachable for anyone else. A user namespace

@@ -41,6 +41,9 @@ level-triggered, and three of the four failures were there.
 With those fixed, one of 96,000 more seeds failed (2014459). On a slow disk, the search for a first worker had begun
 0.6 s before `ACCEPT` committed, so the client saw the interruption 9.6 s after its receipt. The 10 s now count from the commit.
 
+Two of the next 102,000 failed because the check was wrong: it expected keepalives for a client that had stopped reading.
+Then 110,000 passed at cf2dbaa, and 110,000 others at cba03fa.
+
 ## What it did not find
 
 | Bug | Found by | Why the simulator missed it |
@@ -48,4 +51,5 @@ With those fixed, one of 96,000 more seeds failed (2014459). On a slow disk, the
 | A connection that closed on arrival broke the next one with its descriptor | The independent check | It is in a library, below the simulated sockets |
 | A router that was cut off for 0.8 s cost its workers their pay | The independent check | The simulator checks that pay matches the handoffs, not that each handoff was deserved |
 | A worker could extend its own deadlines by overstating the prompt | Reading the code | Its misbehaving workers corrupt runs and `Hello`, not `Accepted` |
+| Jobs that every worker refuses made admission turn valid requests away | Reading the code | The random workload has no invalid jobs, and the first regression test used too few |
 | A long backlog blocked the event loop | A benchmark | Simulated work takes no time |
