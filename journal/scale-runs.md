@@ -4,7 +4,7 @@
 
 Commit `d9eabf9b1465472c71fe62ad28a21c541458cc24`, the [first working version](first-working-version.md), with three routers
 and SQLite on 8-core AMD EPYC virtual machines. Tuning began in parallel with the load generator, so these figures were
-taken afterwards, on the same machines as those of the later commits.
+taken afterwards, next to those of the later commits.
 
 | Workload | Runs | Figures |
 |---|---|---|
@@ -13,7 +13,10 @@ taken afterwards, on the same machines as those of the later commits.
 
 The storm's pooled p99 was 1.43 s at d631d1e and deee71c (per run 1.20-1.55 s), and 1.38 s at cf2dbaa with the same seeds.
 CPU per token in those two series was 28-40 and 33-42 µs, and the baseline's was 33-43 µs. So on `game-release` the hosts'
-noise hides the gain of about 8% that `evening-peak` shows.
+noise hides the gain of about 8% that `evening-peak` shows there. On a quiet 32-core machine, alternating with 4ced49d,
+`evening-peak` went from 33.3 to 29.5 µs (medians of three). The price was 6 ms of median latency, and the new scheduler
+raised the median time to first token from 0.90 to 1.02 s and the median stall of unaffected streams from 0.18 to 0.28 s,
+while it more than halved both p99s.
 
 ## The peak
 
