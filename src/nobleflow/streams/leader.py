@@ -28,6 +28,8 @@ from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
 
 logger = logging.getLogger(__name__)
 
+_FIRST_READER_TIMEOUT_SECONDS = 5.0
+"""Longer than an edge keeps a request waiting, so a client that is still connected can reach a new leader."""
 _MAX_MEAN_TOKEN_BYTES = 128
 _LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
 """The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
@@ -62,6 +64,7 @@ class StreamLeader:
         "_cancel_queries",
         "_context",
         "_is_active",
+        "_is_receipt_unknown",
         "_live_readers",
         "_longest_stall_seconds",
         "_segment",
@@ -97,6 +100,8 @@ class StreamLeader:
         self._assigner = WorkerAssigner(self, context.outbox, context.metrics)
         self.handoff = Handoff(context.handoffs, self._assigner, self._writer_id, now)
         self._is_active = True
+        self._is_receipt_unknown = False
+        """No reader has subscribed since the reservation, and no idempotency key can reveal the receipt."""
         self._started_at = self._unread_since = now
         self.last_token_at: float | None = None
         self._longest_stall_seconds = 0.0
@@ -159,7 +164,9 @@ class StreamLeader:
         self._update_journaling(now)
         self.handoff.check_leases(read_at, now)
         is_unread = self.max_tokens and not self.is_journaling
-        if is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
+        if self._is_receipt_unknown and now - self._unread_since > _FIRST_READER_TIMEOUT_SECONDS:
+            self.end_stream("cancelled")
+        elif is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
             self.end_stream("abandoned")
 
     def _start_generation(self, now: float) -> None:
@@ -204,10 +211,9 @@ class StreamLeader:
             return
         self.max_tokens = result.reserved
         self._segment.append_record(Accept(self._stream_index, result.reserved))
-        if self._subscriptions.is_empty and self.state.opening.request.idempotency_key is None:
-            self.end_stream("cancelled")  # The client is gone and can never learn the receipt.
-        else:
-            self._start_generation(self._context.clock.monotonic())
+        self._is_receipt_unknown = self._subscriptions.is_empty and self.state.opening.request.idempotency_key is None
+        self._unread_since = self._context.clock.monotonic()
+        self._start_generation(self._unread_since)
 
     def _settle_credits(self) -> None:
         self._context.metrics.pending_settlement_count += 1
@@ -239,6 +245,7 @@ class StreamLeader:
         sent_count = request.next_offset + (len(update.run.token_ids) if update.run else 0)
         is_live = not request.is_paused and sent_count >= state.token_count
         self._subscriptions.renew(edge_id, request.reader_id, now, is_live=is_live)
+        self._is_receipt_unknown = False
         self._update_journaling(now)
 
     def receive_unsubscribe(self, reader_id: int, now: float) -> None:
@@ -258,7 +265,7 @@ class StreamLeader:
         """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""
         self._live_readers = self._subscriptions.list_live_readers()
         has_consumer = self.state.opening.request.is_background or not self._subscriptions.is_empty
-        is_journaling = has_consumer and self.max_tokens > 0 and not self.is_ending
+        is_journaling = has_consumer and self.max_tokens > 0 and not (self.is_ending or self._is_receipt_unknown)
         if is_journaling == self.is_journaling:
             return
         self.is_journaling = is_journaling
