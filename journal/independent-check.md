@@ -42,7 +42,20 @@ Workers sent over two million forged runs.
 | Workers that re-attach in 3 s keep their epoch | Every handoff away from an honest worker | Finding 3 |
 | Nodes recover, and none fails by itself | Readiness after the faults, exits and logs | All recovered. Findings 1 and 2. |
 
-`audit/README.md` lists what is not checked. The several-machine mode was tried only in six network namespaces.
+`audit/README.md` lists what is not checked.
+
+On several machines (deee71c: three routers, three ledger nodes and two load hosts, for 300 s), with real power loss of
+up to all six nodes, old and empty disks, partitions and pauses, both hosts' records passed: about 10,900 streams. That mode
+does not know the fault times, so its timing checks are inconclusive.
+
+We then ran batches in parallel, each run for 200 s on a quiet 8-core machine of its own. **Two batches each found a defect
+that the first 23 runs had not,** so the number of runs mattered more than their length.
+
+| Commit | Runs | Result |
+|---|---|---|
+| cba03fa | 16 | 14 passed; 2 hit finding 6 |
+| 4c86d73 | 15 | 14 passed; 1 hit finding 7 |
+| 367dfcf | 15 | All passed, with 96,325 streams |
 
 ## Findings
 
@@ -52,10 +65,12 @@ None of them lost a token or changed a charge.
 |---|---|---|---|
 | 1 | 2, 617c391 | A PostgreSQL primary was cut off while the other two nodes had faults. Its node exited on an uncaught asyncpg `InternalClientError`. | Fixed in 5d8d840, and not seen again |
 | 2a | By hand | aiofastnet registers a reader even for a transport that was closed in `connection_made`. The next connection with that descriptor crashed the process, so exceeding `max_connections` crashed it 5 times in 4 s. | Fixed in 37919ba; the same test then gave no crash. |
-| 2b | 14, 20, 25; up to 7b03b35 | The same crash under load; with seed 20, about 12 s after a paused router woke. If a reset arrives behind unread data, uvloop runs the read callback once and closes its poll handle. aiofastnet reads only the data, and never sees the reset. | Open at 7b03b35. Seed 20 with `--routers 5 --ledger sqlite --duration 200` showed it in 3 of 3 runs. |
+| 2b | 14, 20, 25; up to 7b03b35 | The same crash under load; with seed 20, about 12 s after a paused router woke. If a reset arrives behind unread data, uvloop runs the read callback once and closes its poll handle. aiofastnet reads only the data, and never sees the reset. | Seed 20 with `--routers 5 --ledger sqlite --duration 200` showed it in 3 of 3 runs. Fixed in 4ced49d, and not seen in two more. The first of those, next to a benchmark that also stalled, had 12 keepalive gaps of up to 1.2 s; the second, on a quiet machine, passed. |
 | 3 | 13, 065b7bd; 20, 5aa3c7c | A router that was cut off for under 1 s, or paused, reported its workers as silent or lost when it returned. 23 of about 31,000 streams lost their worker's pay. | Fixed in be74d9a. Since then 4 such handoffs in 42,000 streams, all inconclusive, at a load average above 150. |
 | 4 | 21, 87b648f; 24, b8fa90f | The first keepalive came up to 0.75 s after a token, so a router stall of 0.25 s broke the limit. | Fixed in e28efe1, and not seen again |
 | 5 | | The runbook said that `/readyz` is enough before replacing the next disk, and the journal's page said that it is not. | `/readyz` now covers closed segments. |
+| 6 | 9, 14; cba03fa | A [guardian](ledger-failover-processes.md) was killed and its servers survived. The node never recovered, and with seed 14 the whole ledger stayed down. | Fixed in 4c86d73; seven runs with that kill then recovered. |
+| 7 | 9, 4c86d73 | A router was cut off for 0.8 s while a request without a key waited for the ledger. The new leader had no subscription yet, concluded that the client had left, and cancelled its stream, at no charge. | Fixed in 367dfcf: the leader waits 5 s for a reader. |
 
 ## What failed in the check itself
 
