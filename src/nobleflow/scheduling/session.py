@@ -140,6 +140,8 @@ class WorkerSession:
             self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
         self.jobs.send_report(job, now, "lost")
         self.jobs.remove_job(job)
+        # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
+        self.connection.send_frame(Stop(job.receipt))
 
     def restore_job(self, status: JobStatus, now: float) -> None:
         """Adopt a job from an earlier connection, and search for its leader."""
