@@ -42,7 +42,8 @@ With those fixed, one of 96,000 more seeds failed (2014459). On a slow disk, the
 0.6 s before `ACCEPT` committed, so the client saw the interruption 9.6 s after its receipt. The 10 s now count from the commit.
 
 Two of the next 102,000 failed because the check was wrong: it expected keepalives for a client that had stopped reading.
-Then 110,000 passed at cf2dbaa, and 110,000 others at cba03fa.
+Then 220,000 passed, and one of the next 110,000 (12665555) left a job on a worker. The router had sent `Prepare`, `Stop` and
+`Prepare` for one receipt, and took the refusal of the first for a refusal of the second. It now follows every refusal with `Stop`.
 
 ## What it did not find
 

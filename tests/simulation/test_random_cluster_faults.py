@@ -23,7 +23,7 @@ def test_promises_hold_under_random_faults(first_seed):
     assert token_count > 0
 
 
-@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239, 2014459])
+@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239, 12665555, 2014459])
 def test_seed_that_once_failed(seed):
     assert run_scenario(seed)["tokens"] > 0
 
