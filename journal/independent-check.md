@@ -57,6 +57,8 @@ that the first 23 runs had not,** so the number of runs mattered more than their
 | 4c86d73 | 15 | 14 passed; 1 hit finding 7 |
 | 367dfcf | 15 | All passed, with 96,325 streams |
 
+One more run of 120 s passed at 037dbfc, after the simulator's last finding.
+
 ## Findings
 
 None of them lost a token or changed a charge.
