@@ -321,7 +321,7 @@ async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, 
         operations = (deposit, GetWallets(["alice"]), ListReceipts(), Audit())
         tasks = [asyncio.create_task(client.execute(operation)) for operation in operations]
         await wait_until(lambda: private_database.run_sql(f"SELECT pid {WAITING_FOR_STANDBY}"))
-        answered, _ = await asyncio.wait(tasks, timeout=1)
+        answered, _ = await asyncio.wait(tasks, timeout=2)
         assert not answered
 
         await set_standby_names(private_database, "")
@@ -346,7 +346,7 @@ async def test_no_answer_reveals_a_sharded_batch_that_no_standby_has(private_dat
             return await private_database.run_sql("SELECT sum(open_count) FROM wallets") == [(len(operations),)]
 
         await wait_until(cancel_waits)
-        answered, _ = await asyncio.wait(tasks, timeout=1)
+        answered, _ = await asyncio.wait(tasks, timeout=2)
         assert not answered
 
         await set_standby_names(private_database, "")
