@@ -89,6 +89,15 @@ The 9.2 s in `third-lost` is close to an interruption. When a third of a busy fl
 the free slots and must wait for other answers to end. Only more headroom would shorten that, and it would refuse more
 requests every evening.
 
+## Faults that are not the worker's
+
+- **A router that was paused or cut off** reports its workers as detached for 1.5 s, so that they keep their pay. The price,
+  in the simulator: a worker that really leaves 1 s after a pause of 0.6 s stalls its client for 3.17 s instead of 0.16 s.
+  Preparing a standby during that wait was not tried.
+- **A job that every worker refuses** first suspended those workers. Once that was fixed, its search still counted as demand:
+  with 12 free slots, 10 such streams got 7 of 20 valid requests refused, and 28 got all 20 refused. A search now stops
+  limiting admission after three refusals, and with 10 such streams none is refused.
+
 ## Not built
 
 Always-warm standbys gained 0.06 s for 4% of worker time in the earlier simulation.

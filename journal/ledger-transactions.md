@@ -72,6 +72,10 @@ database, in runs of 15 s without standbys; only the last run was audited.
 
 With two synchronous standbys and only 2 million receipts, one run at 16,000/s gave 43/80 ms, against 59/132 ms with one process.
 
+That did not hold on 8-core machines with one disk for all three databases and 5 million receipts: p99 was 144-170 ms in
+six runs (195-271 ms with one process), against 56-86 ms without standbys. A stopped child would also have blocked the service
+for ever, so a response now has a timeout of 14 s.
+
 The cost is 0.13 cores at the peak. A batch under 128 operations never leaves the service, so low load and the probes of a
 failover take the same path as before. Two defects of the five-children version were found by reading it, not by a test:
 
