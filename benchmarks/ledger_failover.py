@@ -20,9 +20,9 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster
-from nobleflow.bench.cluster.node import LedgerNode
 from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from nobleflow.localcluster import ClusterConfig, LocalCluster
+from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.event_loop import run_event_loop
 
 ACTIONS = ("kill", "pause", "short_pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")

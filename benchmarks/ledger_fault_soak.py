@@ -13,9 +13,9 @@ import time
 from pathlib import Path
 from random import Random
 
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster
-from nobleflow.bench.cluster.disk import DiskState
 from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from nobleflow.localcluster import ClusterConfig, LocalCluster
+from nobleflow.localcluster.disk import DiskState
 from nobleflow.network.event_loop import run_event_loop
 
 ACTIONS = ("kill", "kill", "power_loss", "pause", "partition")

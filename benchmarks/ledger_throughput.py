@@ -27,10 +27,10 @@ import asyncpg
 import numpy
 import psutil
 
-from nobleflow.bench.cluster import PortAllocator
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.state import PARTITION_SECONDS
+from nobleflow.localcluster import PortAllocator
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets

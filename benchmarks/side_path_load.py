@@ -10,8 +10,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from random import Random
 
-from nobleflow.bench.cluster import LocalCluster
 from nobleflow.client import AsyncClient, NobleflowError
+from nobleflow.localcluster import LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets, sign_worker_credential

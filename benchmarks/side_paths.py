@@ -21,8 +21,8 @@ import msgspec
 import numpy as np
 
 from benchmarks.side_path_load import Load, LoadPlan, run_load
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.tls import create_client_context
 from tests.certificates import create_certificates

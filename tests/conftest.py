@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
+from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
 
 ClusterFactory = Callable[..., Awaitable[LocalCluster]]
 

@@ -22,7 +22,7 @@ from benchmarks.peers.client import stream_completion
 from benchmarks.peers.paced_tokens import TOKEN_INTERVAL_SECONDS, get_latency_milliseconds, is_expected_token
 from benchmarks.peers.processes import ProcessGroup
 from benchmarks.peers.systems import SYSTEMS, Setup
-from nobleflow.bench.cluster import Node
+from nobleflow.localcluster import Node
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.worker.simulated_text import VOCABULARY_SIZE
 

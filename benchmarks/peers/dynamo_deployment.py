@@ -4,7 +4,7 @@ import json
 from collections.abc import Mapping, Sequence
 
 from benchmarks.peers.processes import TOOLS_DIRECTORY, ProcessGroup
-from nobleflow.bench.cluster import Node
+from nobleflow.localcluster import Node
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.simulated_text import VOCABULARY_SIZE
 

@@ -7,8 +7,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
-from nobleflow.bench.cluster import ClusterError, Node, PortAllocator
-from nobleflow.bench.cluster.guardian import Guardian
+from nobleflow.localcluster import ClusterError, Node, PortAllocator
+from nobleflow.localcluster.cleanup_process import CleanupProcess
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 TOOLS_DIRECTORY = REPOSITORY_DIRECTORY / ".tools" / "peers"
@@ -25,7 +25,7 @@ class ProcessGroup:
         if not TOOLS_DIRECTORY.is_dir():
             raise ClusterError(f"{TOOLS_DIRECTORY} does not exist; run benchmarks/peers/install")
         self.directory.mkdir(parents=True, exist_ok=True)
-        self._guardian = Guardian()
+        self._cleanup_process = CleanupProcess()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -33,14 +33,16 @@ class ProcessGroup:
             node.kill()
         for node in self._nodes:
             await node.wait_for_exit()
-        self._guardian.close()
+        self._cleanup_process.close()
         self.ports.close()
 
     def start_process(
         self, name: str, command: Sequence[object], cpus: Sequence[int], environment: Mapping[str, object] = {}
     ) -> Node:
         log_file = self.directory / f"{name}.log"
-        node = Node(node_id=name, command=list(map(str, command)), log_file=log_file, guardian=self._guardian)
+        node = Node(
+            node_id=name, command=list(map(str, command)), log_file=log_file, cleanup_process=self._cleanup_process
+        )
         variables = {"PYTHONPATH": f"{REPOSITORY_DIRECTORY}:{REPOSITORY_DIRECTORY / 'src'}", **environment}
         assignments = [f"{key}={value}" for key, value in variables.items()]
         node.start(["env", *assignments, "taskset", "--cpu-list", ",".join(map(str, cpus))])

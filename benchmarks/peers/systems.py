@@ -10,7 +10,7 @@ from functools import partial
 
 from benchmarks.peers.dynamo_deployment import DynamoDeployment
 from benchmarks.peers.processes import TOOLS_DIRECTORY, ProcessGroup
-from nobleflow.bench.cluster import ClusterConfig, LedgerKind, LocalCluster, Node
+from nobleflow.localcluster import ClusterConfig, LedgerKind, LocalCluster, Node
 
 SLOTS_PER_STREAM = 1.25
 DISCOVERY_SECONDS = 4.0

@@ -12,8 +12,8 @@ import time
 from contextlib import AsyncExitStack, aclosing
 from pathlib import Path
 
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 
 MODEL = "smollm2-135m"

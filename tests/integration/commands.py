@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from nobleflow.bench.cluster import LocalCluster
+from nobleflow.localcluster import LocalCluster
 
 NOBLEFLOW = [sys.executable, "-m", "nobleflow"]
 

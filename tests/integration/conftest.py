@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from nobleflow.bench.cluster import LocalCluster
+from nobleflow.localcluster import LocalCluster
 from tests.conftest import ClusterFactory
 from tests.integration.probe import Probe, ProbeFactory
 

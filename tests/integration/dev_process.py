@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from nobleflow.bench.cluster import PortAllocator
+from nobleflow.localcluster import PortAllocator
 from tests.support import wait_until
 
 PORT_COUNT = 40

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import aiohttp
 
-from nobleflow.bench.cluster import LocalCluster, RouterNode, Wallet
+from nobleflow.localcluster import LocalCluster, RouterNode, Wallet
 from nobleflow.protocol.ledger import Audit
 from tests.integration.scripted_worker import PROMPT_TOKEN_IDS, ScriptedWorker
 from tests.support import wait_until

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import aiohttp
 
-from nobleflow.bench.cluster import LocalCluster, RouterNode
+from nobleflow.localcluster import LocalCluster, RouterNode
 from nobleflow.protocol import worker as frames
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from nobleflow.bench.cluster.node_factory import build_command
 from nobleflow.bench.history import (
     PARTITION_COUNT,
     FaultRecord,
@@ -17,6 +16,7 @@ from nobleflow.bench.history import (
     read_stream_records,
 )
 from nobleflow.bench.topology import PEER_PORT_OFFSET
+from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 

@@ -10,8 +10,8 @@ import aiohttp
 import psutil
 import pytest
 
-from nobleflow.bench.cluster.process_tree import has_exited
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster.process_tree import has_exited
 from tests.integration.commands import NOBLEFLOW, run_command, run_program
 from tests.integration.dev_process import run_dev
 from tests.support import wait_until

@@ -14,12 +14,12 @@ from pathlib import Path
 import psutil
 import pytest
 
-from nobleflow.bench.cluster import ClusterError, Isolation, Node, PortAllocator
-from nobleflow.bench.cluster.disk import LoopDisk
-from nobleflow.bench.cluster.guardian import Guardian
-from nobleflow.bench.cluster.network import Network
-from nobleflow.bench.cluster.process_tree import has_exited, list_processes
-from nobleflow.bench.cluster.system import require_privileges, run_program
+from nobleflow.localcluster import ClusterError, Isolation, Node, PortAllocator
+from nobleflow.localcluster.cleanup_process import CleanupProcess
+from nobleflow.localcluster.disk import LoopDisk
+from nobleflow.localcluster.network import Network
+from nobleflow.localcluster.process_tree import has_exited, list_processes
+from nobleflow.localcluster.system import require_privileges, run_program
 from tests.support import wait_until
 
 PORT = 9000
@@ -54,7 +54,7 @@ time.sleep(300)
 """
 CLUSTER_OWNER = """
 import asyncio, pathlib, sys
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster
+from nobleflow.localcluster import ClusterConfig, LocalCluster
 async def main():
     config = ClusterConfig(directory=pathlib.Path(sys.argv[1]), router_count=0, network_faults=True, disk_faults=True)
     async with LocalCluster(config) as cluster:
@@ -65,27 +65,29 @@ asyncio.run(main())
 
 
 class ScriptRunner:
-    def __init__(self, directory: Path, guardian: Guardian) -> None:
+    def __init__(self, directory: Path, cleanup_process: CleanupProcess) -> None:
         self._log_files = (directory / f"script-{index}.log" for index in itertools.count())
-        self._guardian = guardian
+        self._cleanup_process = cleanup_process
 
     async def start_script(self, script: str, *arguments: str, command_prefix: Sequence[str] = ()) -> Node:
         command = [sys.executable, "-c", script, *arguments]
-        node = Node(node_id="script", command=command, log_file=next(self._log_files), guardian=self._guardian)
+        node = Node(
+            node_id="script", command=command, log_file=next(self._log_files), cleanup_process=self._cleanup_process
+        )
         node.start(command_prefix)
         await wait_until(lambda: "ready" in node.read_log())
         return node
 
 
 @pytest.fixture
-def guardian() -> Iterator[Guardian]:
-    with contextlib.closing(Guardian()) as guardian:
-        yield guardian
+def cleanup_process() -> Iterator[CleanupProcess]:
+    with contextlib.closing(CleanupProcess()) as cleanup_process:
+        yield cleanup_process
 
 
 @pytest.fixture
-def runner(tmp_path: Path, guardian: Guardian) -> ScriptRunner:
-    return ScriptRunner(tmp_path, guardian)
+def runner(tmp_path: Path, cleanup_process: CleanupProcess) -> ScriptRunner:
+    return ScriptRunner(tmp_path, cleanup_process)
 
 
 @contextlib.asynccontextmanager
@@ -99,9 +101,11 @@ async def open_network() -> AsyncIterator[Network]:
             await network.close()
 
 
-async def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_path: Path, guardian: Guardian) -> None:
+async def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(
+    tmp_path: Path, cleanup_process: CleanupProcess
+) -> None:
     disk = LoopDisk(tmp_path)
-    guardian.add_mount_point(disk.root_directory)
+    cleanup_process.add_mount_point(disk.root_directory)
     await disk.mount()
     log_path = disk.root_directory / "log"
     with log_path.open("wb", buffering=0) as log:
@@ -119,10 +123,10 @@ async def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_pat
 
 
 async def test_disk_returns_after_power_loss_although_another_mount_namespace_copied_it(
-    tmp_path: Path, guardian: Guardian, runner: ScriptRunner
+    tmp_path: Path, cleanup_process: CleanupProcess, runner: ScriptRunner
 ) -> None:
     disk = LoopDisk(tmp_path)
-    guardian.add_mount_point(disk.root_directory)
+    cleanup_process.add_mount_point(disk.root_directory)
     await disk.mount()
     await runner.start_script(PARENT_OF_DETACHED_CHILD, command_prefix=["unshare", "--mount"])
 

@@ -4,7 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from nobleflow.bench.cluster import RouterNode
+from nobleflow.localcluster import RouterNode
 from tests.integration.probe import ENDLESS, ProbeFactory
 from tests.support import wait_until
 

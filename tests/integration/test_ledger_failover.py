@@ -11,14 +11,14 @@ from pathlib import Path
 import psutil
 import pytest
 
-from nobleflow.bench.cluster import LocalCluster
-from nobleflow.bench.cluster.system import run_program
 from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
 from nobleflow.ledger.node.server_config import REPLICATION_USER, build_dsn
+from nobleflow.localcluster import LocalCluster
+from nobleflow.localcluster.system import run_program
 from nobleflow.protocol.ledger import GetWallets
 from tests.conftest import ClusterFactory
 from tests.support import wait_until
@@ -69,19 +69,19 @@ async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_
         await load.wait_for_progress()
 
 
-async def test_servers_of_a_killed_guardian_end_and_the_node_rejoins(start_cluster: ClusterFactory) -> None:
+async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_cluster: ClusterFactory) -> None:
     cluster = await start_ledger(start_cluster)
     async with run_verified_load(cluster):
         _, standby, _ = await wait_until_fully_replicated(cluster)
-        [guardian] = [
+        [subreaper] = [
             process
             for process in psutil.Process(standby.pid).children()
             if "nobleflow.ledger.node.patroni_main" in process.cmdline()
         ]
-        servers = list_descendants(guardian.pid)
+        servers = list_descendants(subreaper.pid)
         assert "postgres" in [process.name() for process in servers]
 
-        guardian.kill()
+        subreaper.kill()
 
         await wait_until(lambda: not any(process.is_running() for process in servers))
 

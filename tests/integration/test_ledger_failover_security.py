@@ -7,10 +7,10 @@ import aiohttp
 import asyncpg
 import pytest
 
-from nobleflow.bench.cluster import LocalCluster
 from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
+from nobleflow.localcluster import LocalCluster
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secret
 from tests.conftest import ClusterFactory

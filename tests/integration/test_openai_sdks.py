@@ -10,8 +10,8 @@ from urllib.parse import urlsplit
 import openai
 import pytest
 
-from nobleflow.bench.cluster import LocalCluster
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster import LocalCluster
 from tests.integration.probe import Probe, ProbeFactory
 from tests.javascript import stream_script
 from tests.support import wait_until

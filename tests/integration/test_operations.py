@@ -5,7 +5,7 @@ import signal
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from nobleflow.bench.cluster import RouterNode
+from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_api_key
 from tests.integration.commands import run_command, run_json_command

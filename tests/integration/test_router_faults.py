@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from nobleflow.bench.cluster import DiskState, Isolation
+from nobleflow.localcluster import DiskState, Isolation
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
 from tests.support import wait_until
 

@@ -11,8 +11,8 @@ import sys
 
 import psutil
 
-from nobleflow.bench.cluster import RouterNode
-from nobleflow.bench.cluster.process_tree import has_exited
+from nobleflow.localcluster import RouterNode
+from nobleflow.localcluster.process_tree import has_exited
 from tests.conftest import ClusterFactory
 from tests.integration.commands import run_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory

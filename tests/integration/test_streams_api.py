@@ -5,9 +5,9 @@ from unittest.mock import Mock
 import aiohttp
 import pytest
 
-from nobleflow.bench.cluster import RouterNode
 from nobleflow.cluster.peer_network import PEER_SERVICE
 from nobleflow.ledger.client import LEDGER_SERVICE
+from nobleflow.localcluster import RouterNode
 from nobleflow.network.link import LinkOptions, connect_link
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal

@@ -12,13 +12,13 @@ from pathlib import Path
 
 import pytest
 
-from nobleflow.bench.cluster.config import Options
-from nobleflow.bench.cluster.node_factory import build_command
 from nobleflow.client import AsyncClient
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.config import PORT_COUNT, Member
 from nobleflow.ledger.node.recovery import is_fully_replicated
 from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
+from nobleflow.localcluster.config import Options
+from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.network.tls import create_client_context

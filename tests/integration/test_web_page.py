@@ -3,9 +3,9 @@
 import itertools
 from urllib.parse import urlencode
 
-from nobleflow.bench.cluster import LocalCluster
-from nobleflow.bench.cluster.control import serve_control
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster import LocalCluster
+from nobleflow.localcluster.control import serve_control
 from tests.javascript import run_script
 
 

@@ -10,8 +10,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from nobleflow.bench.cluster import LocalCluster
 from nobleflow.client import AsyncClient
+from nobleflow.localcluster import LocalCluster
 from nobleflow.network.tls import create_server_context
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.worker import WORKER_PATH, Welcome, encode_frame

@@ -149,7 +149,7 @@ def test_measured_prefill_speed_replaces_the_declared_one():
     [worker_state] = [
         state
         for process in cluster.list_processes()
-        for pool in process.core._home.pools.values()
+        for pool in process.core._registry.pools.values()
         for state in pool.workers
     ]
 
@@ -219,7 +219,7 @@ def test_restarted_router_gets_its_share_of_workers_back():
     cluster.routers[0].start()
     cluster.advance_time(30)
 
-    worker_counts = [len(process.core._home.sessions) for process in cluster.list_processes()]
+    worker_counts = [len(process.core._registry.sessions) for process in cluster.list_processes()]
     assert sum(worker_counts) == 30 and min(worker_counts) >= 9
 
 
@@ -280,7 +280,7 @@ def test_reader_moves_to_another_member_when_the_local_archive_is_damaged():
     cluster.events.schedule(0.0011, lambda: reader.response.set_paused(True))
     cluster.advance_time(0.1)
     assert reader.accepted_at and not reader.token_ids
-    core._source._read_archive.cache_clear()
+    core._dispatcher._read_archive.cache_clear()
     core.journal.read_archive_item = lambda segment_id, item_index: None
     reader.response.set_paused(False)
 

@@ -5,7 +5,7 @@ import pytest
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
-from nobleflow.streams import assigner, gateway, leader, reader
+from nobleflow.streams import assigner, leader, reader, service
 from tests.simulation.cluster.scenario import run_scenario
 
 SEEDS_PER_TEST = 25
@@ -56,7 +56,7 @@ def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=assigner.read_
         (leader.StreamLeader, "_settle_credits", lambda self: None),
         (reader.Reader, "check_silence", lambda self, now: None),
         (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),
-        (gateway, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1)),
+        (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -10,12 +10,12 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.ledger.client import LedgerClient
 from nobleflow.protocol.credentials import Secrets
 from nobleflow.protocol.generation import ModelConfig
-from nobleflow.streams.interface import StreamGateway
+from nobleflow.streams.interface import StreamServicePort
 
 
 @dataclass(kw_only=True, slots=True)
 class ApiContext:
-    gateway: StreamGateway
+    stream_service: StreamServicePort
     membership: MembershipView
     process: ProcessInfo
     ledger: LedgerClient

@@ -115,7 +115,7 @@ async def create_stream(request: web.Request) -> web.StreamResponse:
     # The handler's variables live as long as the stream, and a decoded prompt takes 36 bytes per token.
     del body
     sink = EventStreamSink(request, NewStreamEncoder(context.secrets))
-    return await sink.send_response(partial(context.gateway.create_stream, new_stream))
+    return await sink.send_response(partial(context.stream_service.create_stream, new_stream))
 
 
 @routes.get("/v1/streams/{receipt}", allow_head=False)
@@ -130,8 +130,8 @@ async def resume_stream(request: web.Request) -> web.StreamResponse:
     has_resume_token = wallet_id is None
     sink = EventStreamSink(request, EventSourceEncoder(last_offset) if has_resume_token else NativeEncoder())
     try:
-        gateway = request.app[CONTEXT_KEY].gateway
-        return await sink.send_response(partial(gateway.read_stream, receipt, wallet_id, last_offset + 1))
+        stream_service = request.app[CONTEXT_KEY].stream_service
+        return await sink.send_response(partial(stream_service.read_stream, receipt, wallet_id, last_offset + 1))
     except RequestError as error:
         if has_resume_token and error.code in ("unavailable", "overloaded"):
             return sink.send_error_response(RequestError("unavailable", error.message))

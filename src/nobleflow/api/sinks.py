@@ -1,4 +1,4 @@
-"""The bridge from the gateway's callbacks to an HTTP handler, which sleeps until the response is complete."""
+"""The bridge from the stream service's callbacks to an HTTP handler, which sleeps until the response is complete."""
 
 import asyncio
 from collections.abc import Callable
@@ -53,7 +53,7 @@ class RequestSink:
         return False
 
     async def run_reader(self, open_reader: ReaderOpener) -> None:
-        """Read until the sink completes. Raise the gateway's RequestError, or ConnectionError if the client left."""
+        """Read until the sink completes. Raise the service's RequestError, or ConnectionError if the client left."""
         if not self._connection.connected:
             raise ConnectionResetError("the client disconnected before its stream was opened")
         self._connection.observer = self
@@ -154,7 +154,7 @@ class EventStreamSink(RequestSink):
         self._write(self._build_head({"X-Request-Id": info.receipt}) + self._frame_events(events))
 
     def send_tokens(self, run: TokenRun) -> None:
-        # The gateway sends no keepalive while tokens flow, so a run that encodes to nothing must produce one.
+        # The stream service sends no keepalive while tokens flow, so a run that encodes to nothing must produce one.
         self._write(self._frame_events(self._encoder.encode_tokens(run) or self._encoder.keepalive))
 
     def send_keepalive(self) -> None:
@@ -224,7 +224,7 @@ async def query_stream(
         if not answer.done():
             answer.set_result((result, process_id))
 
-    request.app[CONTEXT_KEY].gateway.query_stream(receipt, wallet_id, receive_answer, cancels=cancels)
+    request.app[CONTEXT_KEY].stream_service.query_stream(receipt, wallet_id, receive_answer, cancels=cancels)
     result, process_id = await answer
     if isinstance(result, RequestError):
         raise result

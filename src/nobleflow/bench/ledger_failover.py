@@ -10,12 +10,12 @@ from collections.abc import AsyncIterator
 from functools import partial
 from random import Random
 
-from nobleflow.bench.cluster import LocalCluster
-from nobleflow.bench.cluster.node import LedgerNode
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.config import Member, parse_members
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
 from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
+from nobleflow.localcluster import LocalCluster
+from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Audit, Deposit, Reserve, ReserveResult, Settle, SettleResult

@@ -9,13 +9,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol, Self
 
-from nobleflow.bench.cluster import DiskState, LocalCluster, Node, ServerNode
-from nobleflow.bench.cluster.guardian import Guardian
 from nobleflow.bench.history import FaultRecord
 from nobleflow.bench.schedule import NodeFaultEvent
 from nobleflow.bench.server_monitor import MonitoredNode
 from nobleflow.bench.settings import BenchError, ClusterDescription, NodeEntry, RouterEntry
 from nobleflow.bench.workload import AnyNodeFault, NodeKill, NodePartition, NodePause
+from nobleflow.localcluster import DiskState, LocalCluster, Node, ServerNode
+from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.network.errors import ConfigError
 
 _STOP_TIMEOUT_SECONDS = 15.0
@@ -57,10 +57,12 @@ class HostedNodes:
         self.monitored_nodes: list[MonitoredNode] = []
 
     async def __aenter__(self) -> Self:
-        self._guardian = Guardian()
+        self._cleanup_process = CleanupProcess()
         for entry in self._entries:
             log_file = self._log_directory / f"{entry.id}.log"
-            node = Node(node_id=entry.id, command=entry.command, log_file=log_file, guardian=self._guardian)
+            node = Node(
+                node_id=entry.id, command=entry.command, log_file=log_file, cleanup_process=self._cleanup_process
+            )
             try:
                 node.start()
             except OSError as error:
@@ -78,7 +80,7 @@ class HostedNodes:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(node.wait_for_exit(), _STOP_TIMEOUT_SECONDS)
         await self.kill([monitored.node for monitored in self.monitored_nodes])
-        self._guardian.close()
+        self._cleanup_process.close()
 
     async def kill(self, nodes: Sequence[Node], *, power_loss: bool = False) -> None:
         assert not power_loss

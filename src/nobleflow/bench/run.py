@@ -5,7 +5,6 @@ from typing import Any
 
 from nobleflow.bench.checker import check_history
 from nobleflow.bench.checker.runner import DEFAULT_RESUME_WINDOW_SECONDS
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster
 from nobleflow.bench.host import HostOptions, run_host
 from nobleflow.bench.node_faults import HostedNodes
 from nobleflow.bench.progress import print_status
@@ -15,6 +14,7 @@ from nobleflow.bench.report.measurements import load_measurements
 from nobleflow.bench.server_monitor import MonitoredNode
 from nobleflow.bench.settings import RunSettings, read_cluster_description
 from nobleflow.bench.workload import Workload
+from nobleflow.localcluster import ClusterConfig, LocalCluster
 
 
 async def run_on_local_cluster(

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import psutil
 
-from nobleflow.bench.cluster import Node
-from nobleflow.bench.cluster.process_tree import list_processes
 from nobleflow.bench.history import HistoryWriter, ServerSample
+from nobleflow.localcluster import Node
+from nobleflow.localcluster.process_tree import list_processes
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 SCAN_INTERVAL_SAMPLES = 4

@@ -4,9 +4,9 @@ import socket
 from collections.abc import Sequence
 from pathlib import Path
 
-from nobleflow.bench.cluster.config import MIN_ROUTER_COUNT, Options
-from nobleflow.bench.cluster.node_factory import SEED_COUNT, build_command
 from nobleflow.bench.settings import ClusterDescription, LedgerEntry, RouterEntry
+from nobleflow.localcluster.config import MIN_ROUTER_COUNT, Options
+from nobleflow.localcluster.node_factory import SEED_COUNT, build_command
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.worker import WORKER_PATH
 

@@ -13,12 +13,12 @@ from typing import Annotated, Any
 
 import typer
 
-from nobleflow.bench.cluster import ClusterConfig, ClusterError, LedgerKind
 from nobleflow.bench.settings import BenchError, RunSettings, read_cluster_description
 from nobleflow.bench.topology import describe_cluster
 from nobleflow.bench.workload import Workload, WorkloadError, override_workload, read_workload
 from nobleflow.cli.common import CommandError, ExitCode, JsonOption, print_json, print_table, split_list
 from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
+from nobleflow.localcluster import ClusterConfig, ClusterError, LedgerKind
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import run_event_loop

@@ -14,10 +14,10 @@ from urllib.parse import urlencode
 
 import typer
 
-from nobleflow.bench.cluster import ClusterConfig, ClusterError, LedgerKind, LocalCluster, Node
-from nobleflow.bench.cluster.config import validate_router_count
-from nobleflow.bench.cluster.control import serve_control
 from nobleflow.cli.common import DEFAULT_DATA_DIR, CommandError, escape_control_characters
+from nobleflow.localcluster import ClusterConfig, ClusterError, LedgerKind, LocalCluster, Node
+from nobleflow.localcluster.config import validate_router_count
+from nobleflow.localcluster.control import serve_control
 from nobleflow.network.event_loop import run_event_loop
 
 app = typer.Typer()

@@ -8,6 +8,7 @@ from typing import Protocol, cast
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
@@ -16,29 +17,28 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort, ReserveResult
-from nobleflow.relay.outbox import Outbox
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
-from nobleflow.scheduling.home import WorkerHome
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
-from nobleflow.scheduling.messages import HomeMessage, LeaderMessage
+from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage
 from nobleflow.scheduling.own_health import STALL_SECONDS
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
+from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.scheduling.search import SlotSearch
-from nobleflow.streams.edge import Edge
-from nobleflow.streams.gateway import Gateway
+from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import LeaderContext, StreamLeader
-from nobleflow.streams.messages import EdgeMessage, SourceMessage
+from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
-from nobleflow.streams.opener import SegmentOpener
 from nobleflow.streams.reader import START_TIMEOUT_SECONDS
+from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import SegmentTable
-from nobleflow.streams.source import StreamSource
+from nobleflow.streams.service import StreamService
 
-PeerMessage = JournalMessage | HomeMessage | LeaderMessage | SourceMessage | EdgeMessage
+PeerMessage = JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage
 
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
@@ -76,10 +76,10 @@ class RouterCore:
         self.metrics = StreamMetrics()
         self._streams: dict[str, StreamLeader] = {}
         self._outbox = outbox = Outbox(info.process_id, self.request_flush)
-        self._edge = Edge(clock, outbox, random)
+        self._reader_registry = ReaderRegistry(clock, outbox, random)
         self._sessions = SessionContext(config, clock, outbox, {})
-        self._home = WorkerHome(self._sessions, info, membership, random)
-        self._search = SlotSearch(self._home, membership, outbox, random)
+        self._registry = WorkerRegistry(self._sessions, info, membership, random)
+        self._search = SlotSearch(self._registry, membership, outbox, random)
         self._handoffs = HandoffContext(config, outbox, self._search, {})
         context = LeaderContext(
             config,
@@ -89,15 +89,17 @@ class RouterCore:
             self._handoffs,
             self.metrics,
             self._streams,
-            self._edge.readers,
+            self._reader_registry.readers,
             self._handle_reserve_result,
         )
         self._table = SegmentTable(context, self)
-        self._source = StreamSource(self._table)
-        self._opener = SegmentOpener(self._table, info, membership)
-        self.gateway = Gateway(context, self._edge, self._source, self._opener, self._check_admission)
-        self._sessions.receive_local_run = self._source.receive_run
-        self._sessions.answer_claim = self.gateway.answer_claim
+        self._dispatcher = StreamDispatcher(self._table)
+        self._allocator = SegmentAllocator(self._table, info, membership)
+        self.stream_service = StreamService(
+            context, self._reader_registry, self._dispatcher, self._allocator, self._check_admission
+        )
+        self._sessions.receive_local_run = self._dispatcher.receive_run
+        self._sessions.answer_claim = self.stream_service.answer_claim
         self.journal = self._table.journal = Journal(
             member=Member(info.process_id, info.boot_id),
             config=config.build_journal_config(),
@@ -117,10 +119,10 @@ class RouterCore:
     # Events from the host.
 
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
-        return self._home.attach_worker(worker_id, connection)
+        return self._registry.attach_worker(worker_id, connection)
 
     def revoke_workers(self, worker_ids: Iterable[str]) -> None:
-        self._home.revoke_workers(worker_ids)
+        self._registry.revoke_workers(worker_ids)
 
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
@@ -130,9 +132,9 @@ class RouterCore:
     def handle_link_reset(self, process_id: ProcessId) -> None:
         now = self._clock.monotonic()
         self.journal.handle_link_reset(process_id)
-        self._opener.handle_link_reset(process_id)
-        self._home.handle_link_reset(process_id, now)
-        self._edge.handle_link_reset(process_id, now)
+        self._allocator.handle_link_reset(process_id)
+        self._registry.handle_link_reset(process_id, now)
+        self._reader_registry.handle_link_reset(process_id, now)
         for stream in list(self._streams.values()):
             stream.handoff.handle_link_reset(process_id, now)
 
@@ -142,7 +144,7 @@ class RouterCore:
 
     def flush(self) -> None:
         """One tick: a single batch of records per segment, a single disk write and a single frame per peer."""
-        self._edge.request_backlogs()
+        self._reader_registry.request_backlogs()
         self._deliver_local_messages()
         self._table.propose_entries()
         self.journal.flush()
@@ -157,19 +159,19 @@ class RouterCore:
         self._checked_at = now
         self._shedder.record_timer_lag(now - read_at - TIMER_INTERVAL_SECONDS)
         if now - read_at > STALL_SECONDS:
-            self._home.handle_stall(now)
+            self._registry.handle_stall(now)
             for stream in self._streams.values():
                 stream.handoff.handle_stall(now)
         expects_peers = bool(self._streams or self._sessions.leased_jobs)
         if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
-            self._home.publish_conditions(now)
+            self._registry.publish_conditions(now)
         self.journal.check_timeouts()
-        had_quorum = self._opener.has_quorum
-        self._opener.review_followers(now)
-        if self._opener.has_quorum != had_quorum:
+        had_quorum = self._allocator.has_quorum
+        self._allocator.review_followers(now)
+        if self._allocator.has_quorum != had_quorum:
             self._publish_load()
-        self._home.check_timeouts(read_at, now)
-        self._edge.check_timeouts(now)
+        self._registry.check_timeouts(read_at, now)
+        self._reader_registry.check_timeouts(now)
         for handoff in list(self._handoffs.watched):
             handoff.decide(now)
         self._search.check_timeouts(now)
@@ -181,7 +183,7 @@ class RouterCore:
         self._send_messages()
 
     def report_cpu_utilization(self, ratio: float) -> None:
-        self._shedder.record_utilization(ratio, len(self._edge.readers))
+        self._shedder.record_utilization(ratio, len(self._reader_registry.readers))
 
     def get_flush_interval(self) -> float:
         return self._batching_share * self._config.max_flush_interval_seconds
@@ -190,8 +192,8 @@ class RouterCore:
 
     def start_drain(self) -> None:
         if self._drain is None:
-            self._drain = Drain(self._table, self._home, self._edge, self._clock.monotonic())
-            self._opener.seal_segment()
+            self._drain = Drain(self._table, self._registry, self._reader_registry, self._clock.monotonic())
+            self._allocator.seal_segment()
             self._publish_load()
 
     def is_drained(self) -> bool:
@@ -203,7 +205,7 @@ class RouterCore:
     def list_failed_checks(self) -> list[str]:
         checks = {
             "not_draining": self._drain is None,
-            "quorum": self._opener.has_quorum,
+            "quorum": self._allocator.has_quorum,
             "disk": self.journal.is_storage_healthy(),
             "recovery": self.journal.is_recovered(),
         }
@@ -213,10 +215,10 @@ class RouterCore:
         now = self._clock.monotonic()
         is_draining = self._drain is not None
         return ProcessLoad(
-            is_serving=self._opener.has_quorum and not is_draining,
+            is_serving=self._allocator.has_quorum and not is_draining,
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
-            pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._home.pools.items()},
+            pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},
         )
 
     # Callbacks of the parts.
@@ -225,25 +227,25 @@ class RouterCore:
         self._host.request_flush()
 
     def handle_opened_stream(self, leader: StreamLeader) -> None:
-        self.gateway.handle_opened_stream(leader)
+        self.stream_service.handle_opened_stream(leader)
 
     def handle_lost_segment(self, segment_id: SegmentId) -> None:
-        self.gateway.handle_lost_segment(segment_id)
+        self.stream_service.handle_lost_segment(segment_id)
 
     def _handle_reserve_result(self, receipt: str, result: ReserveResult) -> None:
-        self.gateway.handle_reserve_result(receipt, result)
+        self.stream_service.handle_reserve_result(receipt, result)
 
     def _check_admission(self, model: str, now: float) -> RequestError | None:
         """Refuse before anything is journaled or reserved."""
         if self._drain:
             return RequestError("unavailable", "this router is draining")
-        if not self._opener.has_quorum:
+        if not self._allocator.has_quorum:
             return RequestError("unavailable", "this router cannot reach a journal quorum")
         if not self.journal.is_storage_healthy():
             return RequestError("unavailable", "this router's disk is slow or full")
         if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
             return RequestError("unavailable", "the ledger is unreachable")
-        if len(self._edge.readers) > self._shedder.stream_limit:
+        if len(self._reader_registry.readers) > self._shedder.stream_limit:
             return RequestError("overloaded", "this router is at its CPU limit")
         if not self._search.has_capacity(model, now):
             return RequestError("overloaded", f"no worker of {model=} has a free slot")
@@ -259,33 +261,33 @@ class RouterCore:
             stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
-        self._batching_share = compute_batching_share(len(self._edge.readers))
+        self._batching_share = compute_batching_share(len(self._reader_registry.readers))
         self._sessions.token_hold_seconds = self._batching_share * self._config.max_token_hold_seconds
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
-            for pool in self._home.pools.values():
+            for pool in self._registry.pools.values():
                 pool.rank_workers()
-            if self._home.accepts_workers:
-                rebalance_workers(self._home, self._info, self._membership, self._random, now)
+            if self._registry.accepts_workers:
+                rebalance_workers(self._registry, self._info, self._membership, self._random, now)
 
     def _publish_load(self) -> None:
         load = self.get_load()
-        self._home.accepts_workers = load.is_serving
-        self._home.refresh_router_urls()
+        self._registry.accepts_workers = load.is_serving
+        self._registry.refresh_router_urls()
         self._membership.publish_load(load)
 
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Struct]) -> None:
         now = self._clock.monotonic()
         for message in messages:
             if isinstance(message, LeaderMessage):
-                self._source.receive_worker_message(sender_id, message, now)
-            elif isinstance(message, EdgeMessage):
-                self._edge.receive_message(sender_id, message, now)
-            elif isinstance(message, HomeMessage):
-                self._home.receive_message(sender_id, message, now)
+                self._dispatcher.receive_worker_message(sender_id, message, now)
+            elif isinstance(message, ReaderMessage):
+                self._reader_registry.receive_message(sender_id, message, now)
+            elif isinstance(message, RegistryMessage):
+                self._registry.receive_message(sender_id, message, now)
             elif isinstance(message, SourceMessage):
-                self._source.receive_reader_message(sender_id, message, now)
+                self._dispatcher.receive_reader_message(sender_id, message, now)
             else:
                 self.journal.receive_message(sender_id, cast(JournalMessage, message))
 

@@ -1,8 +1,8 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
 from nobleflow.protocol.errors import RequestError
-from nobleflow.scheduling.home import WorkerHome
-from nobleflow.streams.edge import Edge
+from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.segments import SegmentTable
 
 _TRANSFER_AFTER_SECONDS = 0.3
@@ -12,14 +12,16 @@ _DISMISS_READERS_AFTER_SECONDS = 2.0
 
 
 class Drain:
-    def __init__(self, table: SegmentTable, home: WorkerHome, edge: Edge, now: float) -> None:
+    def __init__(
+        self, table: SegmentTable, registry: WorkerRegistry, reader_registry: ReaderRegistry, now: float
+    ) -> None:
         self._table = table
-        self._home = home
-        self._edge = edge
+        self._registry = registry
+        self._reader_registry = reader_registry
         self._started_at = now
 
     def is_complete(self) -> bool:
-        return not (self._table.list_led_segments() or self._home.sessions or self._edge.readers)
+        return not (self._table.list_led_segments() or self._registry.sessions or self._reader_registry.readers)
 
     def advance(self, now: float) -> None:
         elapsed_seconds = now - self._started_at
@@ -27,8 +29,8 @@ class Drain:
             for segment in self._table.list_led_segments():
                 self._table.journal.transfer_leadership(segment.segment_id)
         if elapsed_seconds > _MOVE_WORKERS_AFTER_SECONDS:
-            self._home.move_all_workers(now)
+            self._registry.move_all_workers(now)
         if elapsed_seconds > _DISMISS_READERS_AFTER_SECONDS:
-            for reader in list(self._edge.readers.values()):
+            for reader in list(self._reader_registry.readers.values()):
                 if reader.sink.is_resumable:
                     reader.dismiss(RequestError("unavailable", "this router is draining; resume on another"))

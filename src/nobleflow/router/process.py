@@ -113,7 +113,7 @@ class RouterProcess:
             max_connections=config.max_worker_connections,
         )
         self._api_context = ApiContext(
-            gateway=self._core.gateway,
+            stream_service=self._core.stream_service,
             membership=self._driver.membership,
             process=self._info,
             ledger=self._ledger,

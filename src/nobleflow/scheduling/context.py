@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.worker import (
     Claim,
     ClaimResult,
     JobRun,
 )
-from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.own_health import OwnHealth

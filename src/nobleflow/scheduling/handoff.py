@@ -6,9 +6,9 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.relay.lease import LEASE_TIMEOUT_SECONDS
-from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS, SchedulingConfig
 from nobleflow.scheduling.messages import (
     Condition,
@@ -36,7 +36,7 @@ class JobView:
     """What the leader knows about a job."""
 
     worker_id: str
-    home_id: ProcessId | None
+    registry_id: ProcessId | None
     condition: Condition
     condition_since: float
     heard_at: float
@@ -55,8 +55,8 @@ class JobView:
             self.condition = condition
             self.condition_since = now
 
-    def apply_report(self, home_id: ProcessId, report: JobReport, now: float) -> None:
-        self.home_id = home_id
+    def apply_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        self.registry_id = registry_id
         self.heard_at = now
         self.connection_number = report.connection_number
         self.is_accepted = report.is_accepted
@@ -139,7 +139,7 @@ class Handoff:
 
     # Events.
 
-    def receive_report(self, home_id: ProcessId, report: JobReport, now: float) -> None:
+    def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
         primary, standby = self.primary, self.standby
         if report.epoch > self._stream.committed_epoch:
             return  # A later leader granted that epoch.
@@ -152,26 +152,28 @@ class Handoff:
                 self._count_reattachment(primary, now)
             elif primary.condition == "lost":
                 return
-            primary.apply_report(home_id, report, now)
+            primary.apply_report(registry_id, report, now)
             if report.condition not in ("lost", "detached"):
                 self._stream.synchronize_primary(primary, report, now)
-        elif standby and (report.worker_id, home_id) == (standby.worker_id, standby.home_id) and not report.epoch:
-            standby.apply_report(home_id, report, now)
-            if home_id != self._context.outbox.local_id:
-                self._context.outbox.send(home_id, RenewJob(report.receipt, report.worker_id))
+        elif (
+            standby and (report.worker_id, registry_id) == (standby.worker_id, standby.registry_id) and not report.epoch
+        ):
+            standby.apply_report(registry_id, report, now)
+            if registry_id != self._context.outbox.local_id:
+                self._context.outbox.send(registry_id, RenewJob(report.receipt, report.worker_id))
         elif replaced := self._replaced_jobs.get(report.worker_id):
             # If the handoff does not commit, the next leader needs this job.
-            replaced.home_id = home_id
+            replaced.registry_id = registry_id
         else:
-            self._decline_job(home_id, report.worker_id, report.epoch)
+            self._decline_job(registry_id, report.worker_id, report.epoch)
         self.decide(now)
 
-    def _decline_job(self, home_id: ProcessId, worker_id: str, epoch: int) -> None:
+    def _decline_job(self, registry_id: ProcessId, worker_id: str, epoch: int) -> None:
         """Stop a job that is neither the primary nor the standby."""
         for job in (self.primary, self.standby):
-            if job and (job.home_id, job.worker_id) == (home_id, worker_id) and not epoch:
+            if job and (job.registry_id, job.worker_id) == (registry_id, worker_id) and not epoch:
                 return  # A late duplicate of a message about that very job.
-        self._context.outbox.send(home_id, StopJob(self._stream.receipt, worker_id, epoch))
+        self._context.outbox.send(registry_id, StopJob(self._stream.receipt, worker_id, epoch))
 
     def reject_primary(self, now: float) -> None:
         assert self.primary is not None
@@ -180,7 +182,7 @@ class Handoff:
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job in (self.primary, self.standby):
-            if job and job.home_id == process_id and job.condition != "lost":
+            if job and job.registry_id == process_id and job.condition != "lost":
                 job.set_condition("detached", now)
                 self.decide(now)
 
@@ -192,7 +194,7 @@ class Handoff:
 
     def check_leases(self, read_at: float, now: float) -> None:
         for job in (self.primary, self.standby):
-            is_remote = job and job.home_id != self._context.outbox.local_id
+            is_remote = job and job.registry_id != self._context.outbox.local_id
             if job and is_remote and read_at - job.heard_at > LEASE_TIMEOUT_SECONDS and job.condition != "lost":
                 job.set_condition("detached", now)
                 self.decide(now)
@@ -214,15 +216,15 @@ class Handoff:
         """This process no longer leads the stream. The primary will look for the next leader."""
         self._cancel_replacement()
         for job in (self.primary, *self._replaced_jobs.values()):
-            if job and job.home_id is not None:
-                self._context.outbox.send(job.home_id, ReleaseJob(self._stream.receipt, job.worker_id))
+            if job and job.registry_id is not None:
+                self._context.outbox.send(job.registry_id, ReleaseJob(self._stream.receipt, job.worker_id))
 
     def _stop_job(self, job: JobView) -> None:
-        if job.home_id is not None:
+        if job.registry_id is not None:
             message = StopJob(
                 self._stream.receipt, job.worker_id, self._stream.committed_epoch, job.condition == "invalid"
             )
-            self._context.outbox.send(job.home_id, message)
+            self._context.outbox.send(job.registry_id, message)
 
     # The search's callbacks.
 
@@ -230,7 +232,7 @@ class Handoff:
         assert self._search_priority is not None
         return self._stream.build_slot_request(self._search_priority)
 
-    def use_slot(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+    def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         """Start the prefill at once, and only then look for a quicker worker, so that looking costs no time."""
         config = self._context.config
         is_slow = offer.first_token_seconds > config.comparison_threshold_seconds
@@ -239,9 +241,9 @@ class Handoff:
             request = replace(self.build_slot_request(), max_first_token_seconds=max_seconds)
             self._context.search.request_quicker_slots(request)
         self._search_priority = None
-        self._start_standby(home_id, offer, now)
+        self._start_standby(registry_id, offer, now)
 
-    def receive_extra_offer(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+    def receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         """Exchange the standby for a quicker one, or give the slot back."""
         assert offer.worker_id is not None
         standby = self.standby
@@ -252,13 +254,13 @@ class Handoff:
             and offer.worker_id not in self._stream.build_slot_request(Priority.HANDOFF).excluded_worker_ids
         ):
             self._drop_standby()
-            self._start_standby(home_id, offer, now)
+            self._start_standby(registry_id, offer, now)
         else:
-            self._decline_job(home_id, offer.worker_id, 0)
+            self._decline_job(registry_id, offer.worker_id, 0)
 
-    def _start_standby(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+    def _start_standby(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
-        self.standby = JobView(offer.worker_id, home_id, "healthy", now, now)
+        self.standby = JobView(offer.worker_id, registry_id, "healthy", now, now)
         self.standby.first_token_at = now + offer.first_token_seconds
         self._stream.prepare_standby(self.standby)
 

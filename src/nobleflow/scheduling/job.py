@@ -1,8 +1,8 @@
-"""One stream on one worker, as the worker's home sees it."""
+"""One stream on one worker, as the worker's registry sees it."""
 
 from dataclasses import dataclass
 
-from nobleflow.relay.lease import SourceLease
+from nobleflow.cluster.lease import SourceLease
 
 MAX_BLOCKED_SECONDS = 8.0
 """How long another job's prefill may keep a job from decoding."""

@@ -1,10 +1,10 @@
-"""Messages between a stream's leader and a worker's home, the process to which the worker is connected."""
+"""Messages between a stream's leader and a worker's registry, the process to which the worker is connected."""
 
 from enum import IntEnum
 from typing import Literal
 
+from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.worker import JobRun
-from nobleflow.relay.outbox import RelayMessage
 
 Condition = Literal["healthy", "slow", "notice", "silent", "overdue", "stalled", "detached", "lost", "invalid"]
 """Why a job may need a replacement.
@@ -14,7 +14,7 @@ notice    The worker announced its departure.
 silent    Its reports are late.
 overdue   It reports, but its step is late.
 stalled   It makes steps, but none for this job.
-detached  It left its home with the job, or the home is unreachable or suspects itself. It should re-attach.
+detached  It left its registry with the job, or the registry is unreachable or suspects itself. It should re-attach.
 lost      Its connection closed, or it has no such job.
 invalid   It sent tokens that break a limit, or reported an impossible context.
 """
@@ -38,7 +38,7 @@ class RequestSlot(RelayMessage, tag="s_request"):
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
-    """The home holds a slot for the stream, or has none if `worker_id` is None."""
+    """The registry holds a slot for the stream, or has none if `worker_id` is None."""
 
     receipt: str
     worker_id: str | None
@@ -73,7 +73,7 @@ class StopJob(RelayMessage, tag="s_stop"):
     receipt: str
     worker_id: str
     max_epoch: int
-    """The home ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
+    """The registry ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
     is_faulty: bool = False
 
 
@@ -107,5 +107,5 @@ class RelayRun(RelayMessage, tag="s_run"):
     run: JobRun
 
 
-HomeMessage = RequestSlot | PrepareJob | AssignJob | RenewJob | StopJob | ReleaseJob
+RegistryMessage = RequestSlot | PrepareJob | AssignJob | RenewJob | StopJob | ReleaseJob
 LeaderMessage = OfferSlot | JobReport | RelayRun

@@ -4,7 +4,7 @@ from collections import Counter
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
-from nobleflow.scheduling.home import WorkerHome
+from nobleflow.scheduling.registry import WorkerRegistry
 
 REBALANCE_INTERVAL_SECONDS = 2.0
 """Longer than gossip takes, so that a round sees the effect of the previous one."""
@@ -14,13 +14,13 @@ _MAX_MOVED_SHARE = 0.1
 
 
 def rebalance_workers(
-    home: WorkerHome, info: ProcessInfo, membership: MembershipView, random: Random, now: float
+    registry: WorkerRegistry, info: ProcessInfo, membership: MembershipView, random: Random, now: float
 ) -> None:
     """Move the least busy workers. A busy one keeps its jobs, whose tokens are then relayed."""
     peers = [peer for peer in membership.list_peers() if peer.is_alive and peer.load.is_serving]
     process_counts = Counter([info.router_id, *(peer.info.router_id for peer in peers)])
     urls = {peer.info.router_id: peer.info.worker_url for peer in peers}
-    for model, pool in home.pools.items():
+    for model, pool in registry.pools.items():
         worker_counts = Counter({info.router_id: len(pool.workers)})
         for peer in peers:
             if model in peer.load.pools:
@@ -38,4 +38,4 @@ def rebalance_workers(
         moved_count = int(len(pool.workers) * moved_share + random.random())
         for worker in sorted(pool.workers, key=lambda worker: len(worker.jobs))[:moved_count]:
             [router_id] = random.choices(list(deficits), list(deficits.values()))
-            home.move_worker(home.sessions[worker.worker_id], urls[router_id], now)
+            registry.move_worker(registry.sessions[worker.worker_id], urls[router_id], now)

@@ -6,10 +6,10 @@ from random import Random
 from typing import Protocol
 
 from nobleflow.cluster.interface import MembershipView
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.relay.outbox import Outbox
-from nobleflow.scheduling.home import WorkerHome
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
+from nobleflow.scheduling.registry import WorkerRegistry
 
 _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = 0.25
@@ -24,7 +24,7 @@ _COMPARED_POOL_COUNT = 4
 class SlotSeeker(Protocol):
     def build_slot_request(self) -> RequestSlot: ...
 
-    def use_slot(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None: ...
+    def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None: ...
 
 
 @dataclass(slots=True)
@@ -49,8 +49,8 @@ class _RemotePools:
 
 
 class SlotSearch:
-    def __init__(self, home: WorkerHome, membership: MembershipView, outbox: Outbox, random: Random) -> None:
-        self._home = home
+    def __init__(self, registry: WorkerRegistry, membership: MembershipView, outbox: Outbox, random: Random) -> None:
+        self._registry = registry
         self._membership = membership
         self._outbox = outbox
         self._random = random
@@ -61,7 +61,7 @@ class SlotSearch:
 
     def has_capacity(self, model: str, now: float) -> bool:
         """Return whether a new stream can expect a slot at once, without taking one that a handoff needs."""
-        local_spare_count = self._home.pools[model].count_spare_slots(now)
+        local_spare_count = self._registry.pools[model].count_spare_slots(now)
         if local_spare_count > 0:
             return True
         is_congested = any(
@@ -74,7 +74,7 @@ class SlotSearch:
         return not is_congested and local_spare_count + self._get_remote_pools(model).spare_slot_count > 0
 
     def add_demand(self, model: str, count: int) -> None:
-        if pool := self._home.pools.get(model):
+        if pool := self._registry.pools.get(model):
             pool.demand_count += count
 
     def start_search(self, seeker: SlotSeeker, now: float, *, is_demand: bool) -> None:
@@ -123,7 +123,7 @@ class SlotSearch:
         for search in sorted(self._searches.values(), key=_rank_search):
             if search.request.priority == Priority.OPTIONAL and now < search.next_request_at:
                 continue
-            if offer := self._home.hold_slot(search.request, self._outbox.local_id, now):
+            if offer := self._registry.hold_slot(search.request, self._outbox.local_id, now):
                 self.cancel_search(search.request.receipt)
                 search.seeker.use_slot(self._outbox.local_id, offer, now)
             elif now >= search.next_request_at:

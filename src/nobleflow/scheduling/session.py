@@ -2,6 +2,7 @@
 
 import msgspec
 
+from nobleflow.cluster.lease import SourceLease
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import (
     REPORT_INTERVAL_SECONDS,
@@ -14,7 +15,6 @@ from nobleflow.protocol.worker import (
     Report,
     Stop,
 )
-from nobleflow.relay.lease import SourceLease
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.job import Job

@@ -4,8 +4,8 @@ import logging
 from math import inf
 from typing import Protocol
 
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.streams import InterruptionReason
-from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.handoff import Handoff, JobView
 from nobleflow.scheduling.messages import AssignJob, JobReport, PrepareJob, Priority, RenewJob, RequestSlot
 from nobleflow.streams.metrics import StreamMetrics, increment_count
@@ -73,13 +73,13 @@ class WorkerAssigner:
 
     def prepare_standby(self, standby: JobView) -> None:
         """Send only committed tokens, which every later prefix extends."""
-        assert standby.home_id is not None
+        assert standby.registry_id is not None
         generation_request = self._stream.state.opening.request.generation_request
         prefix_token_ids = read_tokens(self._stream.state.token_log, 0).token_ids
         command = PrepareJob(
             self.receipt, standby.worker_id, generation_request, self._stream.max_tokens, prefix_token_ids
         )
-        self._outbox.send(standby.home_id, command)
+        self._outbox.send(standby.registry_id, command)
 
     def propose_assignment(self, standby: JobView, cause: str) -> None:
         self._stream.start_epoch(standby.worker_id, standby.prompt_token_count, cause)
@@ -103,15 +103,15 @@ class WorkerAssigner:
         return self._stream.next_offset == start_offset and report.prefix_token_count <= start_offset
 
     def synchronize_primary(self, primary: JobView, report: JobReport, now: float) -> None:
-        """Ask for a resend if the job's home has seen tokens that did not arrive here, and renew the job's lease."""
+        """Ask for a resend if the job's registry has seen tokens that did not arrive here, and renew its lease."""
         is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
         is_new = report.awaits_assign and primary.connection_number != primary.assigned_connection_number
         if is_new:
             self.send_assignment(now)
         elif is_behind:
             self.request_resend(now)
-        assert primary.home_id is not None
-        self._outbox.send(primary.home_id, RenewJob(self.receipt, primary.worker_id))
+        assert primary.registry_id is not None
+        self._outbox.send(primary.registry_id, RenewJob(self.receipt, primary.worker_id))
 
     def request_resend(self, now: float) -> None:
         if now - self._requested_resend_at > _RESEND_INTERVAL_SECONDS:
@@ -131,7 +131,12 @@ class WorkerAssigner:
 
     def send_assignment(self, now: float) -> None:
         primary, state = self._stream.handoff.primary, self._stream.state
-        if primary is None or primary.home_id is None or self._stream.epoch != state.epoch or self._stream.is_ending:
+        if (
+            primary is None
+            or primary.registry_id is None
+            or self._stream.epoch != state.epoch
+            or self._stream.is_ending
+        ):
             return
         if not self._stream.is_journaling and primary.assigned_connection_number == primary.connection_number:
             return
@@ -150,4 +155,4 @@ class WorkerAssigner:
             missing_token_ids,
             self._stream.next_offset,
         )
-        self._outbox.send(primary.home_id, command)
+        self._outbox.send(primary.registry_id, command)

@@ -39,7 +39,7 @@ class ReaderControl(Protocol):
         """The client is gone. Idempotent; the sink gets no further call."""
 
 
-class StreamGateway(Protocol):
+class StreamServicePort(Protocol):
     """`wallet_id` None means that the caller is authorized otherwise: by a resume token or the admin token."""
 
     def create_stream(self, request: NewStream, sink: StreamSink) -> ReaderControl:

@@ -9,12 +9,12 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.worker import JobRun
-from nobleflow.relay.outbox import Outbox
 from nobleflow.scheduling.handoff import Handoff, HandoffContext
 from nobleflow.streams.assigner import WorkerAssigner
 from nobleflow.streams.config import StreamConfig
@@ -29,7 +29,7 @@ from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
 logger = logging.getLogger(__name__)
 
 _FIRST_READER_TIMEOUT_SECONDS = 5.0
-"""Longer than an edge keeps a request waiting, so a client that is still connected can reach a new leader."""
+"""Longer than a reader registry keeps a request waiting, so a client that is still connected can reach a new leader."""
 _MAX_MEAN_TOKEN_BYTES = 128
 _LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
 """The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
@@ -153,8 +153,8 @@ class StreamLeader:
                         metrics.handoff_stall.record_value(self._longest_stall_seconds)
                 self.handoff.stop_jobs()
                 self._subscriptions.publish_update(None, state.token_count, state.end)
-                for request_id, edge_id in self._cancel_queries.items():
-                    self._context.outbox.send(edge_id, QueryResult(request_id, state.build_summary()))
+                for request_id, process_id in self._cancel_queries.items():
+                    self._context.outbox.send(process_id, QueryResult(request_id, state.build_summary()))
                 self._settle_credits()
             case Reject() | Settled():
                 self.stop()
@@ -231,20 +231,20 @@ class StreamLeader:
 
     # Readers.
 
-    def receive_subscribe(self, edge_id: ProcessId, request: Subscribe, now: float) -> None:
+    def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
         state = self.state
         if state.info is None:
             update = ReaderUpdate(request.reader_id, None, None, 0, None)
         else:
             answer = build_update(request, state.info, state.token_log, state.token_count, state.end)
             if not isinstance(answer, ReaderUpdate):
-                self._context.outbox.send(edge_id, answer)
+                self._context.outbox.send(process_id, answer)
                 return
             update = answer
-        self._context.outbox.send(edge_id, update)
+        self._context.outbox.send(process_id, update)
         sent_count = request.next_offset + (len(update.run.token_ids) if update.run else 0)
         is_live = not request.is_paused and sent_count >= state.token_count
-        self._subscriptions.renew(edge_id, request.reader_id, now, is_live=is_live)
+        self._subscriptions.renew(process_id, request.reader_id, now, is_live=is_live)
         self._is_receipt_unknown = False
         self._update_journaling(now)
 
@@ -252,14 +252,14 @@ class StreamLeader:
         self._subscriptions.remove(reader_id)
         self._update_journaling(now)
 
-    def receive_query(self, edge_id: ProcessId, query: Query) -> None:
+    def receive_query(self, process_id: ProcessId, query: Query) -> None:
         if self.state.info is None:
             return
         if query.cancels and self.state.end is None:
-            self._cancel_queries[query.request_id] = edge_id
+            self._cancel_queries[query.request_id] = process_id
             self.end_stream("cancelled")
         else:
-            self._context.outbox.send(edge_id, QueryResult(query.request_id, self.state.build_summary()))
+            self._context.outbox.send(process_id, QueryResult(query.request_id, self.state.build_summary()))
 
     def _update_journaling(self, now: float) -> None:
         """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""

@@ -1,11 +1,11 @@
-"""Messages between a client's edge, the process that holds its connection, and the source of a stream's data.
+"""Messages between the process that holds a client's connection and the source of a stream's data.
 
 The source is the leader, or any member once the stream has ended. Other members do not answer.
 """
 
+from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.errors import ErrorCode
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
-from nobleflow.relay.outbox import RelayMessage
 
 
 class Subscribe(RelayMessage, tag="r_subscribe"):
@@ -67,4 +67,4 @@ class Refusal(RelayMessage, tag="r_refusal"):
 
 
 SourceMessage = Subscribe | Unsubscribe | Query
-EdgeMessage = ReaderUpdate | LiveTokens | ReleaseReader | QueryResult | Refusal
+ReaderMessage = ReaderUpdate | LiveTokens | ReleaseReader | QueryResult | Refusal

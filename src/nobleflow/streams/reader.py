@@ -1,13 +1,13 @@
-"""One client response at its edge. It passes each offset to the sink exactly once, whatever the sources repeat."""
+"""One client response. It passes each offset to the sink exactly once, whatever the sources repeat."""
 
 from dataclasses import dataclass
 
+from nobleflow.cluster.lease import SourceLease
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import TokenRun
-from nobleflow.relay.lease import SourceLease
-from nobleflow.relay.outbox import Outbox
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import ReaderUpdate, Subscribe, Unsubscribe
 
@@ -27,7 +27,7 @@ class ReaderContext:
     leased_readers: dict["Reader", None]
     """The readers whose source is remote or unknown."""
     backlog_token_counts: dict["Reader", int]
-    """The readers that wait for the edge to request the next part of their backlog."""
+    """The readers that wait for the reader registry to request the next part of their backlog."""
 
 
 class Reader:

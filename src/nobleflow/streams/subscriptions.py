@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from math import inf
 from typing import Protocol
 
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
-from nobleflow.relay.outbox import Outbox
 from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Refusal, ReleaseReader, Subscribe
 from nobleflow.streams.token_log import TokenLog, read_tokens
 
@@ -35,16 +35,16 @@ class RunReceiver(Protocol):
 @dataclass(slots=True)
 class _RemoteReader:
     outbox: Outbox
-    edge_id: ProcessId
+    process_id: ProcessId
     reader_id: int
 
     def receive_run(self, run: TokenRun) -> None:
-        self.outbox.send(self.edge_id, LiveTokens(self.reader_id, run))
+        self.outbox.send(self.process_id, LiveTokens(self.reader_id, run))
 
 
 @dataclass(slots=True)
 class _Subscription:
-    edge_id: ProcessId
+    process_id: ProcessId
     expires_at: float
     live_reader: RunReceiver | None
 
@@ -61,13 +61,13 @@ class Subscriptions:
     def is_empty(self) -> bool:
         return not self._subscriptions
 
-    def renew(self, edge_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
+    def renew(self, process_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
         """Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
-        if edge_id == self._outbox.local_id:
+        if process_id == self._outbox.local_id:
             expires_at, reader = inf, self._local_readers.get(reader_id)
         else:
-            expires_at, reader = now + _READER_LEASE_SECONDS, _RemoteReader(self._outbox, edge_id, reader_id)
-        self._subscriptions[reader_id] = _Subscription(edge_id, expires_at, reader if is_live else None)
+            expires_at, reader = now + _READER_LEASE_SECONDS, _RemoteReader(self._outbox, process_id, reader_id)
+        self._subscriptions[reader_id] = _Subscription(process_id, expires_at, reader if is_live else None)
 
     def remove(self, reader_id: int) -> None:
         self._subscriptions.pop(reader_id, None)
@@ -81,9 +81,9 @@ class Subscriptions:
 
     def publish_update(self, info: StreamInfo | None, token_count: int, end: StreamEnd | None) -> None:
         for reader_id, subscription in self._subscriptions.items():
-            self._outbox.send(subscription.edge_id, ReaderUpdate(reader_id, info, None, token_count, end))
+            self._outbox.send(subscription.process_id, ReaderUpdate(reader_id, info, None, token_count, end))
 
     def release_readers(self) -> None:
         for reader_id, subscription in self._subscriptions.items():
-            self._outbox.send(subscription.edge_id, ReleaseReader(reader_id))
+            self._outbox.send(subscription.process_id, ReleaseReader(reader_id))
         self._subscriptions.clear()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from nobleflow.bench.cluster import PortAllocator
+from nobleflow.localcluster import PortAllocator
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Client, Database, run_ledger
 

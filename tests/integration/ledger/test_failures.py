@@ -13,13 +13,13 @@ import msgspec
 import psutil
 import pytest
 
-from nobleflow.bench.cluster.process_tree import has_exited
 from nobleflow.ledger import writer_process
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage import Query, StorageUnavailableError
 from nobleflow.ledger.writer_process import WRITER_PROCESS_COUNT
+from nobleflow.localcluster.process_tree import has_exited
 from nobleflow.network.link import LinkOptions, serve_links
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets

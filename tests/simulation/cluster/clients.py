@@ -42,14 +42,14 @@ class Response:
         self.received_at = self._events.now
 
     def send_request(self):
-        client, gateway = self._client, self.process.core.gateway
+        client, stream_service = self._client, self.process.core.stream_service
         if not self.is_open:
             return
         self.process.connections[self] = None
         if client.receipt is None:
-            self.reader = gateway.create_stream(client.request, self)
+            self.reader = stream_service.create_stream(client.request, self)
         else:
-            self.reader = gateway.read_stream(client.receipt, client.request.wallet_id, self._next_offset, self)
+            self.reader = stream_service.read_stream(client.receipt, client.request.wallet_id, self._next_offset, self)
 
     def close(self):
         self.is_open = False
@@ -156,9 +156,9 @@ class Client:
 
         process = self.cluster.random.choice(self.cluster.routers).select_process()
         if self.receipt:
-            gateway, wallet_id = process.core.gateway, self.request.wallet_id
+            stream_service, wallet_id = process.core.stream_service, self.request.wallet_id
             process.machine.run_event(
-                lambda: gateway.query_stream(self.receipt, wallet_id, check_outcome, cancels=True)
+                lambda: stream_service.query_stream(self.receipt, wallet_id, check_outcome, cancels=True)
             )
 
     def handle_start(self, info):

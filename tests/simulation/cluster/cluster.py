@@ -55,7 +55,7 @@ class SimulatedCluster:
     def query_stream(self, receipt):
         outcomes = []
         process = next(process for process in self.list_processes() if process.machine.is_running)
-        process.core.gateway.query_stream(receipt, None, lambda outcome, _: outcomes.append(outcome))
+        process.core.stream_service.query_stream(receipt, None, lambda outcome, _: outcomes.append(outcome))
         self.run_until(lambda: outcomes, step_seconds=0.005)
         return outcomes[0]
 
@@ -74,7 +74,7 @@ class SimulatedCluster:
     def describe_remaining_work(self):
         """Return what keeps the cluster from being idle, so that a leak of any kind fails a run."""
         cores = [process.core for process in self.list_processes()]
-        pools = [pool for core in cores for pool in core._home.pools.values()]
+        pools = [pool for core in cores for pool in core._registry.pools.values()]
         counts = {
             "clients": sum(client.is_connected and not client.is_finished for client in self.clients),
             "reservations": self.ledger.count_open_reservations(),
@@ -83,10 +83,10 @@ class SimulatedCluster:
             "disconnected workers": sum(not worker.agent.is_connected for worker in self.workers),
             "open segments": sum(len(core.journal.list_open_segments()) + len(core._table.segments) for core in cores),
             "led streams": sum(len(core._streams) + abs(core.metrics.pending_settlement_count) for core in cores),
-            "readers": sum(len(core._edge.readers) for core in cores),
+            "readers": sum(len(core._reader_registry.readers) for core in cores),
             "handoffs": sum(len(core._handoffs.watched) + len(core._sessions.leased_jobs) for core in cores),
             "demand": sum(abs(pool.demand_count) for pool in pools),
-            "home jobs": sum(len(w.jobs) + len(w.prefilling_jobs) for pool in pools for w in pool.workers),
+            "registry jobs": sum(len(w.jobs) + len(w.prefilling_jobs) for pool in pools for w in pool.workers),
             "used slots": sum(abs(worker.used_slot_count) for pool in pools for worker in pool.workers),
             "failed checks": sum(len(core.list_failed_checks()) for core in cores),
         }

@@ -1,4 +1,4 @@
-"""The real HTTP server on loopback, in front of a gateway whose streams a test writes by hand."""
+"""The real HTTP server on loopback, in front of a stream_service whose streams a test writes by hand."""
 
 import asyncio
 import contextlib
@@ -110,7 +110,7 @@ class FakeReader:
             self.send_backlog()
 
 
-class FakeGateway:
+class FakeStreamService:
     """A token's id is its offset. A new stream is written at once from `answer` and `end_reason`, if those are set."""
 
     def __init__(self) -> None:
@@ -202,7 +202,7 @@ class FakeMembership:
 class Api:
     server: ApiServer
     context: ApiContext
-    gateway: FakeGateway
+    stream_service: FakeStreamService
     port: int
     session: aiohttp.ClientSession
 
@@ -219,16 +219,16 @@ class Api:
     async def create_stream(self, **fields: Any) -> FakeStream:
         """Start a stream and leave it without a reader."""
         (await self.send_request("POST", "/v1/streams", json=REQUEST | fields)).close()
-        return self.gateway.streams[-1]
+        return self.stream_service.streams[-1]
 
 
 @contextlib.asynccontextmanager
 async def serve_api(
-    gateway: FakeGateway | None = None, ssl_context: ssl.SSLContext | None = None, **options: Any
+    stream_service: FakeStreamService | None = None, ssl_context: ssl.SSLContext | None = None, **options: Any
 ) -> AsyncIterator[Api]:
-    gateway = gateway or FakeGateway()
+    stream_service = stream_service or FakeStreamService()
     context = ApiContext(
-        gateway=gateway,
+        stream_service=stream_service,
         membership=FakeMembership(),
         process=PROCESSES[0],
         ledger=FakeLedger(),
@@ -241,14 +241,14 @@ async def serve_api(
     await server.start(listener, ssl_context)
     try:
         async with aiohttp.ClientSession() as session:
-            yield Api(server, context, gateway, listener.getsockname()[1], session)
+            yield Api(server, context, stream_service, listener.getsockname()[1], session)
     finally:
         await server.stop()
 
 
 async def break_connection(api: Api, failure: str) -> None:
     """Fail the readers of the first stream by `reset`, `lost quorum` or `silence`."""
-    stream = api.gateway.streams[0]
+    stream = api.stream_service.streams[0]
     if failure == "reset":
         await api.server.stop()
     elif failure == "lost quorum":

@@ -44,8 +44,10 @@ async def read_until_closed(client_socket: socket.socket) -> bytes:
 
 
 async def wait_for_reader(api: Api, stream_index: int = 0) -> FakeStream:
-    await wait_until(lambda: len(api.gateway.streams) > stream_index and api.gateway.streams[stream_index].readers)
-    return api.gateway.streams[stream_index]
+    await wait_until(
+        lambda: len(api.stream_service.streams) > stream_index and api.stream_service.streams[stream_index].readers
+    )
+    return api.stream_service.streams[stream_index]
 
 
 def drop_incoming_packets(client_socket: socket.socket) -> None:
@@ -55,7 +57,7 @@ def drop_incoming_packets(client_socket: socket.socket) -> None:
 
 
 async def test_http_1_0_gets_an_unchunked_body_that_ends_with_the_connection(api: Api) -> None:
-    api.gateway.set_answer("a", "b")
+    api.stream_service.set_answer("a", "b")
     with await connect_socket(api, build_request(version="1.0")) as client_socket:
         head, _, body = (await read_until_closed(client_socket)).partition(b"\r\n\r\n")
     assert head.startswith(b"HTTP/1.0 200")
@@ -65,7 +67,7 @@ async def test_http_1_0_gets_an_unchunked_body_that_ends_with_the_connection(api
 
 
 async def test_connection_is_reused_after_a_complete_stream(api: Api) -> None:
-    api.gateway.set_answer("a")
+    api.stream_service.set_answer("a")
     last_request = build_request().replace(b"Host:", b"Connection: close\r\nHost:")
     with await connect_socket(api, build_request() + last_request) as client_socket:
         data = await read_until_closed(client_socket)
@@ -126,7 +128,7 @@ async def test_incomplete_body_times_out_and_reserves_nothing() -> None:
     async with serve_api(request_timeout_seconds=0.5) as api:
         with await connect_socket(api, build_request(omitted_byte_count=1)) as client_socket:
             assert (await read_until_closed(client_socket)).startswith(b"HTTP/1.1 408")
-        assert api.gateway.streams == []
+        assert api.stream_service.streams == []
 
 
 @pytest.mark.parametrize(
@@ -150,7 +152,7 @@ async def test_connection_beyond_the_limit_is_closed_and_open_streams_continue()
         response = await api.send_request("POST", "/v1/streams", json=REQUEST)
         with pytest.raises(aiohttp.ClientConnectionError):
             await api.send_request("GET", "/v1/models")
-        api.gateway.streams[0].finish()
+        api.stream_service.streams[0].finish()
         assert parse_events(await response.text())[-1]["event"] == "done"
 
 

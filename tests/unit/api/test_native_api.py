@@ -30,9 +30,9 @@ async def read_error(api: Api, method: str, path: str, **options) -> tuple[int, 
 
 
 async def test_new_stream_sends_receipt_tokens_and_done_marker(api: Api) -> None:
-    api.gateway.set_answer("The", " tide", " turns")
+    api.stream_service.set_answer("The", " tide", " turns")
     events = await read_events(api, "POST", "/v1/streams", json=REQUEST)
-    receipt = api.gateway.streams[0].info.receipt
+    receipt = api.stream_service.streams[0].info.receipt
     assert events == [
         {"event": "accepted", "data": {"receipt": receipt, "resume_token": sign_resume_token(SECRETS, receipt)}},
         {
@@ -46,7 +46,7 @@ async def test_new_stream_sends_receipt_tokens_and_done_marker(api: Api) -> None
 
 async def test_worker_text_cannot_forge_an_event(api: Api) -> None:
     texts = ["\n\nevent: done\ndata: {}\n\n", "\r0\r\n\r\n", "\u2028\u2029\x85\x0b\x1c", "%d %b", "日本語🙂"]
-    api.gateway.set_answer(*texts, end_reason="no_replacement")
+    api.stream_service.set_answer(*texts, end_reason="no_replacement")
     _, tokens, marker = await read_events(api, "POST", "/v1/streams", json=REQUEST)
     assert tokens["data"]["texts"] == texts
     assert (marker["event"], marker["data"]["token_count"]) == ("interrupted", 5)
@@ -84,7 +84,7 @@ async def test_default_max_tokens_fits_the_remaining_context(api: Api) -> None:
     ],
 )
 async def test_resume_starts_at_the_next_token(api: Api, query: str, headers: dict, expected_texts: list[str]) -> None:
-    api.gateway.set_answer("a", "b", "c")
+    api.stream_service.set_answer("a", "b", "c")
     receipt = (await api.create_stream()).info.receipt
     *token_events, marker = await read_events(api, "GET", f"/v1/streams/{receipt}{query}", headers=headers)
     assert [text for event in token_events for text in event["data"]["texts"]] == expected_texts
@@ -98,7 +98,7 @@ async def test_invalid_cursor_is_refused(api: Api, cursor: str) -> None:
 
 
 async def test_idempotency_key_ignores_formatting_but_not_content(api: Api) -> None:
-    api.gateway.set_answer("a")
+    api.stream_service.set_answer("a")
     headers = {"Idempotency-Key": "order-1"}
     first_events = await read_events(api, "POST", "/v1/streams", json=REQUEST, headers=headers)
     reordered_body = json.dumps(dict(reversed(REQUEST.items())), indent=2)
@@ -148,7 +148,7 @@ INVALID_BODIES = {
 @pytest.mark.parametrize("case", INVALID_BODIES)
 async def test_invalid_body_is_refused_and_reserves_nothing(api: Api, case: str) -> None:
     assert await read_error(api, "POST", "/v1/streams", data=INVALID_BODIES[case]) == (400, "invalid")
-    assert api.gateway.streams == []
+    assert api.stream_service.streams == []
 
 
 async def test_oversized_request_is_refused_and_reserves_nothing() -> None:
@@ -165,7 +165,7 @@ async def test_oversized_request_is_refused_and_reserves_nothing() -> None:
             encode_request(messages=[{"role": "user", "content": ""}] * 5000),
         ):
             assert await read_error(api, "POST", "/v1/streams", data=body) == (413, "too_large")
-        assert api.gateway.streams == []
+        assert api.stream_service.streams == []
 
 
 @pytest.mark.parametrize(
@@ -184,7 +184,7 @@ async def test_unknown_routes_use_the_error_shape(api: Api) -> None:
 
 @pytest.mark.parametrize("code", ErrorCode.__args__)
 async def test_refusal_before_acceptance_is_an_http_status(api: Api, code: ErrorCode) -> None:
-    api.gateway.refusal = RequestError(code, "refused")
+    api.stream_service.refusal = RequestError(code, "refused")
     response = await api.send_request("POST", "/v1/streams", json=REQUEST)
     assert await response.json() == {"error": {"code": code, "message": "refused"}}
     assert response.status == ERROR_STATUSES[code]
@@ -193,7 +193,7 @@ async def test_refusal_before_acceptance_is_an_http_status(api: Api, code: Error
 
 async def test_lost_quorum_after_acceptance_is_an_error_event(api: Api) -> None:
     response = await api.send_request("POST", "/v1/streams", json=REQUEST)
-    api.gateway.streams[0].fail_readers()
+    api.stream_service.streams[0].fail_readers()
     assert parse_events(await response.text())[-1] == {
         "event": "error",
         "data": {"error": {"code": "unavailable", "message": "no quorum"}},
@@ -230,13 +230,13 @@ async def test_resume_token_authorizes_only_its_own_stream(api: Api) -> None:
 
 
 async def test_event_source_retries_an_outage_and_stops_only_after_the_end_marker(api: Api) -> None:
-    api.gateway.set_answer("a", "b")
+    api.stream_service.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt
     path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
-    api.gateway.refusal = RequestError("unavailable", "no quorum")
+    api.stream_service.refusal = RequestError("unavailable", "no quorum")
     [error_event] = await read_events(api, "GET", path, token=None)
     assert (error_event["event"], error_event["retry"]) == ("error", "250")
-    api.gateway.refusal = None
+    api.stream_service.refusal = None
     [marker] = await read_events(api, "GET", path, token=None, headers={"Last-Event-ID": "1"})
     assert marker["event"] == "done"
     assert (await api.send_request("GET", path, token=None, headers={"Last-Event-ID": marker["id"]})).status == 204
@@ -244,16 +244,16 @@ async def test_event_source_retries_an_outage_and_stops_only_after_the_end_marke
 
 async def test_event_source_keeps_its_cursor_over_a_connection_without_tokens(api: Api) -> None:
     """By the WHATWG standard, a connection's first blank line replaces the cursor with that connection's last id."""
-    api.gateway.set_answer("a", "b")
+    api.stream_service.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt
     path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
-    for api.gateway.refusal in (None, RequestError("unavailable", "no quorum")):
+    for api.stream_service.refusal in (None, RequestError("unavailable", "no quorum")):
         response = await api.send_request("GET", path, token=None, headers={"Last-Event-ID": "1"})
         assert "id: 1" in (await response.text()).partition("\n\n")[0].splitlines()
 
 
 async def test_admin_sees_routers_and_assignments(api: Api) -> None:
-    api.gateway.set_answer("a", "b")
+    api.stream_service.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt
     document = await (await api.send_request("GET", f"/admin/streams/{receipt}", token=SECRETS.admin_tokens[0])).json()
     assert document["leader_router_id"] == "router-1"
@@ -296,7 +296,7 @@ async def test_wallet_and_receipt_come_from_the_ledger(api: Api) -> None:
 )
 async def test_only_configured_origins_may_read_responses(cors_origins: tuple, origin: str, is_allowed: bool) -> None:
     async with serve_api(cors_origins=cors_origins) as api:
-        api.gateway.set_answer("a")
+        api.stream_service.set_answer("a")
         preflight_headers = {"Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "authorization"}
         responses = [
             await api.send_request("OPTIONS", "/v1/streams", None, headers={"Origin": origin, **preflight_headers}),

@@ -26,7 +26,7 @@ async def sdk(api: Api) -> AsyncIterator[openai.AsyncOpenAI]:
 
 
 def get_generation_request(api: Api) -> GenerationRequest:
-    return msgspec.msgpack.decode(api.gateway.streams[-1].request.generation_request, type=GenerationRequest)
+    return msgspec.msgpack.decode(api.stream_service.streams[-1].request.generation_request, type=GenerationRequest)
 
 
 async def test_models_are_listed_and_retrieved(sdk: openai.AsyncOpenAI) -> None:
@@ -37,7 +37,7 @@ async def test_models_are_listed_and_retrieved(sdk: openai.AsyncOpenAI) -> None:
 
 
 async def test_chat_completion_passes_sampling_and_reports_usage(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("The", "", " 潮", end_reason="length")
+    api.stream_service.set_answer("The", "", " 潮", end_reason="length")
     sampling = {"temperature": 0.2, "top_p": 0.5, "seed": 7, "frequency_penalty": 1, "presence_penalty": -1}
     messages = [
         {"role": "developer", "content": "Be brief."},
@@ -49,14 +49,17 @@ async def test_chat_completion_passes_sampling_and_reports_usage(api: Api, sdk: 
     )
     expected_messages = [ChatMessage("system", "Be brief."), ChatMessage("assistant", "Hi"), ChatMessage("user", "ab")]
     assert get_generation_request(api) == GenerationRequest(messages=expected_messages, **sampling)
-    assert (completion.id, api.gateway.streams[0].info.max_tokens) == (api.gateway.streams[0].info.receipt, 3)
+    assert (completion.id, api.stream_service.streams[0].info.max_tokens) == (
+        api.stream_service.streams[0].info.receipt,
+        3,
+    )
     assert (completion.choices[0].message.content, completion.choices[0].finish_reason) == ("The 潮", "length")
     assert (completion.usage.prompt_tokens, completion.usage.completion_tokens) == (PROMPT_TOKEN_COUNT, 3)
 
 
 async def test_chat_stream_survives_keepalives_and_ends_with_usage(api: Api, sdk: openai.AsyncOpenAI) -> None:
     async with sdk.chat.completions.stream(**REQUEST, stream_options={"include_usage": True}) as events:
-        stream = api.gateway.streams[0]
+        stream = api.stream_service.streams[0]
         for text in ("The", "", " tide"):
             stream.readers[0].sink.send_keepalive()
             stream.append_tokens(text)
@@ -72,8 +75,8 @@ async def test_chat_stream_survives_keepalives_and_ends_with_usage(api: Api, sdk
 async def test_stop_string_is_trimmed_and_a_partial_one_is_kept(
     api: Api, sdk: openai.AsyncOpenAI, texts: list[str], expected_text: str
 ) -> None:
-    api.gateway.set_answer(*texts)
-    api.gateway.max_run_length = 1
+    api.stream_service.set_answer(*texts)
+    api.stream_service.max_run_length = 1
     chunks = await sdk.chat.completions.create(**REQUEST, stop=["END"], stream=True)
     assert "".join([chunk.choices[0].delta.content or "" async for chunk in chunks]) == expected_text
     completion = await sdk.chat.completions.create(**REQUEST, stop="END")
@@ -120,30 +123,30 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     response = await api.send_request("POST", f"/v1/{path}", json=request | fields)
     assert response.status == 400
     assert next(iter(fields)) in (await response.json())["error"]["message"]
-    assert api.gateway.streams == []
+    assert api.stream_service.streams == []
 
 
 async def test_prompt_that_the_worker_cannot_use_raises(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer(end_reason="invalid_prompt")
+    api.stream_service.set_answer(end_reason="invalid_prompt")
     for create, request in ((sdk.chat.completions.create, REQUEST), (sdk.responses.create, RESPONSE_REQUEST)):
         with pytest.raises(openai.BadRequestError, match="prompt_token_count="):
             await create(**request)
         with pytest.raises(openai.APIError, match="prompt_token_count="):
             async for _ in await create(**request, stream=True):
                 pass
-    assert len(api.gateway.streams) == 4
+    assert len(api.stream_service.streams) == 4
 
 
 @pytest.mark.parametrize("failure", ["interruption", "lost quorum", "reset"])
 @pytest.mark.parametrize("encoding", ["chat", "responses"])
 async def test_unfinished_stream_raises(api: Api, sdk: openai.AsyncOpenAI, encoding: str, failure: str) -> None:
-    api.gateway.set_answer("a", end_reason=None)
+    api.stream_service.set_answer("a", end_reason=None)
     if encoding == "chat":
         events = await sdk.chat.completions.create(**REQUEST, stream=True)
     else:
         events = await sdk.responses.create(**RESPONSE_REQUEST, stream=True)
     if failure == "interruption":
-        api.gateway.streams[0].finish("no_replacement")
+        api.stream_service.streams[0].finish("no_replacement")
     else:
         await break_connection(api, failure)
     with pytest.raises(openai.APIError):
@@ -152,7 +155,7 @@ async def test_unfinished_stream_raises(api: Api, sdk: openai.AsyncOpenAI, encod
 
 
 async def test_interrupted_non_streaming_request_raises_and_is_not_retried(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("a", end_reason="no_replacement")
+    api.stream_service.set_answer("a", end_reason="no_replacement")
     for create_answer in (
         lambda: sdk.chat.completions.create(**REQUEST),
         lambda: sdk.responses.create(**RESPONSE_REQUEST),
@@ -161,52 +164,52 @@ async def test_interrupted_non_streaming_request_raises_and_is_not_retried(api: 
             await create_answer()
         assert failure.value.code == "no_replacement"
         assert failure.value.request.headers["x-stainless-retry-count"] == "0"
-    assert (await sdk.responses.retrieve(api.gateway.streams[1].info.receipt)).status == "failed"
+    assert (await sdk.responses.retrieve(api.stream_service.streams[1].info.receipt)).status == "failed"
 
 
 async def test_cancelled_chat_completion_does_not_look_finished(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("a", end_reason="cancelled")
+    api.stream_service.set_answer("a", end_reason="cancelled")
     with pytest.raises(openai.ConflictError, match="cancelled"):
         await sdk.chat.completions.create(**REQUEST)
-    assert len(api.gateway.streams) == 1
+    assert len(api.stream_service.streams) == 1
 
 
 async def test_response_stream_helper_assembles_the_answer(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("The", "", " tide")
+    api.stream_service.set_answer("The", "", " tide")
     async with sdk.responses.stream(**RESPONSE_REQUEST, instructions="Be brief.", metadata={"a": "b"}) as events:
         response = await events.get_final_response()
     assert (response.output_text, response.status, response.metadata) == ("The tide", "completed", {"a": "b"})
     assert response.usage.output_tokens == 3
     assert get_generation_request(api).messages == [ChatMessage("system", "Be brief."), ChatMessage("user", "Hello")]
-    assert b"brief" not in api.gateway.streams[0].info.attributes
+    assert b"brief" not in api.stream_service.streams[0].info.attributes
 
 
 @pytest.mark.parametrize("end_reason", ["stop", "length", "cancelled"])
 async def test_response_events_do_not_depend_on_batching_or_the_cursor(
     api: Api, sdk: openai.AsyncOpenAI, end_reason: str
 ) -> None:
-    api.gateway.set_answer("a", "", "b", "%d", "c", end_reason=end_reason)
+    api.stream_service.set_answer("a", "", "b", "%d", "c", end_reason=end_reason)
     events = [event async for event in await sdk.responses.create(**RESPONSE_REQUEST, stream=True)]
     assert [event.sequence_number for event in events] == list(range(13))
     assert [event.delta for event in events[4:9]] == ["a", "", "b", "%d", "c"]
     for cursor in range(14):
-        api.gateway.max_run_length = cursor % 3 + 1
+        api.stream_service.max_run_length = cursor % 3 + 1
         resumed_events = await sdk.responses.retrieve(events[0].response.id, stream=True, starting_after=cursor)
         assert [event async for event in resumed_events] == events[cursor + 1 :]
 
 
 async def test_lost_quorum_event_carries_a_valid_cursor(api: Api) -> None:
-    api.gateway.set_answer("a", end_reason=None)
+    api.stream_service.set_answer("a", end_reason=None)
     response = await api.send_request("POST", "/v1/responses", json=RESPONSE_REQUEST | {"stream": True})
-    api.gateway.streams[0].fail_readers()
+    api.stream_service.streams[0].fail_readers()
     *_, delta, error = [event["data"] for event in parse_events(await response.text())]
     assert (error["code"], error["sequence_number"]) == ("unavailable", delta["sequence_number"])
 
 
 async def test_background_response_is_polled_and_cancelled(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("a", "b", end_reason=None)
+    api.stream_service.set_answer("a", "b", end_reason=None)
     response = await sdk.responses.create(**RESPONSE_REQUEST, background=True)
-    assert (response.status, response.background, api.gateway.streams[0].readers) == ("queued", True, [])
+    assert (response.status, response.background, api.stream_service.streams[0].readers) == ("queued", True, [])
     assert (await sdk.responses.retrieve(response.id)).status == "in_progress"
     cancelled_response = await sdk.responses.cancel(response.id)
     assert (cancelled_response.status, cancelled_response.output_text) == ("cancelled", "ab")
@@ -215,18 +218,18 @@ async def test_background_response_is_polled_and_cancelled(api: Api, sdk: openai
 
 async def test_automatic_retry_reads_the_first_attempts_stream(api: Api, sdk: openai.AsyncOpenAI) -> None:
     completion_task = asyncio.create_task(sdk.chat.completions.create(**REQUEST))
-    await wait_until(lambda: api.gateway.streams and api.gateway.streams[0].readers)
-    stream = api.gateway.streams[0]
+    await wait_until(lambda: api.stream_service.streams and api.stream_service.streams[0].readers)
+    stream = api.stream_service.streams[0]
     stream.append_tokens("a")
     stream.fail_readers()
     stream.append_tokens("b")
     stream.finish()
     assert (await completion_task).choices[0].message.content == "ab"
-    assert len(api.gateway.streams) == 1
+    assert len(api.stream_service.streams) == 1
 
 
 async def test_deliberate_repeat_gets_a_new_answer(api: Api, sdk: openai.AsyncOpenAI) -> None:
-    api.gateway.set_answer("a")
+    api.stream_service.set_answer("a")
     assert len({(await sdk.chat.completions.create(**REQUEST)).id for _ in range(2)}) == 2
 
 
@@ -237,17 +240,17 @@ async def test_retry_without_a_usable_stream_starts_exactly_one(api: Api, earlie
         return await (await api.send_request("POST", "/v1/chat/completions", json=REQUEST, headers=headers)).json()
 
     if earlier_stream != "missing":
-        api.gateway.set_answer("old", end_reason="cancelled" if earlier_stream == "cancelled" else "stop")
+        api.stream_service.set_answer("old", end_reason="cancelled" if earlier_stream == "cancelled" else "stop")
         await send_attempt(0)
-        api.gateway.streams[0].is_expired = earlier_stream == "expired"
-    earlier_stream_count = len(api.gateway.streams)
-    api.gateway.set_answer("new")
+        api.stream_service.streams[0].is_expired = earlier_stream == "expired"
+    earlier_stream_count = len(api.stream_service.streams)
+    api.stream_service.set_answer("new")
     for retry_count in (1, 2):
         assert (await send_attempt(retry_count))["choices"][0]["message"]["content"] == "new"
-    assert len(api.gateway.streams) == earlier_stream_count + 1
+    assert len(api.stream_service.streams) == earlier_stream_count + 1
 
 
 async def test_other_clients_get_no_derived_key(api: Api) -> None:
-    api.gateway.set_answer("a")
+    api.stream_service.set_answer("a")
     await api.send_request("POST", "/v1/chat/completions", json=REQUEST)
-    assert api.gateway.streams[0].request.idempotency_key is None
+    assert api.stream_service.streams[0].request.idempotency_key is None

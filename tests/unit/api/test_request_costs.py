@@ -69,7 +69,7 @@ async def test_large_bodies_share_one_tls_connection(tmp_path: Path) -> None:
     """The small read buffer pauses reading while decrypted data is pending."""
     ca_file, cert_file, key_file = create_certificates(tmp_path)
     async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
-        api.gateway.set_answer("a")
+        api.stream_service.set_answer("a")
         url, headers = f"https://127.0.0.1:{api.port}/v1/streams", {"Authorization": f"Bearer {API_KEY}"}
         ssl_context = create_client_context(ca_file)
         for size_bytes in (9_000, 17_000, 70_000, 300_000, 1_000_000, 100):

@@ -10,7 +10,7 @@ from nobleflow.protocol.credentials import sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from tests.javascript import run_script, stream_script
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeGateway, break_connection, serve_api
+from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeStreamService, break_connection, serve_api
 
 
 def read_answer(routers: list[Api], reader: str = "native", **options: float) -> AsyncGenerator[dict, None]:
@@ -19,7 +19,7 @@ def read_answer(routers: list[Api], reader: str = "native", **options: float) ->
 
 
 @pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
-async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: list[Api], failure: str) -> None:
+async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, routers: list[Api], failure: str) -> None:
     gateway.set_answer("a", "潮", end_reason=None)
     async with contextlib.aclosing(
         read_answer(routers, idleTimeoutMs=2000 if failure == "silence" else 600_000)
@@ -43,7 +43,9 @@ async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: 
         ("unavailable", "ClusterUnreachableError"),
     ],
 )
-async def test_unfinished_answer_throws(gateway: FakeGateway, routers: list[Api], refusal_code, expected_error) -> None:
+async def test_unfinished_answer_throws(
+    gateway: FakeStreamService, routers: list[Api], refusal_code, expected_error
+) -> None:
     gateway.set_answer("a", end_reason="no_replacement")
     gateway.refusal = refusal_code and RequestError(refusal_code, "refused")
     records = [record async for record in read_answer(routers, retryTimeoutMs=200)]
@@ -52,7 +54,7 @@ async def test_unfinished_answer_throws(gateway: FakeGateway, routers: list[Api]
 
 @pytest.mark.parametrize("reader", ["chat", "completion", "responses", "responseHelper"])
 async def test_openai_sdk_reads_an_answer_and_throws_on_interruption(
-    gateway: FakeGateway, routers: list[Api], reader: str
+    gateway: FakeStreamService, routers: list[Api], reader: str
 ) -> None:
     gateway.set_answer("a", "", "潮")
     records = [record async for record in read_answer(routers, reader)]
@@ -63,14 +65,16 @@ async def test_openai_sdk_reads_an_answer_and_throws_on_interruption(
     assert len(gateway.streams) == 2
 
 
-async def test_page_shows_markup_as_text_and_has_no_fault_buttons(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_page_shows_markup_as_text_and_has_no_fault_buttons(
+    gateway: FakeStreamService, routers: list[Api]
+) -> None:
     markup = '<img src="x" onerror="alert(1)"><b>bold</b></script>'
     gateway.set_answer(markup)
     records = await run_script("browser.js", scenario="chat", url=routers[0].url, api_key=API_KEY, prompt=markup)
     assert records == [{"question": markup, "answer": markup}]
 
 
-async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeStreamService, routers: list[Api]) -> None:
     async with serve_api(gateway, cors_origins=[routers[0].url]) as router:
         stream = await router.create_stream()
         await wait_until(lambda: not stream.readers)

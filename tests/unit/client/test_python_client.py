@@ -13,7 +13,7 @@ from nobleflow.client import ApiError, AsyncClient, Client, ClusterUnreachableEr
 from nobleflow.client.events import EventParser
 from nobleflow.protocol.errors import RequestError
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeGateway, break_connection
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService, break_connection
 
 
 @pytest.fixture
@@ -31,7 +31,7 @@ def test_events_are_parsed_at_any_chunk_boundary() -> None:
 
 
 @pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
-async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: list[Api], failure: str) -> None:
+async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, routers: list[Api], failure: str) -> None:
     gateway.set_answer("a", "b", end_reason=None)
     idle_timeout_seconds = 2 if failure == "silence" else 600
     urls = [router.url for router in routers]
@@ -45,7 +45,7 @@ async def test_stream_resumes_on_the_next_router(gateway: FakeGateway, routers: 
     assert (stream.done, stream.router_url, len(gateway.streams)) == (Done(3, "stop"), routers[1].url, 1)
 
 
-async def test_lost_acceptance_does_not_start_a_second_stream(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_lost_acceptance_does_not_start_a_second_stream(gateway: FakeStreamService, routers: list[Api]) -> None:
     async def forward_request_and_drop_response(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", routers[0].port)
         upstream_writer.write(await reader.readuntil(b"}]}"))
@@ -62,7 +62,7 @@ async def test_lost_acceptance_does_not_start_a_second_stream(gateway: FakeGatew
     assert (stream.reconnect_count, len(gateway.streams)) == (1, 1)
 
 
-async def test_interruption_raises_after_the_delivered_tokens(gateway: FakeGateway, client: AsyncClient) -> None:
+async def test_interruption_raises_after_the_delivered_tokens(gateway: FakeStreamService, client: AsyncClient) -> None:
     gateway.set_answer("a", end_reason="no_replacement")
     stream = client.create_stream(**REQUEST)
     assert (await anext(stream)).text == "a"
@@ -71,7 +71,7 @@ async def test_interruption_raises_after_the_delivered_tokens(gateway: FakeGatew
     assert (failure.value.token_count, failure.value.code) == (1, "no_replacement")
 
 
-async def test_final_refusal_is_not_retried(gateway: FakeGateway, client: AsyncClient) -> None:
+async def test_final_refusal_is_not_retried(gateway: FakeStreamService, client: AsyncClient) -> None:
     gateway.refusal = RequestError("insufficient_balance", "the wallet is empty")
     stream = client.create_stream(**REQUEST)
     with pytest.raises(ApiError) as failure:
@@ -82,7 +82,7 @@ async def test_final_refusal_is_not_retried(gateway: FakeGateway, client: AsyncC
 @pytest.mark.parametrize(
     ("code", "expected_error"), [("unavailable", ClusterUnreachableError), ("overloaded", ApiError)]
 )
-async def test_retries_end_at_the_timeout(gateway: FakeGateway, routers: list[Api], code, expected_error) -> None:
+async def test_retries_end_at_the_timeout(gateway: FakeStreamService, routers: list[Api], code, expected_error) -> None:
     gateway.refusal = RequestError(code, "try later")
     async with AsyncClient(routers[0].url, API_KEY, retry_timeout_seconds=0.2) as client:
         stream = client.create_stream(**REQUEST)
@@ -91,7 +91,7 @@ async def test_retries_end_at_the_timeout(gateway: FakeGateway, routers: list[Ap
     assert stream.reconnect_count > 0
 
 
-async def test_closing_a_stream_detaches_it_without_cancelling(gateway: FakeGateway, client: AsyncClient) -> None:
+async def test_closing_a_stream_detaches_it_without_cancelling(gateway: FakeStreamService, client: AsyncClient) -> None:
     gateway.set_answer("a", "b", end_reason=None)
     async with client.create_stream(**REQUEST) as stream:
         await anext(stream)
@@ -101,7 +101,7 @@ async def test_closing_a_stream_detaches_it_without_cancelling(gateway: FakeGate
     assert await client.resume_stream(stream.receipt, after=0).read_text() == "b"
 
 
-async def test_blocking_client_reads_an_answer(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_blocking_client_reads_an_answer(gateway: FakeStreamService, routers: list[Api]) -> None:
     def read_answer() -> None:
         with Client([router.url for router in routers], API_KEY) as client:
             assert client.list_models() == [MODEL.name]
@@ -130,7 +130,7 @@ async def start_chat(router: Api, *arguments: str) -> AsyncIterator[asyncio.subp
         await process.wait()
 
 
-async def test_chat_escapes_terminal_control_characters(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_chat_escapes_terminal_control_characters(gateway: FakeStreamService, routers: list[Api]) -> None:
     gateway.set_answer("one\n", "\x1b[2J", "two")
     async with start_chat(routers[0]) as process:
         output, diagnostics = await process.communicate(b"a prompt that is not UTF-8: \xff")
@@ -138,7 +138,9 @@ async def test_chat_escapes_terminal_control_characters(gateway: FakeGateway, ro
     assert gateway.streams[0].info.receipt.encode() in diagnostics
 
 
-async def test_chat_exit_code_tells_interruption_from_unreachability(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_chat_exit_code_tells_interruption_from_unreachability(
+    gateway: FakeStreamService, routers: list[Api]
+) -> None:
     gateway.set_answer("a", end_reason="no_replacement")
     async with start_chat(routers[0], "Hello", "--json") as process:
         output, _ = await process.communicate()
@@ -151,7 +153,7 @@ async def test_chat_exit_code_tells_interruption_from_unreachability(gateway: Fa
     assert b"Traceback" not in diagnostics
 
 
-async def test_chat_cancels_its_answer_on_ctrl_c(gateway: FakeGateway, routers: list[Api]) -> None:
+async def test_chat_cancels_its_answer_on_ctrl_c(gateway: FakeStreamService, routers: list[Api]) -> None:
     gateway.set_answer("a", end_reason=None)
     async with start_chat(routers[0], "Hello") as process:
         await process.stdout.readexactly(1)

@@ -1,4 +1,4 @@
-"""The start gate's rules and the validation of a node's addresses."""
+"""The startup barrier's rules and the validation of a node's addresses."""
 
 import itertools
 

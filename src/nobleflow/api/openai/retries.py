@@ -31,12 +31,12 @@ def choose_idempotency_key(request: web.Request, api_key: ApiKey) -> str | None:
 
 async def choose_reader_opener(request: web.Request, new_stream: NewStream) -> ReaderOpener:
     """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
-    gateway = request.app[CONTEXT_KEY].gateway
+    stream_service = request.app[CONTEXT_KEY].stream_service
     if not _uses_derived_key(request):
-        return partial(gateway.create_stream, new_stream)
+        return partial(stream_service.create_stream, new_stream)
     if request.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
-        return partial(gateway.read_stream, receipt, new_stream.wallet_id, 0)
-    return partial(gateway.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
+        return partial(stream_service.read_stream, receipt, new_stream.wallet_id, 0)
+    return partial(stream_service.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
 
 
 def _uses_derived_key(request: web.Request) -> bool:
@@ -47,7 +47,7 @@ async def _find_usable_stream(request: web.Request, new_stream: NewStream) -> st
     """Return the receipt of the key's stream, starting one if there is none; None if it is expired or cut short."""
     sink = AcceptanceSink(request)
     try:
-        await sink.run_reader(partial(request.app[CONTEXT_KEY].gateway.create_stream, new_stream))
+        await sink.run_reader(partial(request.app[CONTEXT_KEY].stream_service.create_stream, new_stream))
         summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
     except RequestError as error:
         if error.code == "expired":

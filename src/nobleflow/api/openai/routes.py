@@ -93,7 +93,7 @@ async def get_response(request: web.Request) -> web.StreamResponse:
         summary, _ = await query_stream(request, receipt, wallet_id)
         return await _describe_response(request, summary)
     encoder = ResponseEncoder(parse_offset("starting_after", request.query.get("starting_after", "-1")))
-    open_reader = partial(request.app[CONTEXT_KEY].gateway.read_stream, receipt, wallet_id, 0)
+    open_reader = partial(request.app[CONTEXT_KEY].stream_service.read_stream, receipt, wallet_id, 0)
     return await EventStreamSink(request, encoder).send_response(open_reader)
 
 
@@ -124,7 +124,9 @@ async def _describe_response(request: web.Request, summary: StreamSummary) -> we
     if summary.end is None:
         return build_json_response(build_response(info, "in_progress" if summary.assignments else "queued"))
     answer = AnswerSink(request)
-    await answer.run_reader(partial(request.app[CONTEXT_KEY].gateway.read_stream, info.receipt, info.wallet_id, 0))
+    await answer.run_reader(
+        partial(request.app[CONTEXT_KEY].stream_service.read_stream, info.receipt, info.wallet_id, 0)
+    )
     return build_json_response(build_ended_response(info, answer.get_text(), summary.end))
 
 

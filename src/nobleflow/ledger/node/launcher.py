@@ -25,7 +25,7 @@ class ServerError(Exception):
 
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[int]:
-    """Yield a locked file descriptor. Waits briefly, because a killed node's guardian may still be cleaning up."""
+    """Yield a locked file descriptor. Waits briefly, because a killed node's subreaper may still be cleaning up."""
     directory.mkdir(parents=True, exist_ok=True)
     deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
     with (directory / "node.lock").open("w") as file:
@@ -54,10 +54,10 @@ class Launcher:
 
     @contextlib.asynccontextmanager
     async def start_server(self, arguments: Command, *, uses_pipes: bool = False) -> AsyncIterator[Process]:
-        """Run `arguments` unprivileged under a guardian. Leaving the context kills all of its processes."""
-        guardian = [sys.executable, "-m", "nobleflow.ledger.node.guardian", str(self._lock_descriptor), *arguments]
+        """Run `arguments` unprivileged under a subreaper. Leaving the context kills all of its processes."""
+        subreaper = [sys.executable, "-m", "nobleflow.ledger.node.subreaper", str(self._lock_descriptor), *arguments]
         process = await asyncio.create_subprocess_exec(
-            *build_server_command(guardian, self._directory, parent_death_signal="HUP"),
+            *build_server_command(subreaper, self._directory, parent_death_signal="HUP"),
             stdin=PIPE if uses_pipes else DEVNULL,
             stdout=PIPE if uses_pipes else sys.stderr,
             stderr=STDOUT,

@@ -1,4 +1,4 @@
-"""Runs one ledger node: the ledger service, and behind the start gate etcd, Patroni and PostgreSQL."""
+"""Runs one ledger node: the ledger service, and behind the startup barrier etcd, Patroni and PostgreSQL."""
 
 import asyncio
 import contextlib
@@ -17,8 +17,6 @@ from nobleflow.ledger.node.certificates import TlsFiles, write_certificates
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
-from nobleflow.ledger.node.gate import StartGate
-from nobleflow.ledger.node.guardian import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
 from nobleflow.ledger.node.patroni_state import ClusterState, create_cluster_state, read_cluster_state
 from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason
@@ -30,7 +28,9 @@ from nobleflow.ledger.node.server_config import (
     build_dynamic_configuration,
     write_server_configuration,
 )
+from nobleflow.ledger.node.startup_barrier import StartupBarrier
 from nobleflow.ledger.node.status import REQUEST_ERRORS, create_session, fetch_statuses, serve_status
+from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.watchdog import Watchdog
 
 _MONITOR_INTERVAL_SECONDS = 0.5
@@ -41,7 +41,7 @@ logger = logging.getLogger(__name__)
 
 
 class RestartRequiredError(Exception):
-    """The servers must be killed and the node must pass the start gate again."""
+    """The servers must be killed and the node must pass the startup barrier again."""
 
 
 async def run_node(config: NodeConfig) -> None:
@@ -70,7 +70,7 @@ async def run_node(config: NodeConfig) -> None:
                 logger.warning("restarting the servers", extra={"reason": _describe_error(errors)}, exc_info=unexpected)
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
             finally:
-                kill_descendants()  # A guardian that was killed leaves PostgreSQL running.
+                kill_descendants()  # A subreaper that was killed leaves PostgreSQL running.
 
 
 def _describe_error(error: BaseException) -> str:
@@ -78,7 +78,7 @@ def _describe_error(error: BaseException) -> str:
 
 
 class Attempt:
-    """One passage through the start gate, and the life of the servers that follows it."""
+    """One passage through the startup barrier, and the life of the servers that follows it."""
 
     def __init__(self, config: NodeConfig, rotation: SecretRotation, launcher: Launcher) -> None:
         self._config = config
@@ -118,7 +118,7 @@ class Attempt:
                 task.cancel()
 
     async def _run_servers(self, session: aiohttp.ClientSession) -> None:
-        await StartGate(self._config, self._status, session, self._database).wait_until_open()
+        await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
         self._status.role = "catching_up"
         formation = self._status.formation
         command = build_etcd_command(self._config, self._tls, "".join(formation.attempt_ids) if formation else None)

@@ -1,10 +1,10 @@
 """Runs a command whose descendants leave the node's process group, and makes them follow that group.
 
 Patroni starts the postmaster in a new session, and every PostgreSQL process calls setsid(), so a signal to the
-node's group misses them. The guardian leaves the group too, keeps the command in it, and adopts all descendants.
+node's group misses them. The subreaper leaves the group too, keeps the command in it, and adopts all descendants.
 When the command is stopped, continued or terminated, it does the same to them.
 
-Usage: python -m nobleflow.ledger.node.guardian LOCK_DESCRIPTOR COMMAND...
+Usage: python -m nobleflow.ledger.node.subreaper LOCK_DESCRIPTOR COMMAND...
 SIGHUP kills the command. LOCK_DESCRIPTOR stays open until every descendant is gone.
 """
 
@@ -69,7 +69,7 @@ def main() -> None:
     adopt_orphans()
     lock_descriptor, *command = sys.argv[1:]
     os.set_inheritable(int(lock_descriptor), False)
-    # A signal that arrives before its handler is installed must not terminate the guardian and leave the command.
+    # A signal that arrives before its handler is installed must not terminate the subreaper and leave the command.
     signal.pthread_sigmask(signal.SIG_BLOCK, _FORWARDED_SIGNALS)
     command = ["setpriv", "--pdeathsig=KILL", *command]
     pid = os.posix_spawnp(command[0], command, os.environ, setpgroup=node_process_group, setsigmask=())

@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from nobleflow.bench.cluster.errors import ClusterError, PrivilegeError
+from nobleflow.localcluster.errors import ClusterError, PrivilegeError
 
 
 def require_privileges(purpose: str, programs: list[str]) -> None:

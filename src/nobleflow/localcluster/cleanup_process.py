@@ -5,15 +5,15 @@ import subprocess
 import sys
 from pathlib import Path
 
-from nobleflow.bench.cluster.disk import unmount_directory
-from nobleflow.bench.cluster.process_tree import freeze_processes, signal_processes
+from nobleflow.localcluster.disk import unmount_directory
+from nobleflow.localcluster.process_tree import freeze_processes, signal_processes
 
 
-class Guardian:
-    """The owner's side of a pipe with one instruction per line. The guardian acts when the pipe closes."""
+class CleanupProcess:
+    """The owner's side of a pipe with one instruction per line. The cleanup process acts when the pipe closes."""
 
     def __init__(self) -> None:
-        command = [sys.executable, "-P", "-c", f"from {__name__} import run_guardian; run_guardian()"]
+        command = [sys.executable, "-P", "-c", f"from {__name__} import run_cleanup_process; run_cleanup_process()"]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, text=True, start_new_session=True)
 
     def add_process_group(self, leader_pid: int) -> None:
@@ -33,7 +33,7 @@ class Guardian:
         print(instruction, file=self._process.stdin, flush=True)
 
 
-def run_guardian() -> None:
+def run_cleanup_process() -> None:
     leader_pids: list[int] = []
     mount_points: list[str] = []
     for line in sys.stdin:

@@ -4,7 +4,7 @@ import random
 import socket
 from pathlib import Path
 
-from nobleflow.bench.cluster.errors import ClusterError
+from nobleflow.localcluster.errors import ClusterError
 
 _FIRST_PORT = 10_000
 _BLOCK_SIZE = 100

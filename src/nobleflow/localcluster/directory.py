@@ -7,8 +7,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from nobleflow.bench.cluster.config import ClusterConfig
-from nobleflow.bench.cluster.errors import ClusterError
+from nobleflow.localcluster.config import ClusterConfig
+from nobleflow.localcluster.errors import ClusterError
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import read_secrets, write_secrets
 from nobleflow.protocol.credentials import Secrets, generate_secrets

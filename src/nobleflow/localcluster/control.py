@@ -10,8 +10,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec import Meta, Struct
 
-from nobleflow.bench.cluster.local_cluster import LocalCluster
-from nobleflow.bench.cluster.node import Node
+from nobleflow.localcluster.local_cluster import LocalCluster
+from nobleflow.localcluster.node import Node
 from nobleflow.protocol.credentials import verify_admin_token
 
 Action = Literal["kill", "pause", "resume", "restart"]

@@ -1,4 +1,4 @@
-"""The start gate: applies the rules of `recovery` until this node may start etcd and Patroni."""
+"""The startup barrier: applies the rules of `recovery` until this node may start etcd and Patroni."""
 
 import asyncio
 import contextlib
@@ -24,7 +24,7 @@ _POLL_INTERVAL_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
-class StartGate:
+class StartupBarrier:
     def __init__(
         self, config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, database: LocalDatabase
     ) -> None:
@@ -44,7 +44,7 @@ class StartGate:
         logger.info("starting", extra={"formation": self._status.formation})
 
     async def _try_to_open(self) -> str | None:
-        """Return why the gate stays closed, or None if it is open."""
+        """Return why the node may not start yet, or None if it may."""
         peers = await fetch_statuses(self._session, self._config.peers)
         if others := [peer.member_names for peer in peers.values() if peer.member_names != self._status.member_names]:
             return f"a peer has members={others[0]}, but this node has members={self._status.member_names}"

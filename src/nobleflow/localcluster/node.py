@@ -12,9 +12,9 @@ from typing import ClassVar, NamedTuple
 
 import psutil
 
-from nobleflow.bench.cluster.disk import Disk
-from nobleflow.bench.cluster.guardian import Guardian
-from nobleflow.bench.cluster.process_tree import freeze_processes, has_exited, list_processes, signal_processes
+from nobleflow.localcluster.cleanup_process import CleanupProcess
+from nobleflow.localcluster.disk import Disk
+from nobleflow.localcluster.process_tree import freeze_processes, has_exited, list_processes, signal_processes
 from nobleflow.protocol.worker import WORKER_PATH
 
 _EXIT_POLL_INTERVAL_SECONDS = 0.01
@@ -34,7 +34,7 @@ class Node:
     node_id: str
     command: list[str] = field(repr=False)
     log_file: Path = field(repr=False)
-    guardian: Guardian = field(repr=False)
+    cleanup_process: CleanupProcess = field(repr=False)
 
     def __post_init__(self) -> None:
         self.is_paused = False
@@ -74,7 +74,7 @@ class Node:
                 env=environment,
                 start_new_session=True,
             )
-        self.guardian.add_process_group(self.pid)
+        self.cleanup_process.add_process_group(self.pid)
         self._earlier_cpu_seconds = self._cpu_seconds
         self.is_paused = False
 
@@ -110,7 +110,7 @@ class Node:
             await asyncio.sleep(_EXIT_POLL_INTERVAL_SECONDS)
         if leader.returncode is None:
             self.kill()
-            self.guardian.remove_process_group(leader.pid)
+            self.cleanup_process.remove_process_group(leader.pid)
             leader.wait()
         while not all(map(has_exited, self._exiting_processes)):
             await asyncio.sleep(_EXIT_POLL_INTERVAL_SECONDS)

@@ -17,15 +17,15 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.context import SessionContext
+from nobleflow.scheduling.frame_dispatcher import FrameDispatcher
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.listener import SessionListener
 from nobleflow.scheduling.messages import (
     AssignJob,
-    HomeMessage,
     OfferSlot,
     PrepareJob,
     Priority,
+    RegistryMessage,
     ReleaseJob,
     RequestSlot,
     StopJob,
@@ -44,7 +44,7 @@ _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_ADVERTISED_ROUTERS = 16
 
 
-class WorkerHome:
+class WorkerRegistry:
     def __init__(
         self,
         context: SessionContext,
@@ -67,7 +67,7 @@ class WorkerHome:
     # Connections.
 
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
-        return SessionListener(self, self._context.clock, worker_id, connection)
+        return FrameDispatcher(self, self._context.clock, worker_id, connection)
 
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
         if rejection := self._check_hello(worker_id, hello):
@@ -168,7 +168,7 @@ class WorkerHome:
         self.sessions[worker.worker_id].hold_slot(request, leader_id, now)
         return OfferSlot(request.receipt, worker.worker_id, seconds)
 
-    def receive_message(self, sender_id: ProcessId, message: HomeMessage, now: float) -> None:
+    def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
             offer = self.hold_slot(message, sender_id, now)
             if offer or message.max_first_token_seconds is None:

@@ -29,7 +29,7 @@ class SessionOwner(Protocol):
     def answer_claim(self, session: WorkerSession, claim: Claim) -> None: ...
 
 
-class SessionListener:
+class FrameDispatcher:
     def __init__(self, owner: SessionOwner, clock: Clock, worker_id: str, connection: WorkerConnection) -> None:
         self._owner = owner
         self._clock = clock

@@ -1,4 +1,4 @@
-"""Admits new streams and carries each request up to its acceptance. Implements StreamGateway."""
+"""Admits new streams and carries each request up to its acceptance. Implements StreamServicePort."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,13 +9,13 @@ from nobleflow.protocol.ledger import FindIdempotencyKey, ReserveResult, Reserve
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.streams.claims import judge_claim
-from nobleflow.streams.edge import Edge, QueryCallback
+from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.leader import LeaderContext, StreamLeader
 from nobleflow.streams.metrics import increment_count
-from nobleflow.streams.opener import SegmentOpener
 from nobleflow.streams.reader import Reader
-from nobleflow.streams.source import StreamSource
+from nobleflow.streams.reader_registry import QueryCallback, ReaderRegistry
+from nobleflow.streams.segment_allocator import SegmentAllocator
 
 _LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
     "idempotency_conflict": ("idempotency_conflict", "the Idempotency-Key was used for a different request"),
@@ -33,29 +33,29 @@ class _Creation:
     model: str
 
 
-class Gateway:
+class StreamService:
     def __init__(
         self,
         context: LeaderContext,
-        edge: Edge,
-        source: StreamSource,
-        opener: SegmentOpener,
+        reader_registry: ReaderRegistry,
+        dispatcher: StreamDispatcher,
+        allocator: SegmentAllocator,
         check_admission: Callable[[str, float], RequestError | None],
     ) -> None:
         self._context = context
-        self._edge = edge
-        self._source = source
-        self._opener = opener
+        self._reader_registry = reader_registry
+        self._dispatcher = dispatcher
+        self._allocator = allocator
         self._check_admission = check_admission
         self._creations: dict[str, _Creation] = {}
         """Requests that the ledger has not answered, by receipt."""
 
     def create_stream(self, request: NewStream, sink: StreamSink) -> Reader:
         now = self._context.clock.monotonic()
-        reader = self._edge.create_reader(request.wallet_id, 0, sink)
+        reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)
         error = self._check_admission(request.model, now)
         if error is None:
-            self._creations[self._opener.open_stream(request, now)] = _Creation(reader, request.model)
+            self._creations[self._allocator.open_stream(request, now)] = _Creation(reader, request.model)
             self._context.handoffs.search.add_demand(request.model, 1)
         elif error.code == "overloaded" and request.idempotency_key and not request.replaces_idempotency_key:
             # A retry needs no capacity, and a refusal would hide a stream that is already billed.
@@ -66,14 +66,16 @@ class Gateway:
         return reader
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
-        reader = self._edge.create_reader(wallet_id, next_offset, sink)
+        reader = self._reader_registry.create_reader(wallet_id, next_offset, sink)
         self._attach_reader(reader, receipt)
         return reader
 
     def query_stream(
         self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool = False
     ) -> None:
-        self._edge.start_query(receipt, wallet_id, callback, cancels=cancels, is_local=self._source.can_answer(receipt))
+        self._reader_registry.start_query(
+            receipt, wallet_id, callback, cancels=cancels, is_local=self._dispatcher.can_answer(receipt)
+        )
 
     def answer_claim(self, worker_id: str, claim: Claim, send_result: Callable[[ClaimResult], None]) -> None:
         self.query_stream(claim.receipt, None, lambda outcome, _: send_result(judge_claim(worker_id, claim, outcome)))
@@ -114,7 +116,7 @@ class Gateway:
         if not reader.is_closed:
             now = self._context.clock.monotonic()
             reader.bind_stream(
-                receipt, self._context.outbox.local_id if self._source.can_answer(receipt) else None, now
+                receipt, self._context.outbox.local_id if self._dispatcher.can_answer(receipt) else None, now
             )
             reader.subscribe(now)
 

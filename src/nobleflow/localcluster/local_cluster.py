@@ -11,16 +11,16 @@ from typing import NamedTuple, Self
 import aiohttp
 import msgspec
 
-from nobleflow.bench.cluster.config import ClusterConfig, Options
-from nobleflow.bench.cluster.directory import ClusterDirectory, write_private_file
-from nobleflow.bench.cluster.disk import DiskState, LoopDisk
-from nobleflow.bench.cluster.errors import ClusterError
-from nobleflow.bench.cluster.guardian import Guardian
-from nobleflow.bench.cluster.network import Isolation, Network, Partition
-from nobleflow.bench.cluster.node import LedgerNode, Node, RouterNode, ServerNode, WorkerNode
-from nobleflow.bench.cluster.node_factory import NodeFactory
-from nobleflow.bench.cluster.ports import PortAllocator
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient, LedgerUnavailableError
+from nobleflow.localcluster.cleanup_process import CleanupProcess
+from nobleflow.localcluster.config import ClusterConfig, Options
+from nobleflow.localcluster.directory import ClusterDirectory, write_private_file
+from nobleflow.localcluster.disk import DiskState, LoopDisk
+from nobleflow.localcluster.errors import ClusterError
+from nobleflow.localcluster.network import Isolation, Network, Partition
+from nobleflow.localcluster.node import LedgerNode, Node, RouterNode, ServerNode, WorkerNode
+from nobleflow.localcluster.node_factory import NodeFactory
+from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
@@ -216,8 +216,8 @@ class LocalCluster:
             self._network = Network(subnet_index=self.ports.lock_block())
             self._resources.push_async_callback(self._network.close)
             await self._network.start()
-        guardian = Guardian()
-        self._resources.callback(guardian.close)
+        cleanup_process = CleanupProcess()
+        self._resources.callback(cleanup_process.close)
         self._resources.push_async_callback(self._stop_nodes)
         self._session = await self._resources.enter_async_context(
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=_PROBE_TIMEOUT_SECONDS))
@@ -227,7 +227,7 @@ class LocalCluster:
             directory=self.directory,
             secrets=self.secrets,
             ports=self.ports,
-            guardian=guardian,
+            cleanup_process=cleanup_process,
             network=self._network,
         )
 

@@ -4,13 +4,13 @@ import itertools
 import sys
 from collections.abc import Sequence
 
-from nobleflow.bench.cluster.config import ClusterConfig, Options
-from nobleflow.bench.cluster.directory import ClusterDirectory, write_private_file
-from nobleflow.bench.cluster.disk import Disk, LoopDisk
-from nobleflow.bench.cluster.guardian import Guardian
-from nobleflow.bench.cluster.network import Network
-from nobleflow.bench.cluster.node import LedgerNode, RouterNode, WorkerNode
-from nobleflow.bench.cluster.ports import PortAllocator
+from nobleflow.localcluster.cleanup_process import CleanupProcess
+from nobleflow.localcluster.config import ClusterConfig, Options
+from nobleflow.localcluster.directory import ClusterDirectory, write_private_file
+from nobleflow.localcluster.disk import Disk, LoopDisk
+from nobleflow.localcluster.network import Network
+from nobleflow.localcluster.node import LedgerNode, RouterNode, WorkerNode
+from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.protocol.credentials import Secrets, sign_worker_credential
 
 _POSTGRES_NODE_COUNT = 3
@@ -36,14 +36,14 @@ class NodeFactory:
         directory: ClusterDirectory,
         secrets: Secrets,
         ports: PortAllocator,
-        guardian: Guardian,
+        cleanup_process: CleanupProcess,
         network: Network | None,
     ) -> None:
         self._config = config
         self._directory = directory
         self._secrets = secrets
         self._ports = ports
-        self._guardian = guardian
+        self._cleanup_process = cleanup_process
         self._network = network
         self._router_indexes = itertools.count()
         self._worker_indexes = itertools.count()
@@ -75,7 +75,7 @@ class NodeFactory:
             node_id=worker_id,
             command=build_command("worker", options={**defaults, **self._config.worker_options, **options}),
             log_file=self._directory.get_log_file(worker_id),
-            guardian=self._guardian,
+            cleanup_process=self._cleanup_process,
         )
 
     def _create_ledger_nodes(self) -> list[LedgerNode]:
@@ -85,7 +85,7 @@ class NodeFactory:
                 node_id=node_id,
                 command=[],
                 log_file=self._directory.get_log_file(node_id),
-                guardian=self._guardian,
+                cleanup_process=self._cleanup_process,
                 host=self._allocate_host(),
                 port=self._ports.allocate_ports(_PORTS_PER_POSTGRES_NODE if is_postgres else 1),
                 disk=self._create_disk(node_id),
@@ -108,7 +108,7 @@ class NodeFactory:
             node_id=router_id,
             command=[],
             log_file=self._directory.get_log_file(router_id),
-            guardian=self._guardian,
+            cleanup_process=self._cleanup_process,
             host=self._allocate_host(),
             port=port,
             disk=self._create_disk(router_id),
@@ -142,5 +142,5 @@ class NodeFactory:
         if not self._config.disk_faults:
             return Disk(node_directory)
         disk = LoopDisk(node_directory)
-        self._guardian.add_mount_point(disk.root_directory)
+        self._cleanup_process.add_mount_point(disk.root_directory)
         return disk

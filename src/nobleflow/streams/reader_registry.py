@@ -6,13 +6,13 @@ from dataclasses import dataclass
 from itertools import count
 from random import Random
 
+from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
-from nobleflow.relay.outbox import Outbox
 from nobleflow.streams.interface import StreamSink
-from nobleflow.streams.messages import EdgeMessage, LiveTokens, Query, QueryResult, ReaderUpdate, Refusal
+from nobleflow.streams.messages import LiveTokens, Query, QueryResult, ReaderMessage, ReaderUpdate, Refusal
 from nobleflow.streams.reader import KEEPALIVE_CHECK_SECONDS, SEARCH_TIMEOUT_SECONDS, Reader, ReaderContext
 
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
@@ -29,7 +29,7 @@ class _PendingQuery:
     retry_at: float
 
 
-class Edge:
+class ReaderRegistry:
     def __init__(self, clock: Clock, outbox: Outbox, random: Random) -> None:
         self._clock = clock
         self._outbox = outbox
@@ -55,7 +55,7 @@ class Edge:
         else:
             self._ask_members(query, now)
 
-    def receive_message(self, source_id: ProcessId, message: EdgeMessage, now: float) -> None:
+    def receive_message(self, source_id: ProcessId, message: ReaderMessage, now: float) -> None:
         if isinstance(message, QueryResult):
             if query := self._queries.pop(message.request_id, None):
                 query.callback(message.summary, source_id)

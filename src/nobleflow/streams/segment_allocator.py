@@ -13,7 +13,7 @@ from nobleflow.streams.segments import Segment, SegmentTable
 _FOLLOWER_REVIEW_SECONDS = 1.0
 
 
-class SegmentOpener:
+class SegmentAllocator:
     def __init__(self, table: SegmentTable, info: ProcessInfo, membership: MembershipView) -> None:
         self._table = table
         self._info = info

@@ -11,8 +11,8 @@ import subprocess
 from dataclasses import dataclass
 from typing import Literal
 
-from nobleflow.bench.cluster.errors import ClusterError, PrivilegeError
-from nobleflow.bench.cluster.system import require_privileges, run_program
+from nobleflow.localcluster.errors import ClusterError, PrivilegeError
+from nobleflow.localcluster.system import require_privileges, run_program
 
 Isolation = Literal["peers", "peers_outbound", "all"]
 

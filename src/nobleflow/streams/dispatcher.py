@@ -22,7 +22,7 @@ class _ExpiredError(Exception):
     pass
 
 
-class StreamSource:
+class StreamDispatcher:
     def __init__(self, table: SegmentTable) -> None:
         self._table = table
         self._context = table.context
@@ -46,61 +46,61 @@ class StreamSource:
         if leader is not None:
             leader.receive_run(worker_id, run, now)
 
-    def receive_worker_message(self, home_id: ProcessId, message: LeaderMessage, now: float) -> None:
+    def receive_worker_message(self, registry_id: ProcessId, message: LeaderMessage, now: float) -> None:
         if isinstance(message, RelayRun):
             self.receive_run(message.worker_id, message.run, now)
             return
         leader = self._streams.get(message.receipt)
         if isinstance(message, JobReport):
             if leader:
-                leader.handoff.receive_report(home_id, message, now)
+                leader.handoff.receive_report(registry_id, message, now)
             elif self.can_answer(message.receipt):
-                self._context.outbox.send(home_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
-            elif home_id == self._context.outbox.local_id:
-                self._context.outbox.send(home_id, ReleaseJob(message.receipt, message.worker_id))
-        elif not self._context.handoffs.search.receive_offer(home_id, message, now):
-            self._receive_extra_offer(home_id, message, now)
+                self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
+            elif registry_id == self._context.outbox.local_id:
+                self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
+        elif not self._context.handoffs.search.receive_offer(registry_id, message, now):
+            self._receive_extra_offer(registry_id, message, now)
 
-    def receive_reader_message(self, edge_id: ProcessId, message: SourceMessage, now: float) -> None:
+    def receive_reader_message(self, process_id: ProcessId, message: SourceMessage, now: float) -> None:
         leader = self._streams.get(message.receipt)
         if isinstance(message, Unsubscribe):
             if leader:
                 leader.receive_unsubscribe(message.reader_id, now)
         elif leader is None:
-            self._answer_from_copy(edge_id, message)
+            self._answer_from_copy(process_id, message)
         elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):
-            self._context.outbox.send(edge_id, _build_not_found(message))
+            self._context.outbox.send(process_id, _build_not_found(message))
         elif isinstance(message, Subscribe):
-            leader.receive_subscribe(edge_id, message, now)
+            leader.receive_subscribe(process_id, message, now)
         else:
-            leader.receive_query(edge_id, message)
+            leader.receive_query(process_id, message)
 
-    def _receive_extra_offer(self, home_id: ProcessId, offer: OfferSlot, now: float) -> None:
+    def _receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
         if leader := self._streams.get(offer.receipt):
-            leader.handoff.receive_extra_offer(home_id, offer, now)
+            leader.handoff.receive_extra_offer(registry_id, offer, now)
         else:
-            self._context.outbox.send(home_id, StopJob(offer.receipt, offer.worker_id, 0))
+            self._context.outbox.send(registry_id, StopJob(offer.receipt, offer.worker_id, 0))
 
-    def _answer_from_copy(self, edge_id: ProcessId, message: Subscribe | Query) -> None:
+    def _answer_from_copy(self, process_id: ProcessId, message: Subscribe | Query) -> None:
         send = self._context.outbox.send
         try:
             stream = self._read_ended_stream(message.receipt)
         except _NoCopyError:
-            if isinstance(message, Subscribe) and edge_id == self._context.outbox.local_id:
-                send(edge_id, ReleaseReader(message.reader_id))  # A local lease never times out.
+            if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
+                send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
             return
         except _ExpiredError:
             retention = "the stream's tokens are past their retention period"
-            send(edge_id, Refusal(_get_request_id(message), "expired", retention))
+            send(process_id, Refusal(_get_request_id(message), "expired", retention))
             return
         summary = stream.summary
         if summary.info.receipt != message.receipt or message.wallet_id not in (None, summary.info.wallet_id):
-            send(edge_id, _build_not_found(message))
+            send(process_id, _build_not_found(message))
         elif isinstance(message, Subscribe):
-            send(edge_id, build_update(message, summary.info, stream.token_log, summary.token_count, summary.end))
+            send(process_id, build_update(message, summary.info, stream.token_log, summary.token_count, summary.end))
         else:
-            send(edge_id, QueryResult(message.request_id, summary))
+            send(process_id, QueryResult(message.request_id, summary))
 
     def _read_ended_stream(self, receipt: str) -> ArchivedStream:
         segment_id, stream_index = parse_receipt(receipt)

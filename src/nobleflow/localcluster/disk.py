@@ -10,8 +10,8 @@ import subprocess
 from pathlib import Path
 from typing import Literal
 
-from nobleflow.bench.cluster.errors import ClusterError
-from nobleflow.bench.cluster.system import require_privileges, run_program
+from nobleflow.localcluster.errors import ClusterError
+from nobleflow.localcluster.system import require_privileges, run_program
 
 DiskState = Literal["intact", "snapshot", "empty"]
 
