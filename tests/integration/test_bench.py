@@ -80,6 +80,7 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
         ledger_hosts="127.0.0.5",
         secrets_file=tmp_path / "secrets.json",
         data_dir=tmp_path / "data",
+        tls_dir=tmp_path / "tls",
         base_port=allocate_port(PEER_PORT_OFFSET + 1),
     )
     cluster_file = tmp_path / "cluster.json"
@@ -109,6 +110,7 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
     assert [(result.returncode, result.stdout) for result in results[1:]] == [(0, "")] * 3, results
     report = read_report(tmp_path / "host-0", results[0])
     assert report["server_cpu_microseconds_per_token_by_role"].keys() == {"router", "ledger"}
+    assert report["parameters"]["tls"]
     assert report["stall_seconds"]["process-crash"]["count"] > 0
     merged = list_stream_records(tmp_path / "host-0", RequestRecord)
     assert sorted(request.request_index for request in merged) == list(range(len(merged)))

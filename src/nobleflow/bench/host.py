@@ -190,7 +190,8 @@ class _Host:
 
     async def _wait_for_routers(self) -> None:
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as session:
+        connector = aiohttp.TCPConnector(ssl=self._settings.cluster.create_tls_context() or True)
+        async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=5)) as session:
             for router in self._settings.cluster.routers:
                 while reason := await _find_unready_reason(session, router.url):
                     for node, _, _ in self._nodes:

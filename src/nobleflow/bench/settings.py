@@ -1,6 +1,7 @@
 """What every process of a run agrees on."""
 
 import hashlib
+import ssl
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,7 @@ from nobleflow.bench.workload import Workload
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import LinkOptions
+from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets
 
 DRAIN_TIMEOUT_SECONDS = 300.0
@@ -32,8 +34,8 @@ class NodeEntry(Struct, kw_only=True):
 
 
 class RouterEntry(NodeEntry, kw_only=True):
-    url: Annotated[str, Meta(pattern=r"^http://[^/]+:\d{1,5}\Z")]
-    worker_url: Annotated[str, Meta(pattern=r"^ws://")]
+    url: Annotated[str, Meta(pattern=r"^https?://[^/]+:\d{1,5}\Z")]
+    worker_url: Annotated[str, Meta(pattern=r"^wss?://")]
 
 
 class LedgerEntry(NodeEntry, kw_only=True):
@@ -46,6 +48,21 @@ class ClusterDescription(Struct):
     secrets_file: str
     routers: Annotated[list[RouterEntry], Meta(min_length=1)]
     ledger: Annotated[list[LedgerEntry], Meta(min_length=1)]
+    tls_ca_file: str | None = None
+    """Set if every connection has TLS."""
+
+    def __post_init__(self) -> None:
+        for url in (url for router in self.routers for url in (router.url, router.worker_url)):
+            if url.startswith(("https:", "wss:")) != bool(self.tls_ca_file):
+                raise ValueError(f"{url=} must have TLS if and only if tls_ca_file={self.tls_ca_file!r} is set")
+
+    def create_tls_context(self) -> ssl.SSLContext | None:
+        if not self.tls_ca_file:
+            return None
+        context = create_client_context(self.tls_ca_file)
+        # The key share that browsers send.
+        context.set_ecdh_curve("X25519")
+        return context
 
 
 class RunSettings(Struct, kw_only=True):
@@ -70,7 +87,7 @@ class RunSettings(Struct, kw_only=True):
 
     def create_ledger_client(self) -> LedgerClient:
         addresses = [node.address for node in self.cluster.ledger]
-        return LedgerClient(addresses, LinkOptions(service=LEDGER_SERVICE, secrets=self.secrets))
+        return LedgerClient(addresses, LinkOptions(LEDGER_SERVICE, self.secrets, self.cluster.create_tls_context()))
 
 
 def read_cluster_description(path: Path) -> ClusterDescription:

@@ -63,6 +63,7 @@ def run_bench(
     server_cpus: Annotated[
         str | None, typer.Option(metavar="FIRST-LAST", help="Pins each router process to one of these CPUs.")
     ] = None,
+    tls: Annotated[bool, typer.Option("--tls", help="Encrypt every connection. Clients resume no session.")] = False,
     report: ReportOption = None,
     history: HistoryOption = None,
     seed: SeedOption = None,
@@ -87,6 +88,7 @@ def run_bench(
             ledger=ledger,
             router_options=router_options,
             server_cpus=cpus,
+            tls=tls,
             network_faults=any(map(needs_network_faults, faults)),
             disk_faults=any(map(needs_disk_faults, faults)),
         )
@@ -101,6 +103,7 @@ def run_bench(
             processes_per_router=processes_per_router,
             ledger=ledger,
             server_cpus=server_cpus,
+            tls=tls,
             router_options=router_options,
         )
 
@@ -160,6 +163,7 @@ def run_bench_host(
                 run,
                 routers=len(cluster.routers),
                 ledger_nodes=len(cluster.ledger),
+                tls=bool(cluster.tls_ca_file),
                 hosts=host_count,
                 load_hosts=load_host_count,
                 router_command=" ".join(cluster.routers[0].command),
@@ -175,9 +179,12 @@ def print_cluster_description(
     processes_per_router: Annotated[int, typer.Option(min=1, help="Processes of each router.")] = 1,
     router_cpus: Annotated[str | None, typer.Option(help="Pins each router to these CPUs, such as 0-3.")] = None,
     base_port: Annotated[int, typer.Option(min=1, max=65000, help="The first port on each host.")] = 8400,
+    tls_dir: Annotated[
+        Path | None, typer.Option(help="Use TLS, with new certificates in this directory. Copy it to every host.")
+    ] = None,
     router_option: RouterOptionsOption = None,
 ) -> None:
-    """Print a cluster file for bench-host. Its nodes use no TLS, so the network must be trusted."""
+    """Print a cluster file for bench-host. Without --tls-dir, the network must be trusted."""
     cluster = describe_cluster(
         router_hosts=split_list(router_hosts),
         ledger_hosts=split_list(ledger_hosts),
@@ -186,6 +193,7 @@ def print_cluster_description(
         base_port=base_port,
         router_options={"processes": processes_per_router, **dict(map(_parse_router_option, router_option or ()))},
         router_cpus=router_cpus,
+        tls_directory=tls_dir,
     )
     print_json(cluster)
 

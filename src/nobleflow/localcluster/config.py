@@ -29,6 +29,8 @@ class ClusterConfig:
     ledger_options: Options = field(default_factory=dict)
     server_cpus: Sequence[int] = ()
     """Each router gets the next `processes_per_router` of these CPUs, cyclically. The ledger may use all of them."""
+    tls: bool = False
+    """Encrypts every connection, under an authority that is created at each start."""
     network_faults: bool = False
     """Gives each router and ledger node a network namespace, which partitions and power loss need."""
     disk_faults: bool = False

@@ -19,6 +19,7 @@ class ClusterDirectory:
         self.path = path.resolve()
         self.cluster_file = self.path / "cluster.json"
         self.secrets_file = self.path / "secrets.json"
+        self.tls_directory = self.path / "tls"
         self.logs_directory = self.path / "logs"
 
     def lock(self) -> BinaryIO:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 import signal
+import ssl
 import uuid
 from collections.abc import Sequence
 from typing import NamedTuple, Self
@@ -12,6 +13,7 @@ import aiohttp
 import msgspec
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient, LedgerUnavailableError
+from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.config import ClusterConfig, Options
 from nobleflow.localcluster.directory import ClusterDirectory, write_private_file
@@ -22,6 +24,7 @@ from nobleflow.localcluster.node import LedgerNode, Node, RouterNode, ServerNode
 from nobleflow.localcluster.node_factory import NodeFactory
 from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.network.link import LinkOptions
+from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.ledger import GetWallets
@@ -55,6 +58,9 @@ class LocalCluster:
         self.routers: list[RouterNode] = []
         self.ledger_nodes: list[LedgerNode] = []
         self.workers: list[WorkerNode] = []
+        self.tls_context: ssl.SSLContext | None = None
+        """With `config.tls`, a client context that trusts the nodes."""
+        self._authority: CertificateAuthority | None = None
         self._network: Network | None = None
         self._resources = contextlib.AsyncExitStack()
 
@@ -99,7 +105,7 @@ class LocalCluster:
             await self._acquire_resources()
             self.routers, self.ledger_nodes = self._factory.create_servers()
             self.ledger_client = await self._resources.enter_async_context(
-                LedgerClient(self.ledger_addresses, LinkOptions(service=LEDGER_SERVICE, secrets=self.secrets))
+                LedgerClient(self.ledger_addresses, LinkOptions(LEDGER_SERVICE, self.secrets, self.tls_context))
             )
             for server in [*self.ledger_nodes, *self.routers]:
                 await self._start_node(server)
@@ -211,6 +217,9 @@ class LocalCluster:
         self.directory.check_topology(self.config)
         self.cluster_file.unlink(missing_ok=True)
         self.secrets = self.directory.load_secrets()
+        if self.config.tls:
+            self._authority = CertificateAuthority(self.directory.tls_directory)
+            self.tls_context = create_client_context(self._authority.ca_file)
         self._resources.callback(self.ports.close)
         if self.config.network_faults:
             self._network = Network(subnet_index=self.ports.lock_block())
@@ -229,6 +238,7 @@ class LocalCluster:
             ports=self.ports,
             cleanup_process=cleanup_process,
             network=self._network,
+            authority=self._authority,
         )
 
     async def _start_node(self, node: Node, disk: DiskState = "intact") -> None:
@@ -276,7 +286,7 @@ class LocalCluster:
     async def _find_unready_reason(self, node: Node) -> str | None:
         try:
             if isinstance(node, RouterNode):
-                async with self._session.get(f"{node.url}/readyz") as response:
+                async with self._session.get(f"{node.url}/readyz", ssl=self.tls_context or True) as response:
                     return None if response.ok else await response.text()
             if isinstance(node, LedgerNode):
                 await self.ledger_client.execute(
@@ -299,6 +309,7 @@ class LocalCluster:
             "model": self.model,
             "wallet_id": DEFAULT_WALLET_ID,
             "secrets_file": str(self.secrets_file),
+            "tls_ca_file": self._authority and str(self._authority.ca_file),
             "routers": [router.build_description() for router in self.routers],
             "workers": [worker.build_description() for worker in self.workers],
             "ledger": [node.build_description() for node in self.ledger_nodes],

@@ -185,14 +185,15 @@ class RouterNode(ServerNode):
 
     worker_port: int
     peer_port: int
+    has_tls: bool
 
     @property
     def url(self) -> str:
-        return f"http://{self.address}"
+        return f"{'https' if self.has_tls else 'http'}://{self.address}"
 
     @property
     def worker_url(self) -> str:
-        return f"ws://{self.host}:{self.worker_port}{WORKER_PATH}"
+        return f"{'wss' if self.has_tls else 'ws'}://{self.host}:{self.worker_port}{WORKER_PATH}"
 
     @property
     def peer_address(self) -> str:

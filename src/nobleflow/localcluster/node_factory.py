@@ -4,6 +4,7 @@ import itertools
 import sys
 from collections.abc import Sequence
 
+from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.config import ClusterConfig, Options
 from nobleflow.localcluster.directory import ClusterDirectory, write_private_file
@@ -38,6 +39,7 @@ class NodeFactory:
         ports: PortAllocator,
         cleanup_process: CleanupProcess,
         network: Network | None,
+        authority: CertificateAuthority | None,
     ) -> None:
         self._config = config
         self._directory = directory
@@ -45,6 +47,7 @@ class NodeFactory:
         self._ports = ports
         self._cleanup_process = cleanup_process
         self._network = network
+        self._authority = authority
         self._router_indexes = itertools.count()
         self._worker_indexes = itertools.count()
 
@@ -71,6 +74,8 @@ class NodeFactory:
             "credential_file": credential_file,
             "json": True,
         }
+        if self._authority:
+            defaults["tls_ca_file"] = self._authority.ca_file
         return WorkerNode(
             node_id=worker_id,
             command=build_command("worker", options={**defaults, **self._config.worker_options, **options}),
@@ -98,6 +103,8 @@ class NodeFactory:
                 options |= {"address": node.address, "members": ",".join(member.address for member in nodes)}
             else:
                 options |= {"host": node.host, "port": node.port}
+            if self._authority:
+                options |= self._authority.issue_certificate(node.node_id, f"IP:{node.host}").ledger_options
             options |= self._config.ledger_options
             node.command = build_command("ledger", "node" if is_postgres else "serve", options=options)
         return nodes
@@ -114,6 +121,7 @@ class NodeFactory:
             disk=self._create_disk(router_id),
             worker_port=self._ports.allocate_ports(),
             peer_port=self._ports.allocate_ports(self._config.processes_per_router),
+            has_tls=self._config.tls,
         )
 
     def _set_router_command(
@@ -130,9 +138,10 @@ class NodeFactory:
             "processes": self._config.processes_per_router,
             "seeds": ",".join(seed.peer_address for seed in routers[:SEED_COUNT]),
             "ledger_addresses": ",".join(node.address for node in ledger_nodes),
-            **self._config.router_options,
         }
-        router.command = build_command("router", options=options)
+        if self._authority:
+            options |= self._authority.issue_certificate(router.node_id, f"IP:{router.host}").router_options
+        router.command = build_command("router", options={**options, **self._config.router_options})
 
     def _allocate_host(self) -> str:
         return self._network.allocate_address() if self._network else "127.0.0.1"

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 import time
 import zlib
 from collections import Counter
@@ -36,6 +37,7 @@ def resolve_router(entry: RouterEntry) -> Router:
 class LoadContext:
     settings: RunSettings
     routers: list[Router]
+    tls_context: ssl.SSLContext | None
     history: HistoryWriter
     wheel: TimerWheel
     timers: TimerGroup

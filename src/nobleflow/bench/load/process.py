@@ -65,14 +65,17 @@ async def _run_plan(plan: ProcessPlan) -> None:
     asyncio.get_running_loop().set_exception_handler(_exit_on_exception)
     settings, wheel = plan.settings, TimerWheel()
     request_timeout = aiohttp.ClientTimeout(total=settings.workload.clients.idle_timeout_s)
+    tls_context = settings.cluster.create_tls_context()
+    connector = aiohttp.TCPConnector(limit=0, ssl=tls_context or True)
     async with (
-        aiohttp.ClientSession(timeout=request_timeout, connector=aiohttp.TCPConnector(limit=0)) as session,
+        aiohttp.ClientSession(timeout=request_timeout, connector=connector) as session,
         CoordinatorClient(plan.coordinator, plan.name) as coordinator,
         asyncio.TaskGroup() as task_group,
     ):
         context = LoadContext(
             settings=settings,
             routers=[resolve_router(entry) for entry in settings.cluster.routers],
+            tls_context=tls_context,
             history=HistoryWriter(plan.history_directory, plan.name),
             wheel=wheel,
             timers=TimerGroup(wheel),

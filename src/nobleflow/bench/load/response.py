@@ -9,6 +9,7 @@ from array import array
 from functools import partial
 from typing import Literal, Protocol, cast
 
+import aiofastnet
 import msgspec
 from msgspec import Struct
 
@@ -271,7 +272,11 @@ class Response(asyncio.Protocol):
             except BaseException:
                 tcp_socket.close()
                 raise
-            await loop.create_connection(lambda: self, sock=tcp_socket)
+            tls_context = self._context.tls_context
+            host = router.socket_address[0] if tls_context else None
+            await aiofastnet.create_connection(
+                loop, lambda: self, sock=tcp_socket, ssl=tls_context, server_hostname=host
+            )
         except OSError as error:
             self._context.counts["local_errors"] += error.errno in _LOCAL_ERROR_NUMBERS
             self._connect_task = None

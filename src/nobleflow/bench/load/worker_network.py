@@ -40,7 +40,7 @@ class WorkerNetwork:
 
     def __init__(self, context: LoadContext, credential: str, rtt_seconds: float) -> None:
         self.context = context
-        self.websocket_dialer = WebSocketDialer(credential)
+        self.websocket_dialer = WebSocketDialer(credential, context.tls_context)
         self.outbound = DelayLine(context, rtt_seconds / 2)
         self.inbound = DelayLine(context, rtt_seconds / 2)
         self.close_mode: CloseMode = "close"
