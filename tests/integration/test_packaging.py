@@ -12,6 +12,8 @@ from tests.integration.dev_process import run_dev
 
 CHECKOUT = Path(__file__).parents[2]
 UNTRACKED_NAMES = [".git", *(line.rstrip("/") for line in (CHECKOUT / ".gitignore").read_text().splitlines())]
+MAX_CLIENT_MEGABYTES = 20
+MAX_WORKER_MEGABYTES = 50
 
 
 async def copy_project(project: Path) -> None:
@@ -22,29 +24,66 @@ async def copy_project(project: Path) -> None:
         await run_program("git", *identity, *arguments, cwd=project)
 
 
-async def verify_commands(program: Path, working_directory: Path) -> None:
-    working_directory.mkdir()
+def get_size_megabytes(directory: Path) -> float:
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file()) / 1e6
+
+
+async def verify_missing_extra(program: Path, command: str, extra: str) -> None:
+    result = await run_program(program, command, expected_code=2)
+    assert result.stderr.endswith(f'pip install "nobleflow[{extra}]"\n')
+
+
+async def verify_local_cluster(program: Path, working_directory: Path) -> None:
     async with run_dev([str(program)], working_directory, "--workers", "1") as dev:
         chat = await run_program(program, "chat", "--max-tokens", "20", "--ignore-eos", "Hello", cwd=working_directory)
         for path in ("/", "/static/nobleflow.js"):
             async with aiohttp.request("GET", dev.read_cluster_file()["routers"][0]["url"] + path) as response:
                 assert response.status == 200, path
     assert len(chat.stdout.split()) >= 5
-    assert "bench" in (await run_program(program, "--help")).stdout
 
 
 @pytest.mark.timeout(900)
-async def test_wheel_and_git_url_run_dev_and_chat(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("source", ["wheel", "git_url"])
+async def test_each_extra_runs_its_commands_and_names_the_missing_extras(source, tmp_path, monkeypatch) -> None:
     monkeypatch.delenv("PYTHONPATH", raising=False)
-    project, pip, program = tmp_path / "project", tmp_path / "venv/bin/pip", tmp_path / "venv/bin/nobleflow"
+    project, environment = tmp_path / "project", tmp_path / "venv"
+    python, program = environment / "bin/python", environment / "bin/nobleflow"
+    pip = [sys.executable, "-m", "pip", "--python", python]
     await copy_project(project)
-    await run_program(sys.executable, "-m", "venv", tmp_path / "venv")
-    await run_program(pip, "wheel", "--no-deps", project, cwd=tmp_path)
-    requirements = {"git_url": f"git+{project.as_uri()}", "wheel": next(tmp_path.glob("nobleflow-*.whl"))}
+    await run_program(sys.executable, "-m", "venv", "--without-pip", environment)
+    url = f"git+{project.as_uri()}"
+    if source == "wheel":
+        await run_program(*pip, "wheel", "--no-deps", project, cwd=tmp_path)
+        url = next(tmp_path.glob("nobleflow-*.whl")).as_uri()
 
-    for source, requirement in requirements.items():
-        options = ["--no-compile", "--constraint", CHECKOUT / "requirements.lock"]
-        await run_program(pip, "install", *options, requirement, timeout_seconds=600)
-        shutil.rmtree(project, ignore_errors=True)
-        await verify_commands(program, tmp_path / source)
-        await run_program(pip, "uninstall", "--yes", "nobleflow")
+    async def install(requirement: str, *options: str) -> None:
+        constraint = ["--constraint", CHECKOUT / "requirements.lock"]
+        await run_program(*pip, "install", *constraint, *options, requirement, timeout_seconds=600)
+
+    await install(f"nobleflow @ {url}")
+    await run_program(python, "-c", "from nobleflow.client import Client")
+    assert get_size_megabytes(environment / "lib") < MAX_CLIENT_MEGABYTES
+    await verify_missing_extra(program, "chat", "cli")
+    await verify_missing_extra(program, "--help", "cli")
+
+    await install(f"nobleflow[cli] @ {url}")
+    for command in ("chat", "status", "secrets"):
+        await run_program(program, command, "--help")
+    assert 'Needs the "bench" extra' in (await run_program(program, "--help")).stdout
+    await verify_missing_extra(program, "worker", "worker")
+
+    await install(f"nobleflow[worker] @ {url}")
+    await run_program(program, "worker", "--help")
+    await run_program(python, "-c", "import nobleflow.worker.llama")
+    assert get_size_megabytes(environment / "lib") < MAX_WORKER_MEGABYTES
+    await verify_missing_extra(program, "dev", "router")
+
+    # The command that the error message gives needs neither the source nor a published package.
+    shutil.rmtree(project)
+    await install("nobleflow[router]", "--no-compile")
+    await verify_local_cluster(program, tmp_path)
+    await verify_missing_extra(program, "bench", "bench")
+
+    await install("nobleflow[bench,postgres]", "--no-compile")
+    await run_program(python, "-c", "import nobleflow.bench.report.plot, nobleflow.ledger.node.supervisor")
+    assert "Not installed" not in (await run_program(program, "--help")).stdout

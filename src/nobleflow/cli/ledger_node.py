@@ -1,7 +1,6 @@
 """`nobleflow ledger node` and `nobleflow ledger status`."""
 
 import asyncio
-import importlib.util
 from pathlib import Path
 from typing import Annotated
 
@@ -24,6 +23,7 @@ from nobleflow.cli.common import (
     resolve_secrets,
     split_list,
 )
+from nobleflow.cli.extras import require_extra
 from nobleflow.cli.ledger import ExportDirOption, RetentionDaysOption, ledger_app
 from nobleflow.ledger.node.binaries import MissingExecutableError, find_executable
 from nobleflow.ledger.node.config import PORT_COUNT, Member, NodeConfig, parse_members
@@ -72,7 +72,7 @@ def run_ledger_node(
             *(["--allow-plaintext"] if allow_plaintext else []),
         ],
     )
-    _require_postgres_extra()
+    require_extra("postgres", "a replicated ledger")
     try:
         find_executable("postgres")
         find_executable("etcd")
@@ -101,7 +101,7 @@ def show_status(
         raise ConfigError(f"ledger_addresses={addresses} is a single service; only three replicated nodes have roles")
     members = parse_members(addresses)
     secrets = resolve_secrets(secrets_file, data_dir)
-    _require_postgres_extra()
+    require_extra("postgres", "a replicated ledger")
 
     from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
 
@@ -132,9 +132,3 @@ def _parse_parameters(assignments: list[str]) -> dict[str, str]:
     if invalid := [assignment for assignment in assignments if "=" not in assignment]:
         raise ConfigError(f"postgres_parameter={invalid[0]!r} must be NAME=VALUE")
     return dict(assignment.split("=", 1) for assignment in assignments)
-
-
-def _require_postgres_extra() -> None:
-    """The extra is optional, so the commands import the modules that need it only after this check."""
-    if importlib.util.find_spec("patroni") is None:
-        raise ConfigError('replicated ledger nodes need the "postgres" extra: pip install ".[postgres]"')

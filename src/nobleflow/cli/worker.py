@@ -26,7 +26,6 @@ from nobleflow.cli.common import (
 )
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
@@ -106,11 +105,11 @@ def run_worker(
             raise ConfigError("--model and --model-file need --llama-server")
         speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
         profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slots, *speeds)
-        run_event_loop(_report_errors(_serve_simulated_model(serve, profile)))
+        asyncio.run(_report_errors(_serve_simulated_model(serve, profile)))
     elif not model:
         raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
     else:
-        run_event_loop(_report_errors(_serve_llama_model(serve, llama_server, model, model_file)))
+        asyncio.run(_report_errors(_serve_llama_model(serve, llama_server, model, model_file)))
 
 
 @app.command("fingerprint")
@@ -134,7 +133,7 @@ def print_fingerprint(
         for name, value in msgspec.structs.asdict(config).items():
             print(f"{name} = {msgspec.json.encode(value).decode()}")
 
-    run_event_loop(_report_errors(print_model_config()))
+    asyncio.run(_report_errors(print_model_config()))
 
 
 async def _serve_simulated_model(serve: _ServeJobs, profile: GeneratorProfile) -> None:
