@@ -9,11 +9,10 @@ from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage
 from nobleflow.ledger.transactions import LocalWriter
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.protocol.ledger import (
-    FindIdempotencyKey,
     GetEarnings,
     GetReceipts,
     GetWallets,
-    Reserve,
+    ReservationOperation,
     Result,
     Settle,
     TransactionOperation,
@@ -91,7 +90,7 @@ def _balance_shards(operation_counts: list[int], group_count: int) -> list[list[
 
 def _select_shard(operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
-    if isinstance(operation, (Reserve, Settle, FindIdempotencyKey)) and operation.wallet_id is not None:
+    if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
     if isinstance(operation, (GetWallets, GetReceipts, GetEarnings)):
         return 0  # Every transaction loads from a snapshot of the whole ledger, so any shard can read.

@@ -13,7 +13,6 @@ from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     CreateWallets,
-    FindIdempotencyKey,
     GetEarnings,
     GetReceipts,
     GetWallets,
@@ -23,14 +22,16 @@ from nobleflow.protocol.ledger import (
     Operation,
     OperationError,
     ReceiptInfo,
-    Reserve,
+    ReservationOperation,
     ReserveResult,
+    Result,
     ResultT,
     Revocations,
     ScanOperation,
     Settle,
     SettleResult,
     WalletInfo,
+    WalletList,
 )
 
 LEDGER_SERVICE = "ledger/1"
@@ -98,8 +99,12 @@ class LedgerClient:
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def reserve(self, operation: Reserve | FindIdempotencyKey, callback: Callable[[ReserveResult], None]) -> None:
+    def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None:
         self._submit(self._queue.urgent_calls, operation, _replace_error(callback, ReserveResult("invalid")))
+
+    def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None:
+        unknown_wallets = WalletList([None] * len(operation.wallet_ids))
+        self._submit(self._queue.urgent_calls, operation, _replace_error(callback, unknown_wallets))
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit(self._queue.settlements, operation, _replace_error(callback, SettleResult("conflict")))
@@ -285,7 +290,7 @@ class _Endpoint:
         return self
 
 
-def _replace_error(callback: Callable[[Any], None], substitute: ReserveResult | SettleResult) -> Callable[[Any], None]:
+def _replace_error(callback: Callable[[Any], None], substitute: Result) -> Callable[[Any], None]:
     def receive_result(result: Any) -> None:
         if isinstance(result, OperationError):
             logger.error("ledger refused an operation", extra={"reason": result.message})

@@ -36,6 +36,7 @@ from nobleflow.protocol.ledger import (
     TransactionOperation,
     WalletInfo,
     WalletList,
+    WithdrawReservation,
 )
 
 INITIAL_DEPOSIT_ID = "(initial)"
@@ -64,7 +65,7 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                     # A reservation that an outage delayed is judged at the time of its request.
                     since = get_segment_time(receipt) - _KEY_RETENTION_SECONDS
                     keys.key_bindings_since = min(keys.key_bindings_since, since)
-            case Settle():
+            case Settle() | WithdrawReservation():
                 keys.receipts.add(decode_receipt(operation.receipt))
             case FindIdempotencyKey():
                 keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
@@ -99,6 +100,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return _reserve_credits(state, operation)
         case Settle():
             return _settle_receipt(state, operation)
+        case WithdrawReservation():
+            return _withdraw_reservation(state, operation)
         case FindIdempotencyKey():
             key_digest = _compute_key_digest(operation.idempotency_key)
             return _find_key(state, operation, key_digest) or ReserveResult("unknown_key")
@@ -212,6 +215,25 @@ def _find_key(state: LedgerState, operation: Reserve | FindIdempotencyKey, key_d
     if request_hash != operation.request_hash:
         return ReserveResult("idempotency_conflict")
     return ReserveResult("duplicate", earlier_receipt=encode_receipt(receipt))
+
+
+def _withdraw_reservation(state: LedgerState, operation: WithdrawReservation) -> ReserveResult:
+    receipt = decode_receipt(operation.receipt)
+    record = state.receipts.get(receipt)
+    if record is None:
+        # The row refuses a delayed `Reserve`. That of an expired segment is refused without one.
+        if get_segment_time(receipt) >= state.totals.expired_before:
+            record = ReceiptRecord(receipt, operation.wallet_id, "withdrawn")
+            state.receipts[receipt] = state.changes.new_receipts[receipt] = record
+    elif record.wallet_id != operation.wallet_id or record.state == "settled":
+        return ReserveResult("invalid")
+    elif record.state == "reserved":
+        _close_reservation(state, record, 0, None, 0)
+        binding = record.wallet_id, record.key_digest or b""
+        if state.key_bindings.get(binding) == (receipt, record.request_hash):
+            del state.key_bindings[binding]
+        record.state, record.key_digest = "withdrawn", None
+    return ReserveResult("withdrawn")
 
 
 def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:

@@ -20,7 +20,7 @@ UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
     f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:]
 )
 UPDATE_RECEIPT = "ON CONFLICT (receipt) DO UPDATE SET " + ", ".join(
-    f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid")
+    f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid", "key_digest")
 )
 ARCHIVE_STATEMENTS = (
     """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts

@@ -48,6 +48,7 @@ ReserveStatus = Literal[
     "too_old",
     "unknown_key",
     "invalid",
+    "withdrawn",
 ]
 """`unauthorized`: no such wallet, or a revoked key. `too_old`: past the retention period, or a released segment."""
 
@@ -80,6 +81,13 @@ class FindIdempotencyKey(Operation[ReserveResult], tag="find_idempotency_key"):
     wallet_id: Identifier
     idempotency_key: str
     request_hash: RequestHash
+
+
+class WithdrawReservation(Operation[ReserveResult], tag="withdraw_reservation"):
+    """Undo a `Reserve` whose stream was never accepted, before or after it arrives: free its credits and its key."""
+
+    receipt: Receipt
+    wallet_id: Identifier
 
 
 class SettleResult(LedgerMessage, tag="settle_result"):
@@ -235,6 +243,7 @@ class Audit(Operation[AuditReport], tag="audit"):
 TransactionOperation = (
     Reserve
     | FindIdempotencyKey
+    | WithdrawReservation
     | Settle
     | GetWallets
     | CreateWallets
@@ -280,13 +289,18 @@ class LedgerResponse(LedgerMessage):
     """The number of revocations so far, which tells a client when to send `ListRevocations`."""
 
 
+ReservationOperation = Reserve | FindIdempotencyKey | WithdrawReservation
+
+
 class LedgerPort(Protocol):
     """The ledger as the sans-I/O core uses it.
 
     Each call is retried until the ledger answers. The callback then runs once, never inside the call.
     """
 
-    def reserve(self, operation: Reserve | FindIdempotencyKey, callback: Callable[[ReserveResult], None]) -> None: ...
+    def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None: ...
+
+    def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None: ...
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None: ...
 

@@ -20,6 +20,7 @@ from nobleflow.protocol.ledger import (
     RevokeKey,
     SetConcurrencyLimit,
     Settle,
+    WithdrawReservation,
 )
 from tests.integration.ledger.support import build_reserve, create_segment_id
 
@@ -72,6 +73,34 @@ async def test_concurrent_reservations_never_overdraw_a_wallet(ledger):
     assert await ledger.execute(build_reserve(30, allows_partial=True)) == ReserveResult("reserved", 10)
     assert (await ledger.execute(build_reserve(30, allows_partial=True))).status == "insufficient_balance"
     assert await get_amounts(ledger) == (100, 100)
+
+
+@pytest.mark.parametrize("is_one_batch", [False, True])
+async def test_withdrawal_frees_the_credits_and_the_key(ledger, is_one_batch):
+    first, retry = (build_reserve(100, idempotency_key="key") for _ in range(2))
+    withdrawal = WithdrawReservation(first.receipt, "alice")
+    operations = [first, withdrawal, retry, withdrawal, first]
+    if is_one_batch:
+        results = await asyncio.gather(*map(ledger.execute, operations))
+    else:
+        results = [await ledger.execute(operation) for operation in operations]
+
+    assert [result.status for result in results] == ["reserved", "withdrawn", "reserved", "withdrawn", "withdrawn"]
+    assert (await ledger.execute(FindIdempotencyKey("alice", "key", b"hash"))).earlier_receipt == retry.receipt
+    assert await ledger.get_receipts([first.receipt]) == [None]
+    assert await get_amounts(ledger) == (100, 100)
+    assert (await ledger.execute(Audit())).violations == []
+
+
+async def test_withdrawal_refuses_a_delayed_reservation_and_leaves_a_settlement(ledger):
+    delayed, settled = build_reserve(10), build_reserve(10)
+    await ledger.execute(settled)
+    await ledger.execute(Settle(settled.receipt, 5, None, 0))
+
+    assert (await ledger.execute(WithdrawReservation(settled.receipt, "alice"))).status == "invalid"
+    assert (await ledger.execute(WithdrawReservation(delayed.receipt, "alice"))).status == "withdrawn"
+    assert (await ledger.execute(delayed)).status == "withdrawn"
+    assert await get_amounts(ledger) == (95, 0)
 
 
 async def test_refusal_stays_after_its_cause_is_gone(ledger):
