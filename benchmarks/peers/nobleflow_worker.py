@@ -54,7 +54,6 @@ class PacedGenerator:
         offset = len(job.prefix_token_ids)
         async for token_id in generate_token_ids((job.request.seed or 0) + offset, job.max_tokens - offset):
             job.token_ids.append(token_id)
-            job.texts.append(f" t{token_id}")
             is_last = offset + len(job.token_ids) == job.max_tokens
             job.finish_reason = "length" if is_last else None
             self.step_count += 2

@@ -14,9 +14,11 @@ from nobleflow.localcluster import LocalCluster, RouterNode
 from nobleflow.protocol import worker as frames
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.simulated_model import FIRST_BYTE_TOKEN_ID
 from tests.support import wait_until
 
 STEP_SECONDS = 0.02
+TOKEN_IDS_PER_WORKER = 4000
 PROMPT_TOKEN_IDS = [11, 12, 13]
 
 FrameType = TypeVar("FrameType", bound=frames.Frame)
@@ -24,6 +26,7 @@ FrameType = TypeVar("FrameType", bound=frames.Frame)
 
 @dataclass
 class Job:
+    handle: int
     max_tokens: int
     prefix_token_ids: list[int]
     epoch: int = 0
@@ -44,11 +47,15 @@ class ScriptedWorker:
         """True is silence: nothing is sent, and nothing that arrives has an effect."""
         self.offset_limit: int | None = None
         """Tokens from this offset on are withheld while steps continue."""
+        self.text = b""
+        """If set, the token at each offset is that byte of it."""
         self.ignored_frame_type: type[frames.Frame] | None = None
         self._credential = sign_worker_credential(cluster.secrets, self.worker_id)
-        self._first_token_id = (number + 1) * 1_000_000
+        self._first_token_id = (number + 1) * TOKEN_IDS_PER_WORKER
         self._slot_count = slot_count
+        self._handles = itertools.cycle(range(frames.MAX_JOBS))
         self._connection_numbers = itertools.count(1)
+        self._handles_by_receipt: dict[str, int] = {}
         self._step_count = 0
         self._ping: tuple[int, float] | None = None
         self._session = aiohttp.ClientSession()
@@ -59,11 +66,14 @@ class ScriptedWorker:
         return self._socket.closed
 
     def build_token_ids(self, start_offset: int, end_offset: int) -> list[int]:
-        return [self._first_token_id + offset for offset in range(start_offset, end_offset)]
+        if self.text:
+            return [FIRST_BYTE_TOKEN_ID + value for value in self.text[start_offset:end_offset]]
+        return [self._first_token_id + offset % TOKEN_IDS_PER_WORKER for offset in range(start_offset, end_offset)]
 
     def build_run(self, receipt: str, epoch: int, offset: int, token_count: int = 1) -> frames.JobRun:
-        token_ids = self.build_token_ids(offset, offset + token_count)
-        return frames.JobRun(receipt, epoch, offset, token_ids, [f" {token_id}" for token_id in token_ids])
+        """A job that was stopped keeps its handle, as on a worker that missed the Stop."""
+        handle = self._handles_by_receipt.get(receipt, 0)
+        return frames.JobRun(handle, epoch, offset, self.build_token_ids(offset, offset + token_count))
 
     async def connect(self, router: RouterNode) -> None:
         """Present the current jobs to `router` until it welcomes this worker."""
@@ -117,8 +127,11 @@ class ScriptedWorker:
         statuses = []
         for receipt, job in self.jobs.items():
             job.is_attached = False
+            self._handles_by_receipt[receipt] = job.handle
             prefix_count, is_finished = len(job.prefix_token_ids), job.next_offset == job.max_tokens
-            statuses.append(frames.JobStatus(receipt, job.epoch, prefix_count, len(PROMPT_TOKEN_IDS), is_finished))
+            statuses.append(
+                frames.JobStatus(receipt, job.handle, job.epoch, prefix_count, len(PROMPT_TOKEN_IDS), is_finished)
+            )
         model, connection_number = SIMULATED_MODEL, next(self._connection_numbers)
         speeds = (100_000.0, 1 / STEP_SECONDS, 512)
         await self.send_frame(
@@ -156,9 +169,10 @@ class ScriptedWorker:
             case frames.Ping():
                 self._ping = frame.sequence, asyncio.get_running_loop().time()
             case frames.Prepare():
-                self.jobs[frame.receipt] = Job(frame.max_tokens, frame.prefix_token_ids)
-                await self.send_frame(frames.Accepted(frame.receipt, len(PROMPT_TOKEN_IDS)))
-                progress = frames.PrefillProgress(frame.receipt, len(PROMPT_TOKEN_IDS) + len(frame.prefix_token_ids))
+                handle = self._handles_by_receipt[frame.receipt] = next(self._handles)
+                self.jobs[frame.receipt] = Job(handle, frame.max_tokens, frame.prefix_token_ids)
+                await self.send_frame(frames.Accepted(frame.receipt, handle, len(PROMPT_TOKEN_IDS)))
+                progress = frames.PrefillProgress(handle, len(PROMPT_TOKEN_IDS) + len(frame.prefix_token_ids))
                 await self.send_frame(frames.Report([], self._step_count, 0.0, [progress]))
             case frames.Assign() if job := self.jobs.get(frame.receipt):
                 if not job.epoch:

@@ -209,17 +209,17 @@ async def test_interruption_raises_in_both_sdks(start_probe: ProbeFactory) -> No
 
 
 async def test_stop_string_that_spans_a_handoff_ends_the_answer_and_is_trimmed(probe: Probe) -> None:
-    # The token at offset N reads " 100000N" from the first worker and " 200000N" from the second.
     first_worker = await probe.add_scripted_worker()
-    first_worker.offset_limit = 3
-    request = {"model": probe.cluster.model, "messages": MESSAGES, "stop": "0002 2000", "stream": True}
+    first_worker.text, first_worker.offset_limit = "ab潮".encode(), 3
+    request = {"model": probe.cluster.model, "messages": MESSAGES, "stop": "b潮", "stream": True}
     async with openai.AsyncOpenAI(base_url=f"{probe.cluster.router_urls[0]}/v1", api_key=probe.wallet.api_key) as sdk:
         chunks = await sdk.chat.completions.create(**request)
         text = ""
-        while text != " 1000000 1000001 100":
+        while text != "a":
             text += (await anext(chunks)).choices[0].delta.content
-        await probe.add_scripted_worker()
+        await wait_until(lambda: all(job.next_offset == 3 for job in first_worker.jobs.values()))
+        (await probe.add_scripted_worker()).text = "..潮 and more".encode()
         first_worker.reset_connection()
         [last_chunk] = [chunk async for chunk in chunks]
     assert (last_chunk.choices[0].delta.content, last_chunk.choices[0].finish_reason) == (None, "stop")
-    assert (await probe.wait_for_settlement(last_chunk.id))["charged"] == 4
+    assert (await probe.wait_for_settlement(last_chunk.id))["charged"] == 5

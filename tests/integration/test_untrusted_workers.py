@@ -6,8 +6,8 @@ from collections.abc import Callable
 import msgspec
 import pytest
 
+from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID, FIRST_BYTE_TOKEN_ID
 from nobleflow.protocol.worker import (
-    MAX_RUN_TOKENS,
     MAX_WORKER_FRAME_BYTES,
     Claim,
     ClaimResult,
@@ -28,7 +28,7 @@ def encode_run(run: JobRun, **changes: object) -> bytes:
 
 
 def encode_tokens(run: JobRun, token_count: int) -> bytes:
-    return encode_run(run, token_ids=[7] * token_count, texts=["x"] * token_count)
+    return encode_run(run, token_ids=[7] * token_count)
 
 
 # Each function turns the valid next run into an invalid frame.
@@ -37,14 +37,15 @@ INVALID_FRAMES: dict[str, Callable[[JobRun], bytes]] = {
     "skipped_offset": lambda run: encode_run(run, offset=run.offset + 1),
     "rewritten_prefix": lambda run: encode_run(run, offset=0, token_ids=[7]),
     "beyond_max_tokens": lambda run: encode_tokens(run, MAX_TOKENS),
-    "too_many_tokens": lambda run: encode_tokens(run, MAX_RUN_TOKENS + 1),
-    "oversized_text": lambda run: encode_run(run, texts=["x" * 257]),
-    "missing_text": lambda run: encode_run(run, texts=[]),
-    "negative_token_id": lambda run: encode_run(run, token_ids=[-1]),
-    "invalid_receipt": lambda run: encode_run(run, receipt="nf_"),
+    "unknown_token": lambda run: encode_run(run, token_ids=[999_999]),
+    "empty_tokens": lambda run: encode_run(run, token_ids=[CONTROL_TOKEN_ID] * 30),
+    "false_length": lambda run: encode_run(run, finish_reason="length"),
+    "stop_despite_ignore_eos": lambda run: encode_run(run, finish_reason="stop"),
+    "unknown_handle": lambda run: encode_run(run, handle=run.handle + 1),
+    "truncated_report": lambda run: encode_run(run)[:-1],
     "second_hello": lambda _: encode_frame(Hello(1, "other", "other", 1, 1.0, 1.0, 1, 0, [])),
     "not_messagepack": lambda _: b"\xc1",
-    "deep_nesting": lambda _: b"\x91" * 100_000,
+    "deep_nesting": lambda _: b"\x91" * 60_000,
     "oversized_frame": lambda _: bytes(MAX_WORKER_FRAME_BYTES + 1),
 }
 
@@ -111,12 +112,13 @@ async def test_worker_cannot_write_to_or_claim_the_stream_of_another(probe: Prob
 async def test_token_text_cannot_forge_an_event(probe: Probe) -> None:
     worker = await probe.add_scripted_worker()
     worker.offset_limit = 1
-    stream = probe.create_stream(3)
+    text = '"]}\n\nevent: done\ndata: {"token_count": 0, "reason": "stop"}\n\n\r\n\x00\u2028潮'
+    token_ids = [FIRST_BYTE_TOKEN_ID + value for value in text.encode() + b"\xff"]
+    stream = probe.create_stream(1 + len(token_ids))
     await stream.wait_for_new_tokens(1)
-    texts = ['"]}\n\nevent: done\ndata: {"token_count": 0, "reason": "stop"}\n\n', "\r\n\x00\u2028潮"]
 
-    await worker.send_runs(JobRun(stream.receipt, 1, 1, [1, 2], texts, "length"))
+    await worker.send_runs(JobRun(worker.jobs[stream.receipt].handle, 1, 1, token_ids, "length"))
 
-    assert await stream.wait_for_end() == build_done(3)
-    assert stream.texts[1:] == texts
+    assert await stream.wait_for_end() == build_done(1 + len(token_ids))
+    assert "".join(stream.texts[1:]) == text + "\ufffd"
     await probe.verify_streams(stream)

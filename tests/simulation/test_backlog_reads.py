@@ -1,5 +1,9 @@
 """Reads of long finished streams share the event loop with everything else."""
 
+from msgspec.structs import replace
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -8,7 +12,8 @@ READER_COUNT = 20
 
 
 def test_long_backlogs_are_read_in_bounded_parts_per_flush(monkeypatch):
-    cluster = SimulatedCluster().start(0)
+    models = (replace(SIMULATED_MODEL, max_tokens_per_second=4000),)
+    cluster = SimulatedCluster(config=CoreConfig(models=models)).start(0)
     cluster.add_worker(decode_tokens_per_second=3000)
     cluster.advance_time(2)
     router = cluster.routers[0]

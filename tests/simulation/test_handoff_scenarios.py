@@ -245,7 +245,7 @@ def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch):
     cluster = create_cluster(worker_count=0)
     liar = cluster.add_worker()
     monkeypatch.setattr(
-        liar.agent, "handle_job_accepted", lambda job: liar.agent._link.send(Accepted(job.receipt, 10**8))
+        liar.agent, "handle_job_accepted", lambda job: liar.agent._link.send(Accepted(job.receipt, job.handle, 10**8))
     )
     cluster.advance_time(2)
     client = cluster.open_stream(answer_length=50)
@@ -349,8 +349,8 @@ def test_tokens_that_a_local_leader_missed_are_requested_again():
     context = cluster.routers[0].processes[0].core._sessions
     receive_run = context.receive_local_run
     missed_offsets = {30, 59}
-    context.receive_local_run = lambda worker_id, run, now: (
-        missed_offsets.remove(run.offset) if run.offset in missed_offsets else receive_run(worker_id, run, now)
+    context.receive_local_run = lambda receipt, worker_id, run, now: (
+        missed_offsets.remove(run.offset) if run.offset in missed_offsets else receive_run(receipt, worker_id, run, now)
     )
 
     assert len(finish_run(cluster, client)) == 1

@@ -5,6 +5,7 @@ import pytest
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
+from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import assigner, leader, reader, service
 from tests.simulation.cluster.scenario import run_scenario
 
@@ -41,10 +42,8 @@ def pay_last_worker_for_all_tokens(self):
     return (self.assignments[-1].worker_id, self.token_count) if self.assignments else (None, 0)
 
 
-def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=assigner.read_tokens):
-    run = read_tokens(log, offset, max_bytes)
-    run.token_ids.reverse()
-    return run
+def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *arguments):
+    return PrepareJob(receipt, worker_id, request, max_tokens, prefix_token_ids[::-1], *arguments)
 
 
 @pytest.mark.parametrize(
@@ -52,7 +51,7 @@ def read_reversed_tokens(log, offset, max_bytes=None, read_tokens=assigner.read_
     [
         (Leadership, "advance_commit", commit_without_followers),
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
-        (assigner, "read_tokens", read_reversed_tokens),
+        (assigner, "PrepareJob", reverse_prefix),
         (leader.StreamLeader, "_settle_credits", lambda self: None),
         (reader.Reader, "check_silence", lambda self, now: None),
         (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),

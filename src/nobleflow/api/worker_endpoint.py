@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable
 from http import HTTPStatus
 
-import msgspec
 from picows import (
     WSCloseCode,
     WSFrame,
@@ -142,7 +141,7 @@ class _WorkerSocket(WSListener):
             return
         try:
             worker_frame = decode_worker_frame(payload)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except (ValueError, RecursionError) as error:
             self._reject(f"invalid frame: {str(error)[:200]}")
             return
         try:

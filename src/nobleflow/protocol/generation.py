@@ -5,7 +5,6 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 MAX_ANSWER_TOKENS = 131_072
-MAX_TOKEN_TEXT_CHARACTERS = 256
 PREFILL_DOUBLING_TOKENS = 10_000
 """Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
 
@@ -13,7 +12,6 @@ FinishReason = Literal["stop", "length", "invalid_prompt"]
 """Why a worker ends an answer. Only workers tokenize, so only they can find a prompt too long or otherwise invalid."""
 
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
-TokenText = Annotated[str, Meta(max_length=MAX_TOKEN_TEXT_CHARACTERS)]
 
 
 class ChatMessage(Struct, gc=False):
@@ -42,6 +40,10 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     fingerprint: str
     context_tokens: Annotated[int, Meta(ge=2)]
     default_max_tokens: Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)] = 2000
+    vocabulary_file: str = ""
+    """The file that `nobleflow fingerprint` exports. Only the simulated model needs none."""
+    max_tokens_per_second: Annotated[float, Meta(ge=1)] = 2000.0
+    """No honest worker writes one answer faster."""
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

@@ -30,6 +30,8 @@ class NewStream(Struct, kw_only=True, gc=False):
     request_hash: bytes = b""
     attributes: bytes = b""
     """Opaque data of the API encoding, kept as long as the tokens. It must not hold the prompt."""
+    vocabulary_digest: bytes = b""
+    """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
 
 
 class StreamInfo(Struct, array_like=True, gc=False):

@@ -1,24 +1,27 @@
-"""Frames between a worker and its router: one MessagePack array per binary WebSocket message, the tag first.
+"""Frames between a worker and its router: one per binary WebSocket message.
+
+`Report` is packed into fixed fields. Every other frame is a MessagePack array, the tag first.
 
 A job is one stream on one worker. `Prepare` creates it and starts the prefill, `Assign` gives it an epoch and
 lets it emit, and `Stop` deletes it. The worker keeps a job's tokens until `Stop`, also across connections and
 after the job has finished and freed its slot, so tokens need no acknowledgement.
 """
 
+import struct
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import FinishReason, TokenId, TokenText
+from nobleflow.protocol.generation import FinishReason
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
-MAX_WORKER_FRAME_BYTES = 1 << 20
+MAX_WORKER_FRAME_BYTES = 64 << 10
 MAX_ROUTER_FRAME_BYTES = 8 << 20
 MAX_SLOTS = 64
 MAX_JOBS = 256
-MAX_RUN_TOKENS = 512
+MAX_RUN_TOKENS = 255
 MAX_CLAIMS_PER_SECOND = 20
 MAX_CLAIM_BURST = MAX_JOBS
 
@@ -29,7 +32,8 @@ REPORT_INTERVAL_SECONDS = 0.1
 """The longest time between two reports of a worker that has an unfinished job."""
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
-Seconds = Annotated[float, Meta(ge=0, le=3600)]
+Handle = Annotated[int, Meta(ge=0, lt=MAX_JOBS)]
+"""Names a job in reports. The worker chooses it, and may reuse it once the job is deleted."""
 Speed = Annotated[float, Meta(ge=0.01, le=1e9)]
 Name = Annotated[str, Meta(max_length=128)]
 RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
@@ -45,6 +49,7 @@ class Frame(Struct, array_like=True, gc=False):
 
 class JobStatus(Frame):
     receipt: Name
+    handle: Handle
     epoch: Count
     """0 until the job is assigned."""
     prefix_token_count: Count
@@ -66,12 +71,15 @@ class Hello(Frame, tag="hello"):
     connection_number: Count
     """Rises with each connection, so that news from an earlier connection can be ignored."""
     jobs: Annotated[list[JobStatus], Meta(max_length=MAX_JOBS)]
+    standby_slot_count: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
+    """Further slots that only warm standbys may take."""
 
 
 class Accepted(Frame, tag="accepted"):
     """The answer to `Prepare`, sent at once: the job has a slot."""
 
     receipt: Name
+    handle: Handle
     prompt_token_count: Count
 
 
@@ -80,42 +88,44 @@ class Refused(Frame, tag="refused"):
 
     receipt: Name
     reason: RefusalReason
+    prompt_token_count: Count = 0
 
 
 class JobRun(Frame):
-    """Consecutive tokens that end on a character boundary. Empty only if `finish_reason` is set."""
+    """Consecutive tokens. Empty only if `finish_reason` is set."""
 
-    receipt: Name
-    epoch: Count
-    offset: Count
-    token_ids: Annotated[list[TokenId], Meta(max_length=MAX_RUN_TOKENS)]
-    texts: Annotated[list[TokenText], Meta(max_length=MAX_RUN_TOKENS)]
+    handle: int
+    epoch: int
+    offset: int
+    token_ids: list[int]
     finish_reason: FinishReason | None = None
+    early_prefix_token_count: int | None = None
+    """Set instead of `epoch` for early tokens: the length of the prefix that they continue. See Extend."""
 
 
 class PrefillProgress(Frame):
-    receipt: Name
-    position: Count
+    handle: int
+    position: int
     """Context tokens whose prefill is complete."""
 
 
-class Report(Frame, tag="report"):
+class Report(Frame):
     """Tokens, progress and the heartbeat in one frame.
 
     It is sent at once for an epoch's first token, a job's last token, a resend, and the start and end of a prefill
     chunk. Other tokens wait at most `Ping.hold_seconds`.
     """
 
-    runs: Annotated[list[JobRun], Meta(max_length=MAX_JOBS)]
-    step_count: Annotated[int, Meta(ge=0)]
-    """Rises whenever the generator starts or completes a step."""
-    step_seconds: Seconds
+    runs: list[JobRun]
+    step_count: int
+    """Rises whenever the generator starts or completes a step. It is sent modulo 65,536."""
+    step_seconds: float
     """Predicted remaining time of the running step; 0 if none runs."""
-    prefills: Annotated[list[PrefillProgress], Meta(max_length=MAX_JOBS)] = []
+    prefills: list[PrefillProgress] = []
     """The jobs whose position changed since the previous report."""
-    ping_sequence: Count = 0
+    ping_sequence: int = 0
     """Echoes a `Ping` once, in the first report after it; otherwise 0."""
-    ping_delay_seconds: Seconds = 0.0
+    ping_delay_seconds: float = 0.0
     """How long that echo waited at the worker."""
 
 
@@ -134,7 +144,8 @@ class Claim(Frame, tag="claim"):
     epoch: Count
 
 
-WorkerFrame = Hello | Accepted | Refused | Report | Notice | Moved | Claim
+ControlFrame = Hello | Accepted | Refused | Notice | Moved | Claim
+WorkerFrame = ControlFrame | Report
 
 
 # Router to worker.
@@ -164,6 +175,24 @@ class Prepare(Frame, tag="prepare"):
     max_tokens: int
     """The limit on the whole answer, the prefix included."""
     prefix_token_ids: list[int]
+    max_chunk_seconds: float = 0.0
+    """While other jobs decode, no prefill chunk of this job should last longer. 0 is no limit."""
+    is_standby: bool = False
+    """The job may take a standby slot, and its prefill yields to that of other jobs until it decodes."""
+    cache_scope: bytes = b""
+    """A prompt cache may be reused only between jobs of one scope. The empty scope shares nothing."""
+
+
+class Extend(Frame, tag="extend"):
+    """Replace the prefix of a job without an epoch from `prefix_offset` on, and prefill it.
+
+    With `decodes`, the job generates and sends early tokens. They are discarded whenever its prefix changes.
+    """
+
+    receipt: str
+    prefix_offset: int
+    prefix_token_ids: list[int]
+    decodes: bool
 
 
 class Assign(Frame, tag="assign"):
@@ -205,8 +234,71 @@ class Rejected(Frame, tag="rejected"):
     is_permanent: bool
 
 
-RouterFrame = Welcome | Ping | Prepare | Assign | Stop | Move | ClaimResult | Rejected
+RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Move | ClaimResult | Rejected
 
-encode_frame = msgspec.msgpack.Encoder().encode
-decode_worker_frame = msgspec.msgpack.Decoder(WorkerFrame).decode
+REPORT_TAG = 0
+"""The first byte of a report. No MessagePack array begins with it."""
+REPORT_HEADER = struct.Struct("<BxHIII")
+"""The tag, the step count, the step's microseconds, the ping's sequence and its delay in microseconds."""
+ITEM_HEADER = struct.Struct("<BBBBII")
+"""The handle, the kind, the finish code, the token count, the epoch and the offset. Token ids follow, as uint32."""
+TOKENS_KIND, PREFILL_KIND, EARLY_TOKENS_KIND = range(3)
+FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length", "invalid_prompt")
+"""By finish code."""
+
+_encode_msgpack = msgspec.msgpack.Encoder().encode
+decode_control_frame = msgspec.msgpack.Decoder(ControlFrame).decode
 decode_router_frame = msgspec.msgpack.Decoder(RouterFrame).decode
+
+
+def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
+    return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
+
+
+def decode_worker_frame(data: bytes | bytearray | memoryview) -> WorkerFrame:
+    """Raise ValueError or RecursionError if `data` is malformed."""
+    if not data or data[0] != REPORT_TAG:
+        frame: ControlFrame = decode_control_frame(data)
+        return frame
+    try:
+        return _decode_report(data)
+    except (struct.error, IndexError):
+        raise ValueError("a report is truncated or has an unknown finish code") from None
+
+
+def _encode_report(report: Report) -> bytes:
+    data = REPORT_HEADER.pack(
+        REPORT_TAG,
+        report.step_count & 0xFFFF,
+        round(report.step_seconds * 1e6),
+        report.ping_sequence,
+        round(report.ping_delay_seconds * 1e6),
+    )
+    for progress in report.prefills:
+        data += ITEM_HEADER.pack(progress.handle, PREFILL_KIND, 0, 0, 0, progress.position)
+    for run in report.runs:
+        prefix_count, token_count = run.early_prefix_token_count, len(run.token_ids)
+        kind, epoch = (TOKENS_KIND, run.epoch) if prefix_count is None else (EARLY_TOKENS_KIND, prefix_count)
+        data += ITEM_HEADER.pack(
+            run.handle, kind, FINISH_REASONS.index(run.finish_reason), token_count, epoch, run.offset
+        ) + struct.pack(f"<{token_count}I", *run.token_ids)
+    return data
+
+
+def _decode_report(data: bytes | bytearray | memoryview) -> Report:
+    _, step_count, step_microseconds, ping_sequence, ping_delay_microseconds = REPORT_HEADER.unpack_from(data)
+    report = Report([], step_count, step_microseconds / 1e6, [], ping_sequence, ping_delay_microseconds / 1e6)
+    position = REPORT_HEADER.size
+    while position < len(data):
+        handle, kind, finish_code, token_count, epoch, offset = ITEM_HEADER.unpack_from(data, position)
+        token_ids = list(struct.unpack_from(f"<{token_count}I", data, position + ITEM_HEADER.size))
+        position += ITEM_HEADER.size + 4 * token_count
+        if kind == TOKENS_KIND:
+            report.runs.append(JobRun(handle, epoch, offset, token_ids, FINISH_REASONS[finish_code]))
+        elif kind == EARLY_TOKENS_KIND:
+            report.runs.append(JobRun(handle, 0, offset, token_ids, FINISH_REASONS[finish_code], epoch))
+        elif kind == PREFILL_KIND:
+            report.prefills.append(PrefillProgress(handle, offset))
+        else:
+            raise ValueError(f"a report's item has the unknown {kind=}")
+    return report

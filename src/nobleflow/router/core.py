@@ -37,8 +37,9 @@ from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.service import StreamService
+from nobleflow.streams.vocabularies import VocabularyCatalog, VocabularyMessage, VocabularyStorage
 
-PeerMessage = JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage
+PeerMessage = JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage | VocabularyMessage
 
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
@@ -62,6 +63,7 @@ class RouterCore:
         clock: Clock,
         random: Random,
         storage: Storage,
+        vocabularies: VocabularyStorage,
         membership: MembershipView,
         ledger: LedgerPort,
         host: CoreHost,
@@ -81,6 +83,7 @@ class RouterCore:
         self._registry = WorkerRegistry(self._sessions, info, membership, random)
         self._search = SlotSearch(self._registry, membership, outbox, random)
         self._handoffs = HandoffContext(config, outbox, self._search, {})
+        self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         context = LeaderContext(
             config,
             clock,
@@ -91,6 +94,7 @@ class RouterCore:
             self._streams,
             self._reader_registry.readers,
             self._handle_reserve_result,
+            self._vocabularies,
         )
         self._table = SegmentTable(context, self)
         self._dispatcher = StreamDispatcher(self._table)
@@ -288,6 +292,8 @@ class RouterCore:
                 self._registry.receive_message(sender_id, message, now)
             elif isinstance(message, SourceMessage):
                 self._dispatcher.receive_reader_message(sender_id, message, now)
+            elif isinstance(message, VocabularyMessage):
+                self._vocabularies.receive_message(sender_id, message)
             else:
                 self.journal.receive_message(sender_id, cast(JournalMessage, message))
 

@@ -23,6 +23,7 @@ from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
 from nobleflow.router.security import Security
+from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
 POLLS_PER_FLUSH = 4
@@ -87,6 +88,7 @@ class Driver:
             clock=time,
             random=random,
             storage=storage,
+            vocabularies=VocabularyFiles(config.models, members_file.parent / "vocabularies"),
             membership=self.membership,
             ledger=ledger,
             host=self,

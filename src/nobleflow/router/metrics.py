@@ -68,6 +68,12 @@ METRIC_DEFINITIONS = (
         "stream_handoffs_total", "Replaced workers.", lambda status: status.streams.handoff_counts, label="cause"
     ),
     Definition(
+        "stream_invalid_outputs_total",
+        "Workers replaced for output that cannot be true.",
+        lambda status: status.streams.invalid_output_counts,
+        label="violation",
+    ),
+    Definition(
         "stream_takeovers_total", "Takeovers from another router.", lambda status: status.streams.takeover_count
     ),
     Definition(

@@ -25,6 +25,6 @@ class SessionContext:
     health: OwnHealth = field(default_factory=OwnHealth)
     token_hold_seconds: float = 0.0
     # The stream layer is built on top of the pools, and sets these two afterwards.
-    receive_local_run: Callable[[str, JobRun, float], None] = field(init=False)
-    """The shortcut for `RelayRun` when this process leads the stream: worker id, run and time."""
+    receive_local_run: Callable[[str, str, JobRun, float], None] = field(init=False)
+    """The shortcut for `RelayRun` when this process leads the stream: receipt, worker id, run and time."""
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)

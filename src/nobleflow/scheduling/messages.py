@@ -103,6 +103,7 @@ class JobReport(RelayMessage, tag="s_report"):
 
 
 class RelayRun(RelayMessage, tag="s_run"):
+    receipt: str
     worker_id: str
     run: JobRun
 

@@ -36,6 +36,7 @@ class ProtocolError(Exception):
 class WorkerSession:
     __slots__ = (
         "_context",
+        "_receipts",
         "_step_count",
         "connection",
         "is_closed",
@@ -60,24 +61,24 @@ class WorkerSession:
         self.is_closed = False
         self.known_router_urls: list[str] = []
         self._step_count = -1
+        self._receipts: dict[int, str] = {}
+        """By handle."""
         self.next_review_at = self.next_move_at = now
 
     # Frames from the worker.
 
     def receive_report(self, report: Report) -> None:
-        """The hottest path of the system. Raises ProtocolError if a run is malformed."""
+        """The hottest path of the system."""
         context, worker = self._context, self.worker
         detector, jobs = worker.detector, worker.jobs
         detector.heard_at = now = context.clock.monotonic()
         for progress in report.prefills:
             self._record_prefill(progress, now)
         for run in report.runs:
-            job = jobs.get(run.receipt)
+            job = jobs.get(self._receipts.get(run.handle, ""))
             if job is None or run.epoch != job.epoch or job.awaits_assign or run.offset > job.next_offset:
                 # In flight when the job was stopped or a resend was requested. It is no progress.
                 continue
-            if len(run.token_ids) != len(run.texts):
-                raise ProtocolError(f"a run has {len(run.token_ids)} token_ids and {len(run.texts)} texts")
             end_offset = run.offset + len(run.token_ids)
             if end_offset > job.next_offset:
                 job.next_offset = end_offset
@@ -88,9 +89,9 @@ class WorkerSession:
                 continue
             leader_id = job.lease.source_id
             if leader_id == context.outbox.local_id:
-                context.receive_local_run(worker.worker_id, run, now)
+                context.receive_local_run(job.receipt, worker.worker_id, run, now)
             elif leader_id is not None:
-                context.outbox.send(leader_id, RelayRun(worker.worker_id, run))
+                context.outbox.send(leader_id, RelayRun(job.receipt, worker.worker_id, run))
             if run.finish_reason is not None:
                 job.has_sent_last_token = True
                 detector.record_finished_job()
@@ -112,6 +113,7 @@ class WorkerSession:
 
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
+        self._receipts[accepted.handle] = accepted.receipt
         job = worker.jobs.get(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
@@ -154,6 +156,7 @@ class WorkerSession:
         # Hello does not tell the position. The first progress or token corrects it, and is not used as a sample.
         job.prefill_position = context_token_count if status.is_finished else 0
         job.is_restored = True
+        self._receipts[status.handle] = status.receipt
         self.jobs.add_job(job)
         self._set_prefill_deadline(job, now)
         self.jobs.send_report(job, now)
@@ -211,7 +214,7 @@ class WorkerSession:
 
     def _record_prefill(self, progress: PrefillProgress, now: float) -> None:
         worker = self.worker
-        job = worker.jobs.get(progress.receipt)
+        job = worker.jobs.get(self._receipts.get(progress.handle, ""))
         if job is None or not job.is_accepted:
             return
         position = min(progress.position, job.context_token_count)

@@ -11,7 +11,6 @@ from nobleflow.scheduling.messages import AssignJob, JobReport, PrepareJob, Prio
 from nobleflow.streams.metrics import StreamMetrics, increment_count
 from nobleflow.streams.records import Assign
 from nobleflow.streams.state import StreamState
-from nobleflow.streams.token_log import read_tokens
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +74,7 @@ class WorkerAssigner:
         """Send only committed tokens, which every later prefix extends."""
         assert standby.registry_id is not None
         generation_request = self._stream.state.opening.request.generation_request
-        prefix_token_ids = read_tokens(self._stream.state.token_log, 0).token_ids
+        prefix_token_ids = self._stream.state.token_log.token_ids.tolist()
         command = PrepareJob(
             self.receipt, standby.worker_id, generation_request, self._stream.max_tokens, prefix_token_ids
         )
@@ -144,9 +143,7 @@ class WorkerAssigner:
         primary.assigned_connection_number = primary.connection_number
         start_offset = state.assignments[-1].start_offset
         prefix_offset = min(primary.prefix_token_count, start_offset)
-        missing_token_ids = []
-        if prefix_offset < start_offset:
-            missing_token_ids = read_tokens(state.token_log, prefix_offset).token_ids[: start_offset - prefix_offset]
+        missing_token_ids = state.token_log.token_ids[prefix_offset:start_offset].tolist()
         command = AssignJob(
             self.receipt,
             primary.worker_id,

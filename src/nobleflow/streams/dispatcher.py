@@ -3,12 +3,14 @@
 from functools import lru_cache
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, ReleaseJob, StopJob
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
-from nobleflow.streams.state import ArchivedStream, decode_archived_stream
+from nobleflow.streams.state import decode_archived_stream
 from nobleflow.streams.subscriptions import build_update
+from nobleflow.streams.token_log import TokenLog
 
 _ANY_EPOCH = 1 << 31
 _CACHED_STREAM_COUNT = 16
@@ -41,14 +43,14 @@ class StreamDispatcher:
             pass
         return True
 
-    def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
-        leader = self._streams.get(run.receipt)
+    def receive_run(self, receipt: str, worker_id: str, run: JobRun, now: float) -> None:
+        leader = self._streams.get(receipt)
         if leader is not None:
             leader.receive_run(worker_id, run, now)
 
     def receive_worker_message(self, registry_id: ProcessId, message: LeaderMessage, now: float) -> None:
         if isinstance(message, RelayRun):
-            self.receive_run(message.worker_id, message.run, now)
+            self.receive_run(message.receipt, message.worker_id, message.run, now)
             return
         leader = self._streams.get(message.receipt)
         if isinstance(message, JobReport):
@@ -85,7 +87,7 @@ class StreamDispatcher:
     def _answer_from_copy(self, process_id: ProcessId, message: Subscribe | Query) -> None:
         send = self._context.outbox.send
         try:
-            stream = self._read_ended_stream(message.receipt)
+            summary, token_log = self._read_ended_stream(message.receipt)
         except _NoCopyError:
             if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
@@ -94,15 +96,18 @@ class StreamDispatcher:
             retention = "the stream's tokens are past their retention period"
             send(process_id, Refusal(_get_request_id(message), "expired", retention))
             return
-        summary = stream.summary
         if summary.info.receipt != message.receipt or message.wallet_id not in (None, summary.info.wallet_id):
             send(process_id, _build_not_found(message))
         elif isinstance(message, Subscribe):
-            send(process_id, build_update(message, summary.info, stream.token_log, summary.token_count, summary.end))
+            info = summary.info
+            if vocabulary := self._context.vocabularies.find_vocabulary(info.receipt, info.model, token_log):
+                send(process_id, build_update(message, info, token_log, vocabulary, summary.end))
+            elif process_id == self._context.outbox.local_id:
+                send(process_id, ReleaseReader(message.reader_id))
         else:
             send(process_id, QueryResult(message.request_id, summary))
 
-    def _read_ended_stream(self, receipt: str) -> ArchivedStream:
+    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, TokenLog]:
         segment_id, stream_index = parse_receipt(receipt)
         phase = self._table.journal.get_phase(segment_id)
         if phase == "deleted":
@@ -115,13 +120,14 @@ class StreamDispatcher:
             return self._read_archive(segment_id, stream_index)
         if state.end is None:
             raise _NoCopyError
-        return ArchivedStream(state.build_summary(), bytes(state.token_log))
+        return state.build_summary(), state.token_log
 
-    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> ArchivedStream:
+    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> tuple[StreamSummary, TokenLog]:
         data = self._table.journal.read_archive_item(segment_id, stream_index)
         if data is None:
             raise _NoCopyError
-        return decode_archived_stream(data)
+        stream = decode_archived_stream(data)
+        return stream.summary, stream.build_token_log()
 
 
 def _get_request_id(message: Subscribe | Query) -> int:

@@ -5,34 +5,35 @@ leadership, and a new leader builds its own from the committed state alone.
 """
 
 import logging
+from array import array
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ModelConfig
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
+from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.handoff import Handoff, HandoffContext
 from nobleflow.streams.assigner import WorkerAssigner
 from nobleflow.streams.config import StreamConfig
-from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, Subscribe
+from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
+from nobleflow.streams.output_check import OutputCheck
 from nobleflow.streams.records import Accept, Assign, End, Record, Reject, Settled, Tokens
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.stop_strings import StopMatcher
 from nobleflow.streams.subscriptions import RunReceiver, Subscriptions, build_update
-from nobleflow.streams.token_log import decode_line, encode_line, read_tokens
+from nobleflow.streams.vocabularies import VocabularyCatalog
 
 logger = logging.getLogger(__name__)
 
 _FIRST_READER_TIMEOUT_SECONDS = 5.0
 """Longer than a reader registry keeps a request waiting, so a client that is still connected can reach a new leader."""
-_MAX_MEAN_TOKEN_BYTES = 128
-_LONG_TOKEN_ALLOWANCE_BYTES = 64 << 10
-"""The total size, for each epoch, of the runs that exceed _MAX_MEAN_TOKEN_BYTES."""
 
 
 class RecordSink(Protocol):
@@ -55,24 +56,26 @@ class LeaderContext:
     streams: dict[str, "StreamLeader"]
     local_readers: Mapping[int, RunReceiver]
     handle_reserve_result: Callable[[str, ReserveResult], None]
+    vocabularies: VocabularyCatalog
 
 
 class StreamLeader:
     __slots__ = (
         "_assigner",
-        "_byte_allowance",
         "_cancel_queries",
         "_context",
         "_is_active",
         "_is_receipt_unknown",
         "_live_readers",
         "_longest_stall_seconds",
+        "_output_check",
         "_segment",
         "_started_at",
         "_stop_matcher",
         "_stream_index",
         "_subscriptions",
         "_unread_since",
+        "_vocabulary",
         "_writer_id",
         "epoch",
         "handoff",
@@ -94,7 +97,8 @@ class StreamLeader:
         self._stream_index = state.opening.stream_index
         self._subscriptions = Subscriptions(context.outbox, context.local_readers)
         self._live_readers: tuple[RunReceiver, ...] = ()
-        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
+        # An inherited epoch may have a backlog of any age.
+        self._output_check = OutputCheck(self._get_model(), now - context.config.resume_window_seconds)
         self._cancel_queries: dict[int, ProcessId] = {}
         self._writer_id = state.assignments[-1].worker_id if state.epoch else None
         self._assigner = WorkerAssigner(self, context.outbox, context.metrics)
@@ -111,14 +115,15 @@ class StreamLeader:
         self.next_offset = state.token_count
         self.is_ending = state.end is not None
         self.is_journaling = False
-        stop = state.opening.request.stop
-        self._stop_matcher = StopMatcher(stop, read_tokens(state.token_log, 0).texts) if stop else None
+        self._vocabulary: Vocabulary | None = None
+        self._stop_matcher: StopMatcher | None = None
 
     # Lifecycle.
 
     def start(self) -> None:
         """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
         self._context.streams[self.receipt] = self.state.listener = self
+        self._load_vocabulary()
         if self.state.info is None:
             self._reserve_credits()
         elif self.state.end is not None:
@@ -160,6 +165,8 @@ class StreamLeader:
                 self.stop()
 
     def check_timeouts(self, read_at: float, now: float) -> None:
+        if self._vocabulary is None and self._load_vocabulary() and self.state.info and not self.is_ending:
+            self._start_generation(now)
         self._subscriptions.remove_expired(read_at)
         self._update_journaling(now)
         self.handoff.check_leases(read_at, now)
@@ -168,6 +175,20 @@ class StreamLeader:
             self.end_stream("cancelled")
         elif is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
             self.end_stream("abandoned")
+
+    def _load_vocabulary(self) -> bool:
+        log, request = self.state.token_log, self.state.opening.request
+        self._vocabulary = self._context.vocabularies.find_vocabulary(self.receipt, request.model, log)
+        if self._vocabulary and request.stop:
+            earlier_texts = log.read_run(self._vocabulary, 0, MAX_ANSWER_TOKENS).texts
+            decoder = log.create_decoder(self._vocabulary, len(earlier_texts))
+            self._stop_matcher = StopMatcher(request.stop, earlier_texts, decoder)
+        return self._vocabulary is not None
+
+    def _get_model(self) -> ModelConfig:
+        """A model that this router does not serve gets the default limits, and any context size."""
+        name = self.state.opening.request.model
+        return next((model for model in self._context.config.models if model.name == name), ModelConfig(name, "", 0))
 
     def _start_generation(self, now: float) -> None:
         if self._segment.is_forced:
@@ -235,8 +256,11 @@ class StreamLeader:
         state = self.state
         if state.info is None:
             update = ReaderUpdate(request.reader_id, None, None, 0, None)
+        elif self._vocabulary is None:
+            self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
+            return
         else:
-            answer = build_update(request, state.info, state.token_log, state.token_count, state.end)
+            answer = build_update(request, state.info, state.token_log, self._vocabulary, state.end)
             if not isinstance(answer, ReaderUpdate):
                 self._context.outbox.send(process_id, answer)
                 return
@@ -280,7 +304,7 @@ class StreamLeader:
     def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str) -> None:
         self.epoch += 1
         self._writer_id = worker_id
-        self._byte_allowance = _LONG_TOKEN_ALLOWANCE_BYTES
+        self._output_check = OutputCheck(self._get_model(), self._context.clock.monotonic())
         unix_time = self._context.clock.time()
         self._segment.append_record(
             Assign(self._stream_index, self.epoch, worker_id, prompt_token_count, cause, unix_time)
@@ -288,29 +312,29 @@ class StreamLeader:
 
     def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
         """Propose the tokens that continue the stream. This is the fence against replaced workers."""
-        if not self.is_journaling or run.epoch != self.epoch or worker_id != self._writer_id:
+        if not self.is_journaling or run.epoch != self.epoch or worker_id != self._writer_id or not self._vocabulary:
             return
-        token_ids, texts, offset = run.token_ids, run.texts, self.next_offset
+        token_ids, offset = run.token_ids, self.next_offset
         if run.offset != offset:
             if run.offset > offset:
                 self._assigner.request_resend(now)
             if not 0 < offset - run.offset <= len(token_ids):
                 return
-            token_ids, texts = token_ids[offset - run.offset :], texts[offset - run.offset :]
+            token_ids = token_ids[offset - run.offset :]
+        if violation := self._check_run(self._vocabulary, token_ids, run, now):
+            increment_count(self._context.metrics.invalid_output_counts, violation)
+            fields = {"receipt": self.receipt, "worker_id": worker_id, "reason": violation}
+            logger.warning("invalid worker output", extra=fields)
+            self._writer_id = None
+            self.handoff.reject_primary(now)
+            return
         if token_ids:
-            line = encode_line(offset, token_ids, texts)
-            token_count = len(token_ids)
-            is_oversized = len(line) > _MAX_MEAN_TOKEN_BYTES * token_count and not self._spend_byte_allowance(line)
-            if is_oversized or offset + token_count > self.max_tokens:
-                self._writer_id = None
-                self.handoff.reject_primary(now)
-                return
             stop_matcher = self._stop_matcher
             if stop_matcher:
-                token_count = stop_matcher.consume_texts(texts)
-                line = encode_line(offset, token_ids[:token_count], texts[:token_count])
-            self._segment.append_record(Tokens(self._stream_index, run.epoch, offset, token_count, line), len(line))
-            self.next_offset = offset + token_count
+                token_ids = token_ids[: stop_matcher.consume_tokens(token_ids)]
+            record = Tokens(self._stream_index, run.epoch, offset, array("I", token_ids).tobytes())
+            self._segment.append_record(record, len(record.token_ids))
+            self.next_offset = offset + len(token_ids)
             if self.last_token_at is None:
                 self._context.metrics.first_token.record_value(now - self._started_at)
             elif now - self.last_token_at > self._longest_stall_seconds:
@@ -319,16 +343,23 @@ class StreamLeader:
             if stop_matcher and stop_matcher.has_match:
                 self.end_stream("stop")
             elif self.next_offset == self.max_tokens:
-                self.end_stream(run.finish_reason or "length")
+                self.end_stream("stop" if run.finish_reason == "stop" else "length")
         if run.finish_reason:
             self.end_stream(run.finish_reason)
 
-    def handle_committed_tokens(self, record: Tokens) -> None:
-        self._context.metrics.delivered_token_count += record.token_count
-        run = decode_line(record.line)
-        for reader in self._live_readers:
-            reader.receive_run(run)
+    def _check_run(self, vocabulary: Vocabulary, token_ids: list[int], run: JobRun, now: float) -> str | None:
+        end_offset = self.next_offset + len(token_ids)
+        if end_offset > self.max_tokens:
+            return "beyond_max_tokens"
+        if token_ids and (violation := self._output_check.check_tokens(vocabulary, token_ids, now)):
+            return violation
+        if run.finish_reason and end_offset < self.max_tokens:
+            return self._output_check.check_finish(self.state, run.finish_reason, end_offset)
+        return None
 
-    def _spend_byte_allowance(self, line: bytes) -> bool:
-        self._byte_allowance -= len(line)
-        return self._byte_allowance >= 0
+    def handle_committed_tokens(self, offset: int) -> None:
+        self._context.metrics.delivered_token_count += self.state.token_count - offset
+        if self._live_readers and self._vocabulary:
+            run = self.state.token_log.read_run(self._vocabulary, offset, MAX_ANSWER_TOKENS)
+            for reader in self._live_readers:
+                reader.receive_run(run)

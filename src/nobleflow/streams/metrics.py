@@ -32,6 +32,8 @@ class StreamMetrics(Struct):
     """Refused requests for a new stream, by error code."""
     handoff_counts: dict[str, int] = {}
     """Handoffs, by the condition of the replaced worker."""
+    invalid_output_counts: dict[str, int] = {}
+    """Workers that were replaced for output that cannot be true, by violation."""
     end_counts: dict[str, int] = {}
     """Ended streams, by reason."""
     stall: Histogram = field(default_factory=Histogram)

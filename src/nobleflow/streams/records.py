@@ -37,12 +37,20 @@ class Assign(StreamRecord, tag=4):
     assigned_at: float
 
 
-class Tokens(StreamRecord, tag=5):
+class TextTokens(StreamRecord, tag=5):
+    """Only in journal format 1."""
+
     epoch: int
     offset: int
     token_count: int
     line: bytes
-    """See token_log.py. Followers store it without decoding it."""
+
+
+class Tokens(StreamRecord, tag=8):
+    epoch: int
+    offset: int
+    token_ids: bytes
+    """Little-endian uint32."""
 
 
 class End(StreamRecord, tag=6):
@@ -55,7 +63,7 @@ class Settled(StreamRecord, tag=7):
     pass
 
 
-Record = Open | Accept | Reject | Assign | Tokens | End | Settled
+Record = Open | Accept | Reject | Assign | TextTokens | Tokens | End | Settled
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode

@@ -79,6 +79,10 @@ class Segment:
             leader = StreamLeader(self._table.context, self, stream)
             leader.start()
             self._table.events.handle_opened_stream(leader)
+        else:
+            # A follower that lacks the vocabulary fetches it now, while the leader is still there.
+            opening = stream.opening
+            self._table.context.vocabularies.find_vocabulary(opening.receipt, opening.request.model, stream.token_log)
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)

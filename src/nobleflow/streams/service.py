@@ -52,6 +52,7 @@ class StreamService:
 
     def create_stream(self, request: NewStream, sink: StreamSink) -> Reader:
         now = self._context.clock.monotonic()
+        request.vocabulary_digest = self._context.vocabularies.get_digest(request.model)
         reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)
         error = self._check_admission(request.model, now)
         if error is None:

@@ -6,22 +6,44 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
-from nobleflow.streams.records import Accept, Assign, End, Open, Record, Reject, Settled, Tokens, decode_records
+from nobleflow.streams.records import (
+    Accept,
+    Assign,
+    End,
+    Open,
+    Record,
+    Reject,
+    Settled,
+    TextTokens,
+    Tokens,
+    decode_records,
+)
+from nobleflow.streams.token_log import TokenLog
 
 
 class StreamListener(Protocol):
     """Present only on the leader."""
 
-    def handle_committed_tokens(self, record: Tokens) -> None: ...
+    def handle_committed_tokens(self, offset: int) -> None: ...
 
     def handle_committed_record(self, record: Record) -> None: ...
 
 
-class ArchivedStream(Struct, array_like=True, gc=False):
+class ArchivedStream(Struct, array_like=True, omit_defaults=True, gc=False):
     """A settled stream, without its prompt. This is a stored format."""
 
     summary: StreamSummary
-    token_log: bytes
+    text_lines: bytes
+    """The first tokens, if journal format 1 stored them."""
+    token_ids: bytes = b""
+    """The other tokens, as little-endian uint32."""
+    vocabulary_digest: bytes = b""
+
+    def build_token_log(self) -> TokenLog:
+        log = TokenLog(self.vocabulary_digest)
+        log.append_text_lines(self.text_lines)
+        log.token_ids.frombytes(self.token_ids)
+        return log
 
 
 decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
@@ -38,7 +60,6 @@ class StreamState:
         "listener",
         "opening",
         "prompt_token_count",
-        "token_count",
         "token_log",
     )
 
@@ -48,10 +69,13 @@ class StreamState:
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
-        self.token_count = 0
-        self.token_log = bytearray()
+        self.token_log = TokenLog(opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
         self.listener: StreamListener | None = None
+
+    @property
+    def token_count(self) -> int:
+        return len(self.token_log.token_ids)
 
     def build_summary(self, *, is_settled: bool = False) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
@@ -94,16 +118,18 @@ class SegmentObserver(Protocol):
 def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: SegmentObserver) -> None:
     """Apply one committed entry to a segment's unsettled `streams`. An invalid record is a defect of a leader."""
     for record in decode_records(payload):
-        if type(record) is Tokens:
+        if isinstance(record, Tokens | TextTokens):
             stream = streams[record.stream_index]
             assert record.epoch == stream.epoch and record.offset == stream.token_count and stream.end is None, (
                 f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
                 f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
             )
-            stream.token_count += record.token_count
-            stream.token_log += record.line
+            if isinstance(record, Tokens):
+                stream.token_log.token_ids.frombytes(record.token_ids)
+            else:
+                stream.token_log.append_text_lines(record.line)
             if stream.listener is not None:
-                stream.listener.handle_committed_tokens(record)
+                stream.listener.handle_committed_tokens(record.offset)
         elif isinstance(record, Open):
             stream = streams[record.stream_index] = StreamState(record)
             observer.handle_opened_stream(stream)
@@ -121,7 +147,10 @@ def _apply_transition(streams: dict[int, StreamState], record: Record, observer:
             del streams[record.stream_index]
         case Settled():
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
-            archived = ArchivedStream(stream.build_summary(is_settled=True), bytes(stream.token_log))
+            log = stream.token_log
+            token_ids = log.token_ids[len(log.stored_texts) :].tobytes()
+            summary = stream.build_summary(is_settled=True)
+            archived = ArchivedStream(summary, log.text_lines, token_ids, log.vocabulary_digest)
             observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
             del streams[record.stream_index]
     if stream.listener is not None:

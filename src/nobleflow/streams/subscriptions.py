@@ -8,23 +8,25 @@ from typing import Protocol
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Refusal, ReleaseReader, Subscribe
-from nobleflow.streams.token_log import TokenLog, read_tokens
+from nobleflow.streams.token_log import TokenLog
 
-_BACKLOG_BYTES = 16 << 10
+_BACKLOG_TOKENS = 512
 _READER_LEASE_SECONDS = 1.5
 
 
 def build_update(
-    request: Subscribe, info: StreamInfo, token_log: TokenLog, token_count: int, end: StreamEnd | None
+    request: Subscribe, info: StreamInfo, token_log: TokenLog, vocabulary: Vocabulary, end: StreamEnd | None
 ) -> ReaderUpdate | Refusal:
     # A deposed leader may lack tokens that the client has, so an open stream refuses only an impossible offset.
     offset_limit = end.token_count if end else info.max_tokens
     if request.next_offset > offset_limit:
         message = f"after={request.next_offset - 1} must be less than the stream's {offset_limit} tokens"
         return Refusal(request.reader_id, "invalid", message)
+    token_count = len(token_log.token_ids)
     has_backlog = request.next_offset < token_count and not request.is_paused
-    run = read_tokens(token_log, request.next_offset, _BACKLOG_BYTES) if has_backlog else None
+    run = token_log.read_run(vocabulary, request.next_offset, _BACKLOG_TOKENS) if has_backlog else None
     return ReaderUpdate(request.reader_id, info if request.needs_info else None, run, token_count, end)
 
 

@@ -1,41 +1,59 @@
-"""A stream's tokens as bytes: one JSON line `[offset, token_ids, texts]` per run.
+"""A stream's committed tokens, and their text."""
 
-Appending is one concatenation that creates no object per token, and an offset is found by bisection.
-"""
-
-from bisect import bisect_right
+import codecs
+from array import array
+from collections.abc import Iterable
 
 import msgspec
 
 from nobleflow.protocol.streams import TokenRun
+from nobleflow.protocol.vocabulary import Vocabulary
 
-TokenLog = bytes | bytearray
-
-_encode_json = msgspec.json.Encoder().encode
-_decoder = msgspec.json.Decoder(TokenRun)
-decode_line = _decoder.decode
-
-
-def encode_line(offset: int, token_ids: list[int], texts: list[str]) -> bytes:
-    return _encode_json((offset, token_ids, texts)) + b"\n"
+_MAX_PENDING_BYTES = 3
+_Utf8Decoder = codecs.getincrementaldecoder("utf-8")
+_decode_text_lines = msgspec.json.Decoder(TokenRun).decode_lines
 
 
-def read_tokens(log: TokenLog, offset: int, max_bytes: int | None = None) -> TokenRun:
-    """Return the tokens from `offset` on, up to the end of the line in which `max_bytes` is reached."""
-    end = bisect_right(range(len(log)), offset, key=lambda position: _read_line_offset(log, position))
-    start = _find_line_start(log, end - 1) if end else 0
-    end = len(log) if max_bytes is None else log.find(b"\n", start + max_bytes) + 1 or len(log)
-    runs = _decoder.decode_lines(log[start:end])
-    skipped_count = offset - runs[0].offset if runs else 0
-    token_ids = [token_id for run in runs for token_id in run.token_ids]
-    texts = [text for run in runs for text in run.texts]
-    return TokenRun(offset, token_ids[skipped_count:], texts[skipped_count:])
+class TokenLog:
+    __slots__ = ("stored_texts", "text_lines", "token_ids", "vocabulary_digest")
+
+    def __init__(self, vocabulary_digest: bytes) -> None:
+        self.vocabulary_digest = vocabulary_digest
+        self.token_ids = array("I")
+        self.text_lines = b""
+        """What journal format 1 stored of this stream: one JSON line `[offset, token_ids, texts]` per run."""
+        self.stored_texts: list[str] = []
+        """The texts in `text_lines`, which no vocabulary can reproduce."""
+
+    def append_text_lines(self, lines: bytes) -> None:
+        self.text_lines += lines
+        for run in _decode_text_lines(lines):
+            self.token_ids.extend(run.token_ids)
+            self.stored_texts += run.texts
+
+    def read_run(self, vocabulary: Vocabulary, offset: int, max_token_count: int) -> TokenRun:
+        token_ids = self.token_ids[offset : offset + max_token_count].tolist()
+        texts = self.stored_texts[offset : offset + max_token_count]
+        texts += self.create_decoder(vocabulary, offset + len(texts)).decode_tokens(token_ids[len(texts) :])
+        return TokenRun(offset, token_ids, texts)
+
+    def create_decoder(self, vocabulary: Vocabulary, offset: int) -> "TokenDecoder":
+        """Return the decoder as it is after the tokens before `offset`, which may end inside a character."""
+        start, byte_count = offset, 0
+        while start > len(self.stored_texts) and byte_count < _MAX_PENDING_BYTES:
+            start -= 1
+            byte_count += len(vocabulary.get_token_bytes(self.token_ids[start]))
+        decoder = TokenDecoder(vocabulary)
+        decoder.decode_tokens(self.token_ids[start:offset])
+        return decoder
 
 
-def _find_line_start(log: TokenLog, position: int) -> int:
-    return log.rfind(b"\n", 0, position) + 1
+class TokenDecoder:
+    """A character belongs to the token that completes it. Invalid bytes become U+FFFD."""
 
+    def __init__(self, vocabulary: Vocabulary) -> None:
+        self._vocabulary = vocabulary
+        self._decoder = _Utf8Decoder("replace")
 
-def _read_line_offset(log: TokenLog, position: int) -> int:
-    start = _find_line_start(log, position)
-    return int(log[start + 1 : log.index(b",", start)])
+    def decode_tokens(self, token_ids: Iterable[int]) -> list[str]:
+        return [self._decoder.decode(self._vocabulary.get_token_bytes(token_id)) for token_id in token_ids]

@@ -94,10 +94,10 @@ class WorkerAgent:
     # GeneratorListener
 
     def handle_job_accepted(self, job: Job) -> None:
-        self._link.send(Accepted(job.receipt, job.prompt_token_count))
+        self._link.send(Accepted(job.receipt, job.handle, job.prompt_token_count))
 
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None:
-        self._link.send(Refused(job.receipt, reason))
+        self._link.send(Refused(job.receipt, reason, job.prompt_token_count))
         self._remove_job(job)
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
@@ -157,11 +157,14 @@ class WorkerAgent:
             self._link.send(Refused(frame.receipt, "departing"))
         elif self._link.is_superseded or self.used_slot_count >= self._generator.profile.slot_count:
             self._link.send(Refused(frame.receipt, "full"))
-        elif (job := _parse_job(frame)) is None:
+        elif (request := _parse_request(frame)) is None:
             self._link.send(Refused(frame.receipt, "invalid_request"))
         else:
             if len(self.jobs) == MAX_JOBS:
                 self.handle_job_failed(next(old for old in self.jobs.values() if old.finish_reason), "unknown_job")
+            used_handles = {job.handle for job in self.jobs.values()}
+            handle = next(handle for handle in range(MAX_JOBS) if handle not in used_handles)
+            job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)
             self._reporter.advance_heartbeat()
@@ -200,7 +203,7 @@ class WorkerAgent:
             self._expiry_timer = None
 
 
-def _parse_job(frame: Prepare) -> Job | None:
+def _parse_request(frame: Prepare) -> GenerationRequest | None:
     try:
         request = _decode_request(frame.request)
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -209,7 +212,7 @@ def _parse_job(frame: Prepare) -> Job | None:
         return None
     if not len(frame.prefix_token_ids) <= frame.max_tokens <= MAX_ANSWER_TOKENS:
         return None
-    return Job(frame.receipt, request, frame.max_tokens, frame.prefix_token_ids)
+    return request
 
 
 def _is_valid_assignment(job: Job, frame: Assign) -> bool:

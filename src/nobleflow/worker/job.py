@@ -9,6 +9,7 @@ from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, JobStatus
 @dataclass(slots=True, eq=False)
 class Job:
     receipt: str
+    handle: int
     request: GenerationRequest
     max_tokens: int
     prefix_token_ids: list[int]
@@ -19,8 +20,6 @@ class Job:
     prefill_position: int = 0
     token_ids: list[int] = field(default_factory=list)
     """The tokens that follow the prefix."""
-    texts: list[str] = field(default_factory=list)
-    """A token that ends inside a character has the empty text; the token that completes it has all of it."""
     finish_reason: FinishReason | None = None
 
     # The state of the current connection.
@@ -36,7 +35,9 @@ class Job:
 
     def get_status(self) -> JobStatus:
         is_finished = self.finish_reason is not None
-        return JobStatus(self.receipt, self.epoch, len(self.prefix_token_ids), self.prompt_token_count, is_finished)
+        return JobStatus(
+            self.receipt, self.handle, self.epoch, len(self.prefix_token_ids), self.prompt_token_count, is_finished
+        )
 
     def replace_prefix(self, prefix_token_ids: list[int]) -> None:
         """Set the final prefix. The prefill stays valid up to the first token that differs."""
@@ -53,24 +54,12 @@ class Job:
         self.is_finish_sent = False
 
     def take_run(self) -> JobRun | None:
-        """Return the next unsent tokens, up to a character boundary, and count them as sent."""
+        """Return the next unsent tokens, and count them as sent."""
         start = self.sent_count
-        end = len(self.texts)
-        finish_reason = self.finish_reason
-        if end - start > MAX_RUN_TOKENS:
-            end, finish_reason = start + MAX_RUN_TOKENS, None
-        if finish_reason is None:
-            while end > start and not self.texts[end - 1]:
-                end -= 1
-            if end == start:
-                if len(self.texts) - start <= MAX_RUN_TOKENS:
-                    return None
-                # No character has this many tokens, so these are control tokens without text.
-                end = start + MAX_RUN_TOKENS
-        elif self.is_finish_sent:
+        end = self.sent_count = min(len(self.token_ids), start + MAX_RUN_TOKENS)
+        finish_reason = self.finish_reason if end == len(self.token_ids) and not self.is_finish_sent else None
+        if end == start and finish_reason is None:
             return None
-        else:
-            self.is_finish_sent = True
-        self.sent_count = end
+        self.is_finish_sent = finish_reason is not None
         offset = len(self.prefix_token_ids) + start
-        return JobRun(self.receipt, self.epoch, offset, self.token_ids[start:end], self.texts[start:end], finish_reason)
+        return JobRun(self.handle, self.epoch, offset, self.token_ids[start:end], finish_reason)

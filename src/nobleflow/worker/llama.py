@@ -12,7 +12,7 @@ from http import HTTPStatus
 from pathlib import Path
 from random import Random
 
-from nobleflow.protocol.generation import MAX_TOKEN_TEXT_CHARACTERS, FinishReason, GenerationRequest
+from nobleflow.protocol.generation import FinishReason, GenerationRequest
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
@@ -22,8 +22,6 @@ STEP_TOKENS = 4
 CALIBRATION_TOKENS = 64
 TARGET_CHUNK_SECONDS = 0.4
 MIN_CHUNK_TOKENS = 16
-MAX_UNDECODED_TOKENS = 32
-"""After this many tokens without a character boundary, the bytes are invalid and U+FFFD is their text."""
 PREDICTION_MARGIN = 1.25
 """A step that overruns its prediction starts a standby, and can cost the volunteer the answer's pay."""
 PREDICTION_DECAY = 0.95
@@ -35,7 +33,6 @@ class _SlotJob:
     slot_index: int
     prompt_token_ids: list[int] = field(default_factory=list)
     """Empty until the job is accepted."""
-    undecoded_token_ids: list[int] = field(default_factory=list)
 
     def get_context(self) -> list[int]:
         return self.prompt_token_ids + self.job.prefix_token_ids + self.job.token_ids
@@ -186,23 +183,10 @@ class LlamaGenerator:
             is_end_of_text = completion.stop_type == "eos"
             token_ids = (completion.tokens[:-1] if is_end_of_text else completion.tokens)[:remaining_count]
         is_at_limit = len(token_ids) >= remaining_count
-        texts = [await self._decode_token(state, token_id) for token_id in token_ids]
-        if (is_end_of_text or is_at_limit) and state.undecoded_token_ids:
-            final_text = (await self._client.detokenize(state.undecoded_token_ids))[:MAX_TOKEN_TEXT_CHARACTERS]
-            (texts or job.texts)[-1] = final_text
         job.token_ids += token_ids
-        job.texts += texts
         if is_end_of_text or is_at_limit:
             job.finish_reason = "length" if is_at_limit else "stop"
             self.remove_job(job)
-
-    async def _decode_token(self, state: _SlotJob, token_id: int) -> str:
-        state.undecoded_token_ids.append(token_id)
-        text = await self._client.detokenize(state.undecoded_token_ids)
-        if text.endswith("\ufffd") and len(state.undecoded_token_ids) < MAX_UNDECODED_TOKENS:
-            return ""
-        state.undecoded_token_ids = []
-        return text[:MAX_TOKEN_TEXT_CHARACTERS]
 
 
 def _needs_prefill(state: _SlotJob) -> bool:

@@ -3,8 +3,9 @@
 import math
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import MAX_TOKEN_TEXT_CHARACTERS
 from nobleflow.protocol.worker import (
+    ITEM_HEADER,
+    MAX_JOBS,
     MAX_RUN_TOKENS,
     MAX_WORKER_FRAME_BYTES,
     REPORT_INTERVAL_SECONDS,
@@ -18,10 +19,9 @@ from nobleflow.worker.job import Job
 from nobleflow.worker.link import RouterLink
 
 MAX_REPORTED_SECONDS = 3600.0
-MAX_REPORT_TOKENS = MAX_RUN_TOKENS
+MAX_REPORT_RUNS = 32
 
-# A token takes at most 4 bytes per character and 8 for its id and header. The other half is for per-job fields.
-assert MAX_REPORT_TOKENS * (4 * MAX_TOKEN_TEXT_CHARACTERS + 8) < 0.51 * MAX_WORKER_FRAME_BYTES
+assert MAX_REPORT_RUNS * 4 * MAX_RUN_TOKENS + 2 * MAX_JOBS * ITEM_HEADER.size < MAX_WORKER_FRAME_BYTES
 
 
 class Reporter:
@@ -76,26 +76,22 @@ class Reporter:
         return self._flush_deadline
 
     def send_report(self) -> None:
-        """Send all unsent tokens and progress, in one frame unless a resend exceeds MAX_REPORT_TOKENS."""
+        """Send all unsent tokens and progress, in one frame unless they exceed MAX_REPORT_RUNS."""
         self._reported_at = self._clock.monotonic()
         self._flush_deadline = math.inf
         if not self._link.is_connected:
             return
         runs: list[JobRun] = []
         prefills: list[PrefillProgress] = []
-        token_count = 0
         for job in self._jobs.values():
             if job.prefill_position != job.reported_prefill_position:
                 job.reported_prefill_position = job.prefill_position
-                prefills.append(PrefillProgress(job.receipt, job.prefill_position))
+                prefills.append(PrefillProgress(job.handle, job.prefill_position))
             while job.is_attached and (run := job.take_run()):
-                token_count += len(run.token_ids)
-                if token_count > MAX_REPORT_TOKENS or (runs and runs[-1].receipt == job.receipt):
+                if len(runs) == MAX_REPORT_RUNS:
                     self._send_frame(runs, [])
-                    runs, token_count = [], len(run.token_ids)
+                    runs = []
                 runs.append(run)
-                if job.sent_count == len(job.texts):
-                    break
         self._send_frame(runs, prefills)
 
     def advance_heartbeat(self) -> None:

@@ -33,8 +33,7 @@ class SimulatedJob:
     decode_seconds: float = 0.0
     """This job's equal share of the decoding time of its steps."""
     remaining_token_ids: list[int] = field(default_factory=list)
-    """In reverse order, like `remaining_texts`."""
-    remaining_texts: list[str] = field(default_factory=list)
+    """In reverse order."""
 
 
 class SimulatedGenerator:
@@ -85,8 +84,7 @@ class SimulatedGenerator:
         state.assigned_at = self._clock.monotonic()
         answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
         token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
-        token_ids, texts = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)
-        state.remaining_token_ids, state.remaining_texts = token_ids[::-1], texts[::-1]
+        state.remaining_token_ids = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)[::-1]
         # The first token needs the logits of the last context token, which an earlier prefill did not keep.
         job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
         if state not in self._prefilling:
@@ -173,7 +171,6 @@ class SimulatedGenerator:
             job = state.job
             if state.remaining_token_ids:
                 job.token_ids.append(state.remaining_token_ids.pop())
-                job.texts.append(state.remaining_texts.pop())
                 state.emit_times.append(now)
             if not state.remaining_token_ids:
                 is_at_limit = len(job.prefix_token_ids) + len(job.token_ids) == job.max_tokens

@@ -1,4 +1,4 @@
-"""What the simulated generator writes: token ids from a hash, and a readable word for each id."""
+"""What the simulated generator writes: token ids from a hash."""
 
 import hashlib
 import struct
@@ -6,19 +6,8 @@ import struct
 import msgspec
 
 from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.simulated_model import FIRST_CHARACTER_TOKEN_ID, TWO_TOKEN_CHARACTERS, WORD_TOKEN_COUNT
 
-VOCABULARY_SIZE = 128_000
-
-_WORDS = (
-    "the the the a a and and of of to in on under over near beyond while as when until where then so with without "
-    "river tide harbor lantern meadow mountain valley forest island garden bridge window morning evening winter "
-    "summer rain snow wind cloud star moon stone sail boat road village market letter story song traveler sailor "
-    "turns rises drifts carries follows gathers crosses returns waits shines listens remembers opens finds keeps "
-    "quiet bright distant silver golden gentle narrow ancient patient warm clear deep slowly softly again always "
-    "café naïve jalapeño smörgåsbord façade Zürich São 東京 море θάλασσα"
-)
-_TEXTS = [f" {word}" for word in _WORDS.split()] + [",", ",", ",", ",", ";", " —"]
-_TWO_TOKEN_CHARACTERS = (" 🌊", " 🌙", " ⛵", " 🦉", " 𝄞")
 _TWO_TOKEN_CHARACTER_PERIOD = 61
 
 
@@ -38,18 +27,15 @@ def get_default_answer_length(request: GenerationRequest) -> int:
     return 200 + int.from_bytes(hashlib.blake2s(encode_prompt(request), digest_size=4).digest()) % 200
 
 
-def generate_tokens(
-    request: GenerationRequest, prefix_token_ids: list[int], nonce: int, token_count: int
-) -> tuple[list[int], list[str]]:
-    """Return the ids and texts of the `token_count` tokens that an assignment with `nonce` adds to the prefix."""
+def generate_tokens(request: GenerationRequest, prefix_token_ids: list[int], nonce: int, token_count: int) -> list[int]:
+    """Return the ids of the `token_count` tokens that an assignment with `nonce` adds to the prefix."""
     context = encode_prompt(request) + msgspec.msgpack.encode((prefix_token_ids, nonce))
     digest = hashlib.shake_128(hashlib.sha256(context).digest()).digest(4 * token_count)
-    token_ids = [value % VOCABULARY_SIZE for value in struct.unpack(f"<{token_count}I", digest)]
-    texts = [_TEXTS[token_id % len(_TEXTS)] for token_id in token_ids]
+    token_ids = [value % WORD_TOKEN_COUNT for value in struct.unpack(f"<{token_count}I", digest)]
     # The first half of a character waits a step for the second, which would distort a workload's latencies.
     if request.messages:
         for index in range(token_count - 1):
-            if token_ids[index] % _TWO_TOKEN_CHARACTER_PERIOD == 0 and texts[index] not in _TWO_TOKEN_CHARACTERS:
-                character = _TWO_TOKEN_CHARACTERS[token_ids[index + 1] % len(_TWO_TOKEN_CHARACTERS)]
-                texts[index : index + 2] = "", character
-    return token_ids, texts
+            if token_ids[index] % _TWO_TOKEN_CHARACTER_PERIOD == 0 and token_ids[index] < WORD_TOKEN_COUNT:
+                first_id = FIRST_CHARACTER_TOKEN_ID + 2 * (token_ids[index + 1] % len(TWO_TOKEN_CHARACTERS))
+                token_ids[index : index + 2] = first_id, first_id + 1
+    return token_ids

@@ -30,7 +30,7 @@ class PromiseChecker:
     def record_tokens(self, receipt, run):
         known_ids = self.token_ids.setdefault(receipt, {})
         if run.offset not in known_ids:
-            needle = b"%d" % run.token_ids[-1]
+            needle = run.token_ids[-1].to_bytes(4, "little")
             copy_count = sum(
                 any(needle in data for disk in router.disks for data in disk.files.values())
                 for router in self._cluster.routers

@@ -5,6 +5,7 @@ from random import Random
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.identifiers import build_process_id
+from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
 from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
 from tests.simulation.cluster.events import Machine
@@ -43,6 +44,18 @@ class PeerNetwork:
         receiver.machine.run_event(receive, receiver)
 
 
+class MemoryVocabularies:
+    def __init__(self, models):
+        self.by_model = {model.name: get_simulated_vocabulary() for model in models}
+        self.saved = {}
+
+    def read_vocabulary(self, digest):
+        return self.saved.get(digest)
+
+    def save_vocabulary(self, vocabulary):
+        self.saved[vocabulary.digest] = vocabulary
+
+
 class RouterProcess:
     """One boot. Implements CoreHost and MembershipHost."""
 
@@ -78,6 +91,7 @@ class RouterProcess:
             clock=self.machine,
             random=random,
             storage=self._storage,
+            vocabularies=router.vocabularies,
             membership=self._membership,
             ledger=LedgerLink(cluster.ledger, self.machine),
             host=self,
@@ -150,6 +164,7 @@ class Router:
         self.url = f"ws://{router_id}"
         self.disks = [MemoryDisk() for _ in range(process_count)]
         self.saved_members = []
+        self.vocabularies = MemoryVocabularies(cluster.config.models)
         self.processes = []
         self.write_seconds = 0.002
         self.clock_rate = 1.0

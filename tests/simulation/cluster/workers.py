@@ -3,14 +3,15 @@
 from random import Random
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.simulated_model import FIRST_BYTE_TOKEN_ID
 from nobleflow.protocol.worker import Hello, JobRun, JobStatus, Report, decode_worker_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
 
-POISON_TOKEN_ID = 999_999_999
-"""Sent only in runs that a router must refuse."""
+POISON_TOKEN_ID = FIRST_BYTE_TOKEN_ID
+"""A valid id that is sent only in runs that a router must refuse."""
 
 
 class WorkerLink:
@@ -144,16 +145,16 @@ class Worker(WorkerObserver):
         frame, random = decode_worker_frame(data), self._random
         other_receipts = [receipt for receipt in self.cluster.checker.token_ids if receipt not in self.agent.jobs]
         if isinstance(frame, Hello) and other_receipts:
-            frame.jobs.append(JobStatus(random.choice(other_receipts), random.randint(1, 2), 0, 5, False))
+            frame.jobs.append(JobStatus(random.choice(other_receipts), 255, random.randint(1, 2), 0, 5, False))
         if isinstance(frame, Report) and frame.runs:
             run = random.choice(frame.runs)
-            poison = [POISON_TOKEN_ID], ["poison"]
+            poison = [POISON_TOKEN_ID]
             invalid_runs = [
-                JobRun(run.receipt, run.epoch + random.choice([-1, 1]), run.offset, *poison),
-                JobRun(run.receipt, run.epoch, run.offset + 1000, *poison),
-                JobRun(run.receipt, run.epoch, run.offset, [POISON_TOKEN_ID] * 500, ["poison"] * 500),
-                JobRun(run.receipt, run.epoch, run.offset, [POISON_TOKEN_ID], []),
-                *(JobRun(receipt, run.epoch, run.offset, *poison) for receipt in other_receipts[-1:]),
+                JobRun(run.handle, run.epoch + random.choice([-1, 1]), run.offset, poison),
+                JobRun(run.handle, run.epoch, run.offset + 1000, poison),
+                JobRun(run.handle, run.epoch, run.offset, poison * 255),
+                JobRun(run.handle, run.epoch, run.offset, [*poison, 999_999]),
+                JobRun(255, run.epoch, run.offset, poison),
             ]
             frame.runs.insert(0, random.choice(invalid_runs))
             if random.random() < 0.3:

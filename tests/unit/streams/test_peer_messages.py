@@ -11,7 +11,7 @@ from nobleflow.streams.messages import LiveTokens, Subscribe
 BATCH = CoreBatch(
     [
         RequestSlot("receipt", "model", 900, Priority.HANDOFF, ("worker",)),
-        RelayRun("worker", JobRun("receipt", 2, 17, [5, 6], ["a", "é"], "stop")),
+        RelayRun("receipt", "worker", JobRun(0, 2, 17, [5, 6], "stop")),
         Subscribe("receipt", 1 << 61, None, 17, True, False),
         LiveTokens(3, TokenRun(17, [5], ["\n"])),
     ]

@@ -1,50 +1,54 @@
-from hypothesis import given, settings
+import codecs
+
+import msgspec
+from hypothesis import given
 from hypothesis import strategies as st
 
+from nobleflow.protocol.vocabulary import pack_vocabulary
 from nobleflow.streams.stop_strings import StopMatcher
-from nobleflow.streams.token_log import encode_line, read_tokens
+from nobleflow.streams.token_log import TokenLog
 
-SEEDED = settings(derandomize=True, deadline=None)
-texts = st.text(alphabet='ab\n",[]\\é😀\u2028', max_size=4)
-runs = st.lists(st.lists(st.tuples(st.integers(0, 2**31 - 1), texts), min_size=1, max_size=4), max_size=12)
-
-
-@SEEDED
-@given(runs, st.integers(0, 48), st.integers(0, 80))
-def test_bounded_reads_return_every_token_once_from_any_offset(runs, first_offset, max_bytes):
-    log, tokens = bytearray(), []
-    for run in runs:
-        log += encode_line(len(tokens), [token_id for token_id, _ in run], [text for _, text in run])
-        tokens += run
-    offset = first_offset = min(first_offset, len(tokens))
-    received = []
-    while offset < len(tokens):
-        run = read_tokens(log, offset, max_bytes)
-        assert run.offset == offset and run.token_ids
-        received += zip(run.token_ids, run.texts, strict=True)
-        offset += len(run.token_ids)
-
-    assert received == tokens[first_offset:]
-    assert read_tokens(log, first_offset).token_ids == [token_id for token_id, _ in tokens[first_offset:]]
+fragments = st.sampled_from([b"a", b"b", b'"', b"\n", b"\xc3", b"\xa9", b"\xf0\x9f", b"\x8c", b"\xff", b"\xe2\x80"])
+token_lists = st.lists(st.lists(fragments, max_size=3).map(b"".join), max_size=12)
 
 
-@SEEDED
-@given(
-    st.lists(st.text("abc", max_size=3), max_size=12),
-    st.lists(st.text("abc", min_size=1, max_size=4), min_size=1),
-    st.data(),
-)
-def test_stop_string_ends_at_the_same_token_wherever_the_leader_changes(texts, stop_strings, data):
+def build_log(tokens):
+    log = TokenLog(b"digest")
+    log.token_ids.extend(range(len(tokens)))
+    return log, pack_vocabulary(tokens)
+
+
+def decode_in_one_pass(tokens):
+    decoder = codecs.getincrementaldecoder("utf-8")("replace")
+    return [decoder.decode(token) for token in tokens]
+
+
+@given(token_lists, st.integers(0, 12), st.integers(1, 12))
+def test_read_from_any_offset_gives_the_texts_of_a_read_from_the_start(tokens, offset, max_token_count):
+    log, vocabulary = build_log(tokens)
+    offset = min(offset, len(tokens))
+    run = log.read_run(vocabulary, offset, max_token_count)
+    assert run.texts == decode_in_one_pass(tokens)[offset:][:max_token_count]
+    assert run.token_ids == list(range(len(tokens)))[offset:][:max_token_count]
+
+
+def test_texts_of_format_1_precede_the_rendered_ones():
+    log = TokenLog(b"")
+    log.append_text_lines(msgspec.json.encode((0, [0, 0], ["", " 🌊"])) + b"\n")
+    log.token_ids.extend([1, 0])
+    assert log.read_run(pack_vocabulary([b"x", b"y"]), 1, 10).texts == [" 🌊", "y", "x"]
+
+
+@given(token_lists, st.lists(st.text("abé🌌", min_size=1, max_size=3), min_size=1), st.data())
+def test_stop_string_ends_at_the_same_token_wherever_the_leader_changes(tokens, stop_strings, data):
+    texts = decode_in_one_pass(tokens)
     matching_counts = [n for n in range(len(texts) + 1) if any(stop in "".join(texts[:n]) for stop in stop_strings)]
     expected_count = min(matching_counts, default=len(texts))
     takeover_count = data.draw(st.integers(0, expected_count))
+    log, vocabulary = build_log(tokens)
 
-    matcher = StopMatcher(tuple(stop_strings), texts[:takeover_count])
-    token_count = takeover_count + (0 if matcher.has_match else matcher.consume_texts(texts[takeover_count:]))
+    matcher = StopMatcher(tuple(stop_strings), texts[:takeover_count], log.create_decoder(vocabulary, takeover_count))
+    remaining_ids = list(range(takeover_count, len(tokens)))
+    token_count = takeover_count + (0 if matcher.has_match else matcher.consume_tokens(remaining_ids))
 
     assert (token_count, matcher.has_match) == (expected_count, bool(matching_counts))
-
-
-def test_new_leader_finds_a_stop_string_inside_the_last_token():
-    assert StopMatcher(("ab",), ["x", "abcdef"]).has_match
-    assert StopMatcher(("ab",), ["xa", "bcdef"]).has_match

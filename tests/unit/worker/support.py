@@ -12,7 +12,9 @@ from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
     PING_INTERVAL_SECONDS,
+    Accepted,
     Assign,
+    Hello,
     JobRun,
     Ping,
     Prepare,
@@ -75,11 +77,18 @@ class FakeConnection:
         self.is_open = self.is_closed = False
         self.is_silent = False
         self.timed_frames = []
+        self._receipts_by_handle = {}
+        self._runs = []
 
     def send(self, data):
         assert self.is_open and not self.is_closed
         assert len(data) <= MAX_WORKER_FRAME_BYTES
-        self.timed_frames.append((self.time.now, decode_worker_frame(data)))
+        frame = decode_worker_frame(data)
+        self.timed_frames.append((self.time.now, frame))
+        if isinstance(frame, Report):
+            self._runs += [(self._receipts_by_handle[run.handle], run) for run in frame.runs]
+        elif isinstance(frame, Accepted | Hello):
+            self._receipts_by_handle.update((job.handle, job.receipt) for job in getattr(frame, "jobs", [frame]))
 
     def close(self):
         self.is_closed = True
@@ -131,7 +140,7 @@ class FakeConnection:
         return [(time, frame) for time, frame in self.timed_frames if isinstance(frame, Report)]
 
     def list_runs(self, receipt) -> list[JobRun]:
-        return [run for report in self.list_frames(Report) for run in report.runs if run.receipt == receipt]
+        return [run for run_receipt, run in self._runs if run_receipt == receipt]
 
     def list_token_ids(self, receipt):
         return [token_id for run in self.list_runs(receipt) for token_id in run.token_ids]

@@ -43,7 +43,7 @@ def test_prepare_is_answered_at_once_and_a_full_worker_refuses():
     router = FakeWorker(slot_count=1).connect()
     router.prepare("a")
     router.prepare("b")
-    assert router.list_frames(Accepted | Refused) == [Accepted("a", 100), Refused("b", "full")]
+    assert router.list_frames(Accepted | Refused) == [Accepted("a", 0, 100), Refused("b", "full")]
 
 
 @pytest.mark.parametrize("request_value", [{}, {"prompt_token_ids": []}, {"prompt_token_ids": [-1]}, "text"])
@@ -85,8 +85,8 @@ def test_prepared_job_reports_its_prefill_and_emits_only_after_assign(worker):
     worker.time.advance(2)
     reports = router.list_frames(Report)
     assert [progress for report in reports for progress in report.prefills] == [
-        PrefillProgress("a", 512),
-        PrefillProgress("a", 602),
+        PrefillProgress(0, 512),
+        PrefillProgress(0, 602),
     ]
     assert not router.list_runs("a")
 
@@ -126,10 +126,10 @@ def test_replacement_of_a_complete_answer_finishes_with_zero_tokens(worker, max_
     router = worker.connect()
     router.start_job("a", epoch=2, request=CHAT_REQUEST, max_tokens=max_tokens, prefix=[1] * 400)
     worker.time.advance(1)
-    assert router.list_runs("a") == [JobRun("a", 2, 400, [], [], finish_reason)]
+    assert router.list_runs("a") == [JobRun(0, 2, 400, [], finish_reason)]
 
 
-def test_runs_end_on_character_boundaries_also_in_a_split_resend(worker):
+def test_long_resend_is_split_into_runs_and_frames_within_the_limits(worker):
     router = worker.connect()
     router.start_job("a", request=msgspec.structs.replace(CHAT_REQUEST, ignore_eos=True), max_tokens=30_000)
     worker.time.advance(800)
@@ -138,9 +138,7 @@ def test_runs_end_on_character_boundaries_also_in_a_split_resend(worker):
     runs = router.list_runs("a")
     assert router.list_token_ids("a") == token_ids * 2
     assert len(token_ids) == 30_000
-    assert any("" in run.texts for run in runs)
-    assert any(len(run.texts) == MAX_RUN_TOKENS - 1 for run in runs)
-    assert all(run.texts[-1] for run in runs)
+    assert max(len(run.token_ids) for run in runs) == MAX_RUN_TOKENS
     assert [run.finish_reason for run in runs if run.finish_reason] == ["length", "length"]
 
 
@@ -153,7 +151,7 @@ def test_no_token_waits_longer_than_the_hold_time(worker, hold_seconds, largest_
     router.start_job("c", prompt_token_count=2000, max_tokens=400)
     worker.time.advance(20)
     router.deliver(Stop("a"))
-    runs = [(time, run) for time, report in router.list_timed_reports() for run in report.runs if run.receipt == "a"]
+    runs = [(time, run) for time, report in router.list_timed_reports() for run in report.runs if run.handle == 0]
     delays = [time - worker.records["a"].emit_times[run.offset] for time, run in runs]
     assert max(delays) <= hold_seconds
     assert delays[0] == 0
@@ -216,7 +214,7 @@ def test_assign_that_cannot_be_followed_is_refused(worker, frame):
     router = worker.connect()
     router.start_job("a")
     router.deliver(frame)
-    assert router.frames[-1] == Refused(frame.receipt, "unknown_job")
+    assert router.frames[-1] == Refused(frame.receipt, "unknown_job", 100 if frame.receipt == "a" else 0)
     assert frame.receipt not in worker.agent.jobs
 
 
@@ -225,7 +223,7 @@ def test_finished_jobs_free_their_slots_and_the_oldest_is_dropped_at_the_limit(w
     for index in range(MAX_JOBS + 1):
         router.start_job(f"job-{index}", max_tokens=1)
         worker.time.advance(0.2)
-    assert router.list_frames(Refused) == [Refused("job-0", "unknown_job")]
+    assert router.list_frames(Refused) == [Refused("job-0", "unknown_job", 100)]
     assert len(worker.agent.jobs) == MAX_JOBS
 
 

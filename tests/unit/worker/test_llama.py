@@ -118,39 +118,41 @@ async def router(server, client):
 
 async def generate_answer(router, receipt, *, request=REQUEST, prefix=(), max_tokens=100):
     router.prepare(receipt, request=request, prefix=prefix, max_tokens=max_tokens)
-    await wait_until(lambda: Accepted(receipt, len(PROMPT_IDS)) in router.frames)
+    await wait_for_acceptance(router, receipt, len(PROMPT_IDS))
     router.deliver(Assign(receipt, 1, len(prefix), [], len(prefix)))
     return await wait_for_answer(router, receipt)
 
 
+async def wait_for_acceptance(router, receipt, prompt_token_count):
+    frame = await wait_until(lambda: next((f for f in router.list_frames(Accepted) if f.receipt == receipt), None))
+    assert frame.prompt_token_count == prompt_token_count
+
+
 async def wait_for_answer(router, receipt):
     await wait_until(lambda: any(run.finish_reason for run in router.list_runs(receipt)))
-    runs = router.list_runs(receipt)
-    assert all(run.texts[-1] for run in runs if run.texts)
-    return router.list_token_ids(receipt), "".join(text for run in runs for text in run.texts), runs[-1].finish_reason
+    return router.list_token_ids(receipt), router.list_runs(receipt)[-1].finish_reason
 
 
-async def test_answer_continues_from_every_character_boundary_with_all_token_ids(router):
-    for index in range(len(ANSWER) + 1):
-        prefix = list(ANSWER[:index].encode())
-        answer = await generate_answer(router, f"job-{index}", prefix=prefix)
-        assert answer == (ANSWER_IDS[len(prefix) :], ANSWER[index:], "stop")
+async def test_answer_continues_from_every_token_also_inside_a_character(router):
+    for index in range(len(ANSWER_IDS) + 1):
+        answer = await generate_answer(router, f"job-{index}", prefix=ANSWER_IDS[:index])
+        assert answer == (ANSWER_IDS[index:], "stop")
 
 
 async def test_concurrent_jobs_keep_their_own_caches(router, server):
     answers = await asyncio.gather(generate_answer(router, "a"), generate_answer(router, "b"))
-    assert answers == [(ANSWER_IDS, ANSWER, "stop")] * 2
+    assert answers == [(ANSWER_IDS, "stop")] * 2
     assert server.evaluated_token_count <= 2 * len(PROMPT_IDS) + len(server.completions)
 
 
-@pytest.mark.parametrize(("max_tokens", "text"), [(7, "Tide \ufffd"), (6, "Tide \ufffd"), (9, "Tide 🌊")])
-async def test_limit_inside_a_character_ends_with_a_replacement_character(router, max_tokens, text):
-    assert await generate_answer(router, "a", max_tokens=max_tokens) == (ANSWER_IDS[:max_tokens], text, "length")
+@pytest.mark.parametrize("max_tokens", [6, 7, 9])
+async def test_limit_may_fall_inside_a_character(router, max_tokens):
+    assert await generate_answer(router, "a", max_tokens=max_tokens) == (ANSWER_IDS[:max_tokens], "length")
 
 
 async def test_full_context_ends_the_answer(router):
     request = GenerationRequest(messages=REQUEST.messages, ignore_eos=True)
-    token_ids, _, finish_reason = await generate_answer(router, "a", request=request, max_tokens=500)
+    token_ids, finish_reason = await generate_answer(router, "a", request=request, max_tokens=500)
     assert (len(PROMPT_IDS) + len(token_ids), finish_reason) == (200, "length")
 
 
@@ -161,7 +163,7 @@ async def test_standby_prefills_silently_and_evaluates_only_the_added_tokens(rou
     assert server.evaluated_token_count == len(PROMPT_IDS) + 2
     server.completions, server.evaluated_token_count = [], 0
     router.deliver(Assign("a", 2, 2, ANSWER_IDS[2:5], 5))
-    assert await wait_for_answer(router, "a") == (ANSWER_IDS[5:], ANSWER[5:], "stop")
+    assert await wait_for_answer(router, "a") == (ANSWER_IDS[5:], "stop")
     assert server.evaluated_token_count == 2 + len(server.completions)
 
 
@@ -177,20 +179,20 @@ async def test_sampling_parameters_reach_the_server_and_the_seed_varies_by_posit
 @pytest.mark.parametrize("prompt_token_ids", [[1, 99_999], [1] * 200])
 async def test_invalid_prompt_ends_its_answer_and_costs_only_its_job(router, prompt_token_ids):
     router.prepare("a", request=GenerationRequest(prompt_token_ids=prompt_token_ids))
-    await wait_until(lambda: Accepted("a", len(prompt_token_ids)) in router.frames)
+    await wait_for_acceptance(router, "a", len(prompt_token_ids))
     router.deliver(Assign("a", 1, 0, [], 0))
-    assert await wait_for_answer(router, "a") == ([], "", "invalid_prompt")
-    assert await generate_answer(router, "b") == (ANSWER_IDS, ANSWER, "stop")
+    assert await wait_for_answer(router, "a") == ([], "invalid_prompt")
+    assert await generate_answer(router, "b") == (ANSWER_IDS, "stop")
 
 
 async def test_replacement_ends_an_answer_that_already_fills_the_context(router):
     prefix = [1] * (200 - len(PROMPT_IDS))
-    assert await generate_answer(router, "a", prefix=prefix, max_tokens=500) == ([], "", "length")
+    assert await generate_answer(router, "a", prefix=prefix, max_tokens=500) == ([], "length")
 
 
 async def test_invalid_prefix_is_not_blamed_on_the_prompt(router):
     router.prepare("a", request=REQUEST, prefix=[99_999])
-    await wait_until(lambda: Refused("a", "invalid_request") in router.frames)
+    await wait_until(lambda: Refused("a", "invalid_request", len(PROMPT_IDS)) in router.frames)
 
 
 async def test_stopped_job_frees_its_slot(router):
@@ -198,7 +200,7 @@ async def test_stopped_job_frees_its_slot(router):
         router.prepare(f"job-{index}", request=REQUEST)
         await asyncio.sleep(0.001 * index)
         router.deliver(Stop(f"job-{index}"))
-    assert await generate_answer(router, "a") == (ANSWER_IDS, ANSWER, "stop")
+    assert await generate_answer(router, "a") == (ANSWER_IDS, "stop")
     assert not router.list_frames(Refused)
 
 

@@ -25,10 +25,16 @@ FUZZ_SETTINGS = settings(derandomize=True, database=None, deadline=None, max_exa
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 WORKER_FRAMES = [
-    frames.Hello(1, "model", "hash", 4, 1000.0, 40.0, 512, 1, [frames.JobStatus("a", 1, 0, 9, False)]),
-    frames.Accepted("a", 9),
+    frames.Hello(1, "model", "hash", 4, 1000.0, 40.0, 512, 1, [frames.JobStatus("a", 0, 1, 0, 9, False)]),
+    frames.Accepted("a", 0, 9),
     frames.Refused("a", "full"),
-    frames.Report([frames.JobRun("a", 1, 0, [1, 2], ["", "🌊"], "stop")], 7, 0.1, [frames.PrefillProgress("a", 9)], 1),
+    frames.Report(
+        [frames.JobRun(0, 1, 0, [1, 2], "stop"), frames.JobRun(1, 0, 5, [3], None, 5)],
+        7,
+        0.1,
+        [frames.PrefillProgress(0, 9)],
+        1,
+    ),
     frames.Notice(),
     frames.Moved(),
     frames.Claim("a", 1),
@@ -65,7 +71,7 @@ def mutate_frame(draw, frame_strategy):
 def test_worker_frame_is_refused_or_survives_a_round_trip(data):
     try:
         frame = decode_worker_frame(data)
-    except DECODE_ERRORS:
+    except (ValueError, RecursionError):
         return
     assert decode_worker_frame(encode_frame(frame)) == frame
 
@@ -73,11 +79,8 @@ def test_worker_frame_is_refused_or_survives_a_round_trip(data):
 @pytest.mark.parametrize(
     "value",
     [
-        ["report", [["a", 1, 0, [1] * 513, [""] * 513]], 0, 0.0],
-        ["report", [["a", 1, 0, [1], ["x" * 257]]], 0, 0.0],
-        ["report", [["a", 1, -1, [1], ["x"]]], 0, 0.0],
-        ["report", [["a", 1, 0, [1 << 31], ["x"]]], 0, 0.0],
-        ["report", [], 0, float("nan")],
+        ["report", [], 0, 0.0],
+        ["accepted", "a", 256, 9],
         ["hello", 1, "model", "hash", 65, 1.0, 1.0, 1, 1, []],
         ["hello", 1, "model", "hash", 1, 0.0, 1.0, 1, 1, []],
         ["claim", "a" * 129, 1],

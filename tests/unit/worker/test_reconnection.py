@@ -37,7 +37,7 @@ def test_lost_connection_is_replaced_at_once_and_tokens_are_resent_on_request(wo
     new_router = worker.connect()
     worker.time.advance(1)
     (hello,) = new_router.list_frames(Hello)
-    assert (hello.connection_number, hello.jobs) == (2, [JobStatus("a", 1, 0, 100, False)])
+    assert (hello.connection_number, hello.jobs) == (2, [JobStatus("a", 0, 1, 0, 100, False)])
     assert not new_router.list_runs("a")
 
     new_router.deliver(Assign("a", 1, 0, [], 10))

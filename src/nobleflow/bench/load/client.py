@@ -19,7 +19,7 @@ from nobleflow.bench.load.context import LoadContext, Router
 from nobleflow.bench.load.response import Response, build_create_request, build_resume_request
 from nobleflow.bench.schedule import BEHAVIOURS, get_position_index
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.worker.simulated_text import VOCABULARY_SIZE
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
 RETRY_DELAY_RANGE_SECONDS = (0.25, 1.0)
 
@@ -61,7 +61,7 @@ class Client:
         self.api_key = context.sign_api_key(wallet_id)
         self._handle_finish = handle_finish
         generator = np.random.default_rng([context.settings.workload.seed, plan.request_index])
-        prompt_token_ids = generator.integers(0, VOCABULARY_SIZE, plan.prompt_token_count).tolist()
+        prompt_token_ids = generator.integers(0, WORD_TOKEN_COUNT, plan.prompt_token_count).tolist()
         body = {
             "model": SIMULATED_MODEL.name,
             "prompt_token_ids": prompt_token_ids,

@@ -68,7 +68,6 @@ class MergingGenerator(SimulatedGenerator):
         times = [self._due_time - index * self._step_seconds for index in range(count, 0, -1)]
         for state in self._decoding if count else ():
             state.job.token_ids += state.remaining_token_ids[: -count - 1 : -1]
-            state.job.texts += state.remaining_texts[: -count - 1 : -1]
-            del state.remaining_token_ids[-count:], state.remaining_texts[-count:]
+            del state.remaining_token_ids[-count:]
             state.emit_times.fromlist(times)
             state.decode_seconds += count * self._decode_seconds_per_job

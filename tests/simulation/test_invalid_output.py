@@ -1,0 +1,45 @@
+"""A worker whose output cannot be true is replaced and named, and the user pays nothing for that output."""
+
+import pytest
+
+from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
+from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Report
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+ANSWER_LENGTH = 30
+MAX_TOKENS = 2000
+
+
+@pytest.mark.parametrize(
+    ("violation", "token_ids", "finish_reason"),
+    [
+        ("unknown_token", [999_999] * MAX_TOKENS, "length"),
+        ("empty_tokens", [CONTROL_TOKEN_ID] * MAX_TOKENS, "length"),
+        ("impossible_speed", [7] * MAX_TOKENS, "length"),
+        ("false_length", [7], "length"),
+        ("empty_answer", [], "stop"),
+    ],
+)
+def test_lying_worker_is_replaced_and_earns_nothing(monkeypatch, caplog, violation, token_ids, finish_reason):
+    cluster = SimulatedCluster().start(1)
+    [liar] = cluster.workers
+
+    def send_whole_answer(job):
+        offsets = range(0, len(token_ids) or 1, MAX_RUN_TOKENS)
+        runs = [JobRun(job.handle, job.epoch, offset, token_ids[offset:][:MAX_RUN_TOKENS]) for offset in offsets]
+        runs[-1].finish_reason = finish_reason
+        liar.agent._link.send(Report(runs, 0, 0.0))
+
+    monkeypatch.setattr(liar.generator, "assign_job", send_whole_answer)
+    client = cluster.open_stream(answer_length=ANSWER_LENGTH, max_tokens=MAX_TOKENS)
+    cluster.advance_time(1)
+    cluster.add_worker()
+    cluster.run_until(lambda: client.is_finished and cluster.ledger.get_record(client.receipt).state == "settled")
+
+    # Tokens within the speed limit's burst cannot be told from honest ones.
+    expected_count = MAX_RUN_TOKENS if violation == "impossible_speed" else ANSWER_LENGTH
+    record = cluster.ledger.get_record(client.receipt)
+    assert (client.end.reason, len(client.token_ids), record.charged) == ("stop", expected_count, expected_count)
+    assert record.worker_id != liar.worker_id
+    logged = [(entry.worker_id, entry.reason) for entry in caplog.records if entry.msg == "invalid worker output"]
+    assert logged == [(liar.worker_id, violation)]

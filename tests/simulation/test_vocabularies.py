@@ -1,0 +1,25 @@
+"""A stream keeps the vocabulary that it was accepted with, whatever the routers' settings become."""
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.simulated_model import get_simulated_vocabulary
+from nobleflow.protocol.vocabulary import pack_vocabulary
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a_takeover():
+    cluster = SimulatedCluster()
+    leader, *followers = cluster.routers
+    for router in followers:
+        router.vocabularies.by_model[SIMULATED_MODEL.name] = pack_vocabulary([b" other"] * 200_000)
+    cluster.start(0)
+    cluster.add_worker(router=leader)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=leader, answer_length=100)
+    cluster.run_until(lambda: len(client.token_ids) >= 20)
+
+    leader.kill()
+    cluster.run_until(lambda: client.is_finished)
+
+    vocabulary = get_simulated_vocabulary()
+    assert client.texts == [vocabulary.get_token_bytes(token_id).decode() for token_id in client.token_ids]
+    assert len(client.texts) == 100
