@@ -6,6 +6,7 @@ from random import Random
 from nobleflow.journal.storage import (
     AllocateFile,
     DeleteFile,
+    ReloadFile,
     ReplaceFile,
     StorageCompletion,
     StorageOperation,
@@ -20,7 +21,7 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.files: dict[str, bytearray] = {}
         self.free_bytes = 1 << 40
-        """While this is 0, every operation except a deletion fails."""
+        """While this is 0, every write fails."""
 
     def copy(self) -> "MemoryDisk":
         """Return a snapshot, to be restored later as an old disk."""
@@ -73,7 +74,7 @@ class MemoryStorage:
 
     def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
         for operation in self.batches.pop(queue):
-            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile):
+            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReloadFile):
                 return StorageCompletion(queue, "[Errno 28] No space left on device")
             self.disk.run_operation(operation)
         return StorageCompletion(queue)

@@ -70,9 +70,12 @@ class AntiEntropy:
         if segment_id not in self._store.damaged_segment_ids:
             return
         missing_indexes = self._store.archives[segment_id].missing_indexes
+        refusing_ids = self._store.damaged_segment_ids[segment_id]
+        refusing_ids.add(sender)
         for item_index, data in reply.items:
             if item_index in missing_indexes:
                 del missing_indexes[item_index]
+                refusing_ids.clear()
                 self._retry_times.pop((segment_id, sender), None)
                 if data is not None:
                     self._store.write_item(segment_id, item_index, data)
@@ -100,7 +103,11 @@ class AntiEntropy:
         now = self._context.clock.now
         self._request_deadline, self._requested_peer_id = now + FETCH_TIMEOUT_SECONDS, peer_id
         self._retry_times[segment_id, peer_id] = now + FETCH_TIMEOUT_SECONDS
-        item_indexes = list(islice(self._store.archives[segment_id].missing_indexes, MAX_REQUESTED_ITEMS))
+        missing_indexes = self._store.archives[segment_id].missing_indexes
+        item_indexes = list(islice(missing_indexes, MAX_REQUESTED_ITEMS))
+        # Items that no peer can supply must not keep the others from being requested.
+        for item_index in item_indexes:
+            missing_indexes[item_index] = missing_indexes.pop(item_index)
         self._context.send_message(peer_id, ItemRequest(segment_id, item_indexes))
 
     def _send_markers(self) -> None:

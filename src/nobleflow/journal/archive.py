@@ -7,7 +7,7 @@ import msgspec
 
 from nobleflow.journal.health import MonitoredStorage
 from nobleflow.journal.records import encode_file_header
-from nobleflow.journal.storage import WriteFile
+from nobleflow.journal.storage import MAX_SCRUB_BYTES, MAX_SCRUB_COUNT, ReloadFile, WriteFile
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SegmentId
 
 ARCHIVE_SUFFIX = ".archive"
@@ -74,11 +74,34 @@ class Archive:
     def write_index(self) -> IndexLocation:
         return IndexLocation(self._append_data(bytes(self._index)), len(self._index), crc32(self._index))
 
+    def list_written_ranges(self) -> list[tuple[ReloadFile, list[int]]]:
+        """Split the items on disk into short ranges of the file, and return each with its item indexes."""
+        slots = sorted(
+            (offset, offset + size_bytes, item_index)
+            for item_index, (offset, size_bytes, _) in enumerate(_SLOT.iter_unpack(self._index))
+            if 0 < offset < self.written_bytes
+        )
+        groups: list[list[tuple[int, int, int]]] = []
+        for slot in slots:
+            if not groups or len(groups[-1]) == MAX_SCRUB_COUNT or slot[1] - groups[-1][0][0] > MAX_SCRUB_BYTES:
+                groups.append([])
+            groups[-1].append(slot)
+        return [
+            (ReloadFile(self.name, group[0][0], group[-1][1] - group[0][0]), [slot[2] for slot in group])
+            for group in groups
+        ]
+
+    def read_index(self, location: IndexLocation) -> bytes | None:
+        """Return the index as the disk holds it, or None if it is corrupt."""
+        index = self._storage.read_file(self.name, location.offset, location.size_bytes)
+        if len(index) == location.size_bytes and crc32(index) == location.checksum:
+            return index
+        self._storage.record_corruption(self.name, location.offset)
+        return None
+
     def load_index(self, location: IndexLocation) -> bool:
         """Adopt the file of an earlier boot, and return whether its index is intact."""
-        index = self._storage.read_file(self.name, location.offset, location.size_bytes)
-        if len(index) != location.size_bytes or crc32(index) != location.checksum:
-            self._storage.record_corruption(self.name, location.offset)
+        if (index := self.read_index(location)) is None:
             return False
         self._index = bytearray(index)
         self.written_bytes = location.offset + location.size_bytes

@@ -10,7 +10,7 @@ from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
 from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 WRITE_INTERVAL_SECONDS = 1.0
 
@@ -29,8 +29,8 @@ class _Batch:
 class ArchiveStore:
     def __init__(self, context: Context, files: dict[str, int], write_ahead_log: WriteAheadLog, clock: Clock) -> None:
         self.archives: dict[SegmentId, Archive] = {}
-        self.damaged_segment_ids: dict[SegmentId, None] = {}
-        """The segments whose archives have missing items."""
+        self.damaged_segment_ids: dict[SegmentId, set[ProcessId]] = {}
+        """The segments whose archives have missing items, each with the peers that could not supply any."""
         self._context = context
         self._write_ahead_log = write_ahead_log
         self._clock = clock
@@ -76,9 +76,10 @@ class ArchiveStore:
     def read_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
         if (archive := self.archives.get(segment_id)) is None:
             return None
+        missing_count = len(archive.missing_indexes)
         data = archive.read_item(item_index)
-        if archive.missing_indexes:
-            self.damaged_segment_ids[segment_id] = None
+        if len(archive.missing_indexes) > missing_count:
+            self.damaged_segment_ids[segment_id] = set()
         return data
 
     def close_segment(self, segment_id: SegmentId, position: LogPosition) -> None:
@@ -107,9 +108,25 @@ class ArchiveStore:
 
     def finish_fetch(self, segment_id: SegmentId) -> None:
         self.damaged_segment_ids.pop(segment_id, None)
+        self.rewrite_index(segment_id)
+
+    def rewrite_index(self, segment_id: SegmentId) -> None:
         if (marker := self.catalog.markers.get(segment_id)) is not None:
             marker.index_location = self.archives[segment_id].write_index()
             self._pending.has_catalog = True
+
+    def rewrite_catalog(self) -> None:
+        self._pending.has_catalog |= self.catalog != Catalog()
+
+    def is_fetching(self) -> bool:
+        """Return whether an item is missing that a peer may still supply."""
+        return any(
+            not refusing_ids.issuperset(self._context.list_peers(segment_id))
+            for segment_id, refusing_ids in self.damaged_segment_ids.items()
+        )
+
+    def count_missing_items(self) -> int:
+        return sum(len(self.archives[segment_id].missing_indexes) for segment_id in self.damaged_segment_ids)
 
     def delete_segment(self, segment_id: SegmentId) -> None:
         self.catalog.markers.pop(segment_id, None)
@@ -185,7 +202,7 @@ class ArchiveStore:
         marker.index_location = None
         archive = self._get_archive(segment_id)
         archive.missing_indexes |= {index: None for index in range(marker.item_count) if not archive.has_item(index)}
-        self.damaged_segment_ids[segment_id] = None
+        self.damaged_segment_ids[segment_id] = set()
         if not archive.missing_indexes:
             self.finish_fetch(segment_id)
 

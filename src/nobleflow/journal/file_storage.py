@@ -1,4 +1,4 @@
-"""`Storage` on a local directory, with one writer thread per queue."""
+"""`Storage` on a local directory, with one thread per queue."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,7 @@ import fcntl
 import os
 import threading
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 from typing import get_args
@@ -13,6 +14,7 @@ from typing import get_args
 from nobleflow.journal.storage import (
     AllocateFile,
     DeleteFile,
+    ReloadFile,
     ReplaceFile,
     StorageCompletion,
     StorageOperation,
@@ -22,6 +24,7 @@ from nobleflow.journal.storage import (
 
 _TEMPORARY_FILE_NAME = "replacement.tmp"
 _OPEN_FLAGS = os.O_RDWR | os.O_DSYNC
+_MAX_FOLIO_BYTES = 2 << 20
 
 
 class DirectoryLockedError(Exception):
@@ -125,6 +128,18 @@ class FileStorage:
                 os.fsync(self._directory_fd)
             case DeleteFile(name):
                 self._delete_file(name)
+            case ReloadFile(name, offset, size_bytes):
+                with contextlib.suppress(OSError):
+                    self._reload_file(name, offset, size_bytes)
+
+    def _reload_file(self, name: str, offset: int, size_bytes: int) -> None:
+        # Another queue may close the shared descriptor at any time.
+        with open(name, "rb", buffering=0, opener=partial(os.open, dir_fd=self._directory_fd)) as file:
+            # The kernel keeps the folios that lie only partly in the range.
+            start = offset - offset % _MAX_FOLIO_BYTES
+            end = offset + size_bytes + -(offset + size_bytes) % _MAX_FOLIO_BYTES
+            os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
+            os.pread(file.fileno(), end - start, start)
 
     def _write_file(self, name: str, offset: int, data: bytes) -> None:
         fd = self._open_file(name)

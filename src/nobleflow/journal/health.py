@@ -63,7 +63,10 @@ class MonitoredStorage:
         self.check_health()
 
     def is_healthy(self) -> bool:
-        return self._has_free_space and not self._retry_times and self._clock.now >= self._healthy_time
+        return self._has_free_space and not self._retry_times and not self.is_slow()
+
+    def is_slow(self) -> bool:
+        return self._clock.now < self._healthy_time
 
     def can_submit(self, queue: StorageQueue) -> bool:
         return queue not in self._submit_times and self._clock.now >= self._retry_times.get(queue, 0.0)

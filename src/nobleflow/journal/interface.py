@@ -5,6 +5,8 @@ from typing import Literal, Protocol
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
+REPLICA_COUNT = 3
+
 SegmentPhase = Literal["unknown", "recovering", "active", "closed", "deleted"]
 
 
@@ -84,4 +86,7 @@ class JournalPort(Protocol):
         """Return False while the local disk is slow, nearly full or failing."""
 
     def is_recovered(self) -> bool:
-        """Return whether this process has finished recovering in every segment that it knows, open or closed."""
+        """Return whether this process has recovered in every open segment and has verified its archives.
+
+        An item that no peer can supply does not count, because waiting would not help.
+        """

@@ -11,7 +11,7 @@ from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
-from nobleflow.journal.interface import JournalObserver, LogPosition, Member, SegmentPhase
+from nobleflow.journal.interface import REPLICA_COUNT, JournalObserver, LogPosition, Member, SegmentPhase
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.messages import (
     EntryKind,
@@ -25,10 +25,11 @@ from nobleflow.journal.messages import (
     TermQuery,
 )
 from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
+from nobleflow.journal.scrubber import Scrubber
 from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
-from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id, get_segment_members
 
@@ -40,6 +41,10 @@ MAX_EAGER_APPLY_COUNT = 16
 """A longer backlog is replayed by `flush`, a slice at a time."""
 REPLAY_SLICE_SECONDS = 0.004
 REPLAY_SLICE_COUNT = 256
+
+
+class ForeignDataError(ValueError):
+    """The directory belongs to another process id."""
 
 
 class Journal:
@@ -78,6 +83,7 @@ class Journal:
         self._anti_entropy = AntiEntropy(context, self._store)
         self._replicas: dict[SegmentId, Replica] = {}
         """The open segments, newest first."""
+        self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._repair_log)
         self._heartbeat_time = 0.0
         self._restore_replicas()
 
@@ -149,8 +155,15 @@ class Journal:
         return self._context.storage.is_healthy()
 
     def is_recovered(self) -> bool:
-        is_fetching = any(marker.index_location is None for marker in self._store.catalog.markers.values())
-        return not is_fetching and all(replica.is_serving() for replica in self._replicas.values())
+        has_archives = self._scrubber.has_verified_archives and not self._store.is_fetching()
+        return has_archives and all(replica.is_serving() for replica in self._replicas.values())
+
+    def list_closed_segments(self) -> list[SegmentId]:
+        return list(self._store.catalog.markers)
+
+    def count_serving_members(self, segment_id: SegmentId) -> int:
+        """Return how many members of an open segment are caught up and healthy, or 0 while it has no leader."""
+        return self._replicas[segment_id].count_serving_members()
 
     def get_statistics(self) -> JournalStatistics:
         counts = Counter(map(self.get_phase, [*self._replicas, *self._store.catalog.markers]))
@@ -164,6 +177,7 @@ class Journal:
             archive_bytes=self._store.get_disk_bytes(),
             storage_error_count=self._context.storage.error_count,
             corruption_count=self._context.storage.corruption_count,
+            missing_item_count=self._store.count_missing_items(),
         )
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
@@ -195,7 +209,9 @@ class Journal:
     def handle_storage_completion(self, completion: StorageCompletion) -> None:
         self._context.clock.advance_time()
         self._context.storage.record_completion(completion)
-        if completion.queue == "archive":
+        if completion.queue == "scrub":
+            self._scrubber.advance()
+        elif completion.queue == "archive":
             self._store.finish_write(is_successful=completion.error is None)
             if any(map(self._can_apply, self._replicas.values())):
                 self._context.request_flush()
@@ -238,6 +254,7 @@ class Journal:
                 replica.election.check_timeout()
         self._store.check_timeouts()
         self._anti_entropy.check_timeouts()
+        self._scrubber.advance()
         if self._write_ahead_log.can_start_write():
             context.request_flush()
 
@@ -250,7 +267,7 @@ class Journal:
         catalog = self._store.catalog
         for segment_id in [*logs, *catalog.markers]:
             if not self._list_peers_if_member(segment_id):
-                raise ValueError(
+                raise ForeignDataError(
                     f"the data directory holds segment_id={segment_id.hex()}, which does not have "
                     f"process_id={self._context.member.process_id} as a member; was the router id changed?"
                 )
@@ -259,6 +276,16 @@ class Journal:
                 self._write_ahead_log.release_segment(segment_id)
             else:
                 self._replicas[segment_id] = Replica(self._context, logs[segment_id])
+
+    def _repair_log(self, block: LogBlock) -> None:
+        """Fetch the entries from `block` on again. That suspends this member's votes, so it waits until all serve."""
+        replicas = [self._replicas[key] for key in self._write_ahead_log.list_segments(block) if key in self._replicas]
+        if any(replica.count_serving_members() < REPLICA_COUNT for replica in replicas):
+            return
+        self._write_ahead_log.abandon_records(block)
+        for replica in replicas:
+            replica.discard_corrupt_entries(replica.log.find_first_index(block.position))
+            replica.log.write_term(replica.log.term)
 
     def _list_peers_if_member(self, segment_id: SegmentId) -> list[ProcessId]:
         member_ids = set(get_segment_members(segment_id))

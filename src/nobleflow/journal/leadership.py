@@ -132,6 +132,9 @@ class Leadership:
         if now - self._quorum_time >= 2 * timeout_seconds and not self._replica.is_forced():
             self._replica.step_down("no quorum")
 
+    def count_serving_members(self) -> int:
+        return 1 + sum(progress.is_serving for progress in self._followers.values())
+
     def suspect_follower(self, peer_id: ProcessId) -> None:
         progress = self._followers[peer_id]
         progress.is_probing = True
@@ -172,6 +175,7 @@ class Leadership:
             self._replica.commit_index,
             progress.catch_up_boot_id,
             progress.catch_up_index,
+            self.count_serving_members(),
         )
         self._replica.send_message(peer_id, message)
 

@@ -51,6 +51,8 @@ class Append(ReplicaMessage, tag="ja"):
     catch_up_boot_id: int | None
     catch_up_index: Index
     """An entry that the leader appended after it heard from `catch_up_boot_id` (restart rule 4)."""
+    serving_count: int = 0
+    """How many members, the leader included, are caught up and healthy."""
 
 
 class AppendReply(ReplicaMessage):

@@ -61,6 +61,8 @@ class Replica:
         """The log is known to equal that of the current term's leader up to here."""
         self._serving_index = 0
         """After a recovery, reads wait until this entry has been applied."""
+        self._serving_count = 0
+        """What the leader last reported."""
         self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
 
     def is_recovering(self) -> bool:
@@ -71,6 +73,12 @@ class Replica:
 
     def is_serving(self) -> bool:
         return self._recovery is None and self.applied_index >= self._serving_index and not self.is_diverged
+
+    def count_serving_members(self) -> int:
+        """Return how many members are caught up and healthy, or 0 without a leader."""
+        if self.leadership is not None:
+            return self.leadership.count_serving_members()
+        return 0 if self.leader_id is None else self._serving_count
 
     def is_forced(self) -> bool:
         return self.log.term >= FORCED_TERM_STEP
@@ -183,18 +191,22 @@ class Replica:
             self.context.observer.stop_leading(self.segment_id)
 
     def read_entry(self, index: int) -> Entry | None:
-        """Return the entry. If it is corrupt, return None and rejoin the segment as if restarted with an old disk."""
+        """Return the entry, or None if it is corrupt."""
         entry = self.log.read_entry(index)
         if entry is None:
-            self.step_down("corrupt entry")
-            self.log.truncate_entries(index)
-            self.boot_id = self.context.random.getrandbits(63)
-            self.commit_index = min(self.commit_index, index - 1)
-            self.close_notice = None
-            self.election = Election(self)
-            self._recovery = Recovery()
-            self._matched_index = 0
+            self.discard_corrupt_entries(index)
         return entry
+
+    def discard_corrupt_entries(self, first_index: int) -> None:
+        """Rejoin the segment as if restarted with a disk that ends before `first_index`."""
+        self.step_down("corrupt entry")
+        self.log.truncate_entries(first_index)
+        self.boot_id = self.context.random.getrandbits(63)
+        self.commit_index = min(self.commit_index, first_index - 1)
+        self.close_notice = None
+        self.election = Election(self)
+        self._recovery = Recovery()
+        self._matched_index = 0
 
     def get_unapplied_count(self) -> int:
         if self.is_diverged or self.close_position is not None:
@@ -218,7 +230,7 @@ class Replica:
         log = self.log
         if message.term == log.term:
             assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
-            self.leader_id = sender
+            self.leader_id, self._serving_count = sender, message.serving_count
             self.election.abandon_campaign()
         if message.term < log.term or not log.has_entry(message.previous_index, message.previous_term):
             hint_index = log.find_last_index(message.previous_index, message.previous_term)

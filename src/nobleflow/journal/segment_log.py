@@ -79,6 +79,10 @@ class SegmentLog:
         """Return the last index that can match a log whose entry at `max_index` has `max_term`."""
         return min(max_index, bisect_right(self._terms, max_term) - 1)
 
+    def find_first_index(self, min_position: Position) -> int:
+        """Return the first index that is stored at `min_position` or later, or the one after the last."""
+        return bisect_left(self._positions, min_position)
+
     def get_size_bytes(self, after_index: int, last_index: int) -> int:
         return self._cumulative_bytes[last_index] - self._cumulative_bytes[after_index]
 

@@ -30,3 +30,5 @@ class JournalStatistics(msgspec.Struct, kw_only=True, frozen=True):
     archive_bytes: int
     storage_error_count: int
     corruption_count: int
+    missing_item_count: int
+    """Archive items that are damaged or not fetched yet."""

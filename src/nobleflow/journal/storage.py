@@ -3,8 +3,12 @@
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-StorageQueue = Literal["log", "archive"]
-"""The queues run independently, so that a large archive write never delays a commit."""
+StorageQueue = Literal["log", "archive", "scrub"]
+"""The queues run independently, so that a large archive write or read never delays a commit."""
+
+MAX_SCRUB_BYTES = 2 << 20
+MAX_SCRUB_COUNT = 512
+"""The size of a range, and the number of its records or items, that one step of the scrubber verifies."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +43,16 @@ class DeleteFile:
     name: str
 
 
-StorageOperation = AllocateFile | WriteFile | ReplaceFile | DeleteFile
+@dataclass(frozen=True, slots=True)
+class ReloadFile:
+    """Replace the cached pages of a range with what the disk holds. It never fails: the next read shows the result."""
+
+    name: str
+    offset: int
+    size_bytes: int
+
+
+StorageOperation = AllocateFile | WriteFile | ReplaceFile | DeleteFile | ReloadFile
 
 
 @dataclass(frozen=True, slots=True)

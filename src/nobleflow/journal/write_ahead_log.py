@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from nobleflow.journal.health import MonitoredStorage, RunningClock
 from nobleflow.journal.records import (
@@ -14,7 +14,7 @@ from nobleflow.journal.records import (
     encode_file_header,
     encode_record_header,
 )
-from nobleflow.journal.storage import AllocateFile, StorageOperation, WriteFile
+from nobleflow.journal.storage import MAX_SCRUB_BYTES, MAX_SCRUB_COUNT, AllocateFile, StorageOperation, WriteFile
 from nobleflow.protocol.identifiers import SegmentId
 
 MAX_FILE_AGE_SECONDS = 30.0
@@ -32,10 +32,38 @@ def _get_file_name(file_number: int) -> str:
 
 
 @dataclass(slots=True)
+class LogBlock:
+    """Consecutive records that were intact when they were written or scanned."""
+
+    file_number: int
+    offset: int
+    size_bytes: int = 0
+    record_count: int = 0
+
+    @property
+    def file_name(self) -> str:
+        return _get_file_name(self.file_number)
+
+    @property
+    def position(self) -> Position:
+        return self.file_number << _OFFSET_BITS | self.offset
+
+
+@dataclass(slots=True)
 class _LogFile:
     size_bytes: int
     segment_ids: set[SegmentId] = field(default_factory=set)
     """The segments that still need this file."""
+    blocks: list[LogBlock] = field(default_factory=list)
+
+    def add_record(self, file_number: int, offset: int, record: Record) -> None:
+        self.segment_ids.add(record.segment_id)
+        block = self.blocks[-1] if self.blocks else None
+        is_full = block and (block.size_bytes >= MAX_SCRUB_BYTES or block.record_count == MAX_SCRUB_COUNT)
+        if block is None or is_full or block.offset + block.size_bytes != offset:
+            self.blocks.append(block := LogBlock(file_number, offset))
+        block.size_bytes += RECORD_HEADER_BYTES + len(record.payload)
+        block.record_count += 1
 
 
 class WriteAheadLog:
@@ -72,7 +100,7 @@ class WriteAheadLog:
                 if record is None:
                     self._storage.record_corruption(name, offset)
                 else:
-                    log_file.segment_ids.add(record.segment_id)
+                    log_file.add_record(file_number, offset, record)
                     yield file_number << _OFFSET_BITS | offset, record
 
     def append_record(self, record: Record) -> Position:
@@ -81,9 +109,9 @@ class WriteAheadLog:
             self._start_file()
         position = self._file_number << _OFFSET_BITS | self._end_offset
         self._chunks += encode_record_header(record), record.payload
+        self._files[self._file_number].add_record(self._file_number, self._end_offset, record)
         self._end_offset += size_bytes
         self.unwritten_bytes += size_bytes
-        self._files[self._file_number].segment_ids.add(record.segment_id)
         self._dirty_segment_ids[record.segment_id] = None
         return position
 
@@ -94,6 +122,38 @@ class WriteAheadLog:
         if record is None:
             self._storage.record_corruption(name, offset)
         return record
+
+    def list_durable_blocks(self) -> list[LogBlock]:
+        return [
+            replace(block)
+            for log_file in self._files.values()
+            for block in log_file.blocks
+            if block.position + block.size_bytes <= self.durable_position
+        ]
+
+    def is_damaged(self, block: LogBlock) -> bool:
+        """Return whether a segment may still need the block, and one of its records is corrupt."""
+        if not self.list_segments(block):
+            return False
+        records = decode_records(self._storage.read_file(block.file_name, block.offset, block.size_bytes))
+        if sum(record is not None for _, record in records) == block.record_count:
+            return False
+        self._storage.record_corruption(block.file_name, block.offset)
+        return True
+
+    def list_segments(self, block: LogBlock) -> list[SegmentId]:
+        """Return the segments that need the file of `block`, unless the block has been abandoned."""
+        log_file = self._files.get(block.file_number)
+        if log_file is None or not any(kept.offset == block.offset for kept in log_file.blocks):
+            return []
+        return sorted(log_file.segment_ids)
+
+    def abandon_records(self, block: LogBlock) -> None:
+        """Give up the file from `block` on, because a corrupt header hides all later records from the next boot."""
+        log_file = self._files[block.file_number]
+        log_file.blocks = [kept for kept in log_file.blocks if kept.offset < block.offset]
+        if block.file_number == self._file_number:
+            self._start_file()
 
     def can_start_write(self) -> bool:
         return bool(self._chunks or self._operations) and self._storage.can_submit("log")

@@ -1,0 +1,130 @@
+"""Damage that nobody reads is found and repaired before the other copies are lost."""
+
+import pytest
+
+from nobleflow.journal.scrubber import BYTES_PER_SECOND, PASS_INTERVAL_SECONDS
+from nobleflow.journal.storage import MAX_SCRUB_BYTES
+from tests.simulation.journal_cluster import JournalCluster, Node
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.test_journal_closing import PAYLOADS, close_segment, fill_segment, get_archive_file
+
+
+@pytest.fixture
+def cluster() -> JournalCluster:
+    return JournalCluster()
+
+
+def damage_item(node: Node, payload: bytes) -> None:
+    data = get_archive_file(node)
+    data[data.index(payload)] ^= 1
+
+
+def find_log_file(node: Node, payload: bytes) -> bytearray:
+    return next(data for name, data in node.disk.files.items() if name.endswith(".log") and payload in data)
+
+
+def test_restarted_member_is_recovered_only_after_it_has_repaired_its_items(cluster: JournalCluster) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster))
+    cluster.advance_time(3)
+    node, *peers = cluster.nodes
+    damage_item(node, PAYLOADS[2])
+    cluster.isolate(node)
+    node.restart()
+    assert not node.journal.is_recovered()
+    cluster.advance_time(5)
+    assert not node.journal.is_recovered() and node.journal.get_statistics().missing_item_count == 1
+
+    cluster.heal()
+    cluster.run_until(node.journal.is_recovered)
+    for peer in peers:
+        peer.crash()
+    assert node.read_archive(segment_id) == PAYLOADS
+
+
+@pytest.mark.parametrize("damage", ["item", "index", "catalog", "truncation"])
+def test_running_member_repairs_a_closed_segment_that_nobody_reads(cluster: JournalCluster, damage: str) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster))
+    cluster.advance_time(3)
+    node = cluster.nodes[0]
+    match damage:
+        case "item":
+            damage_item(node, PAYLOADS[2])
+        case "index":
+            get_archive_file(node)[-1] ^= 1
+        case "catalog":
+            node.disk.files["catalog"][-1] ^= 1
+        case "truncation":
+            del get_archive_file(node)[100:]
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+
+    cluster.isolate(node)
+    node.restart()
+    assert node.journal.get_phase(segment_id) == "closed" and node.read_archive(segment_id) == PAYLOADS
+
+
+@pytest.mark.parametrize("node_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize("distance_bytes", [0, 1], ids=["payload", "header"])
+def test_running_member_repairs_its_log(cluster: JournalCluster, node_index: int, distance_bytes: int) -> None:
+    segment_ids = [fill_segment(cluster), fill_segment(cluster, [b"after the damage"])]
+    node = cluster.nodes[node_index]
+    data = find_log_file(node, PAYLOADS[2])
+    data[data.index(PAYLOADS[2]) - distance_bytes] ^= 1
+    cluster.advance_time(2 * PASS_INTERVAL_SECONDS + 3)
+    assert node.journal.get_statistics().corruption_count == 1
+
+    positions = [node.journal.get_log_position(segment_id) for segment_id in segment_ids]
+    node.restart()
+    assert [node.journal.get_log_position(segment_id) for segment_id in segment_ids] == positions
+    for segment_id in segment_ids:
+        cluster.assert_convergence(segment_id)
+
+
+def test_log_repair_does_not_take_the_quorum_of_a_segment_with_a_member_down(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster)
+    _, node, absent = cluster.nodes
+    absent.crash()
+    data = find_log_file(node, PAYLOADS[2])
+    data[data.index(PAYLOADS[2])] ^= 1
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+
+    assert node.journal.get_statistics().corruption_count == 1
+    cluster.commit_entry(segment_id, b"still committing")
+
+
+def test_item_without_an_intact_copy_is_reported_and_does_not_block_readiness(cluster: JournalCluster) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster))
+    cluster.advance_time(3)
+    for node in cluster.nodes:
+        damage_item(node, PAYLOADS[0])
+        node.restart()
+    cluster.run_until(lambda: all(node.journal.is_recovered() for node in cluster.nodes))
+
+    assert [node.journal.get_statistics().missing_item_count for node in cluster.nodes] == [1, 1, 1]
+    assert all(node.read_archive(segment_id) == [None, *PAYLOADS[1:]] for node in cluster.nodes)
+
+
+def test_items_without_an_intact_copy_do_not_starve_later_ones(cluster: JournalCluster) -> None:
+    payloads = [b"<%d>" % index for index in range(600)]
+    segment_id = close_segment(cluster, fill_segment(cluster, payloads))
+    cluster.advance_time(3)
+    node, *peers = cluster.nodes
+    for peer in peers:
+        for payload in payloads[:-1]:
+            damage_item(peer, payload)
+    node.restart(MemoryDisk())
+
+    cluster.run_until(lambda: node.journal.read_archive_item(segment_id, 599) == payloads[-1])
+
+
+def test_background_pass_keeps_to_its_rate(cluster: JournalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    close_segment(cluster, fill_segment(cluster, [bytes([index]) * 500_000 for index in range(40)]))
+    cluster.advance_time(5)
+    disk, read_sizes = cluster.nodes[0].disk, []
+    run_operation = disk.run_operation
+    monkeypatch.setattr(
+        disk, "run_operation", lambda item: (read_sizes.append(getattr(item, "size_bytes", 0)), run_operation(item))
+    )
+    cluster.run_until(lambda: sum(read_sizes), PASS_INTERVAL_SECONDS)
+    cluster.advance_time(2)
+
+    assert BYTES_PER_SECOND < sum(read_sizes) <= 2 * BYTES_PER_SECOND + MAX_SCRUB_BYTES
