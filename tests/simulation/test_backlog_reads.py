@@ -1,5 +1,8 @@
 """Reads of long finished streams share the event loop with everything else."""
 
+from collections import Counter
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
@@ -11,7 +14,7 @@ ANSWER_TOKENS = 6000
 READER_COUNT = 20
 
 
-def test_long_backlogs_are_read_in_bounded_parts_per_flush(monkeypatch):
+def test_long_backlogs_are_read_in_bounded_parts_per_flush():
     models = (replace(SIMULATED_MODEL, max_tokens_per_second=4000),)
     cluster = SimulatedCluster(config=CoreConfig(models=models)).start(0)
     cluster.add_worker(decode_tokens_per_second=3000)
@@ -20,15 +23,6 @@ def test_long_backlogs_are_read_in_bounded_parts_per_flush(monkeypatch):
     writer = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS, max_tokens=ANSWER_TOKENS)
     cluster.run_until(lambda: writer.is_finished)
     readers = [Client(cluster, writer.request, writer.receipt) for _ in range(READER_COUNT)]
-    core = router.select_process().core
-    flush, token_counts = core.flush, []
-
-    def count_flushed_tokens():
-        earlier_count = sum(len(reader.token_ids) for reader in readers)
-        flush()
-        token_counts.append(sum(len(reader.token_ids) for reader in readers) - earlier_count)
-
-    monkeypatch.setattr(core, "flush", count_flushed_tokens)
 
     for reader in readers:
         reader.connect(router)
@@ -36,4 +30,8 @@ def test_long_backlogs_are_read_in_bounded_parts_per_flush(monkeypatch):
 
     assert all(reader.token_ids == writer.token_ids for reader in readers)
     assert len(writer.token_ids) == ANSWER_TOKENS
-    assert 0 < max(token_counts) < READER_COUNT * ANSWER_TOKENS / 4
+    token_counts_by_time = Counter()
+    for reader in readers:
+        for (_, earlier_count), (time, count) in pairwise([(0, 0), *reader.response.arrivals]):
+            token_counts_by_time[time] += count - earlier_count
+    assert max(token_counts_by_time.values()) < READER_COUNT * ANSWER_TOKENS / 4

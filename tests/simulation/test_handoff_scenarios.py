@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.protocol.worker import Accepted
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.worker.simulated import SimulatedGenerator, SimulatedJob
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -253,7 +254,7 @@ def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch):
     honest_worker = cluster.add_worker()
 
     assert [assignment.worker_id for assignment in finish_run(cluster, client)] == [honest_worker.worker_id]
-    assert client.end.prompt_token_count == 20
+    assert cluster.query_stream(client.receipt).end.prompt_token_count == 20
 
 
 def test_stream_leaves_a_worker_whose_prefill_chunk_would_block_it_for_a_minute():
@@ -277,7 +278,7 @@ def test_reader_moves_to_another_member_when_the_local_archive_is_damaged():
     core = cluster.routers[0].processes[0].core
     reader = Client(cluster, client.request, client.receipt)
     reader.connect(cluster.routers[0])
-    cluster.events.schedule(0.0011, lambda: reader.response.set_paused(True))
+    reader.response.set_paused(True)
     cluster.advance_time(0.1)
     assert reader.accepted_at and not reader.token_ids
     core._dispatcher._read_archive.cache_clear()
@@ -357,9 +358,18 @@ def test_tokens_that_a_local_leader_missed_are_requested_again():
     assert len(client.token_ids) == 60 and not missed_offsets
 
 
-def test_job_that_every_worker_refuses_does_not_take_their_slots_from_other_streams():
+def refuse_one_token_jobs(generator, job, prepare_job=SimulatedGenerator.prepare_job):
+    if job.max_tokens > 1:
+        prepare_job(generator, job)
+    else:
+        generator._jobs[job] = SimulatedJob(job, 0, 0.0)
+        generator._listener.handle_job_failed(job, "invalid_request")
+
+
+def test_job_that_every_worker_refuses_does_not_take_their_slots_from_other_streams(monkeypatch):
     cluster = create_cluster(worker_count=6)
-    invalid_clients = [cluster.open_stream(answer_length=5, prompt_length=0) for _ in range(10)]
+    monkeypatch.setattr(SimulatedGenerator, "prepare_job", refuse_one_token_jobs)
+    invalid_clients = [cluster.open_stream(answer_length=5, max_tokens=1) for _ in range(10)]
     cluster.advance_time(2)
     clients = []
     for _ in range(20):

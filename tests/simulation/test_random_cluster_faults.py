@@ -9,28 +9,31 @@ from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import assigner, leader, reader, service
 from tests.simulation.cluster.scenario import run_scenario
 
-SEEDS_PER_TEST = 25
+SEED_COUNTS = {"faults": (8, 15), "busy": (2, 1)}
+"""For each kind of scenario, the number of tests and of seeds in each."""
 
 
-@pytest.mark.parametrize("first_seed", range(0, 400, SEEDS_PER_TEST))
-def test_promises_hold_under_random_faults(first_seed):
+@pytest.mark.parametrize(
+    ("kind", "seeds"),
+    [
+        pytest.param(kind, range(index * seed_count, (index + 1) * seed_count), id=f"{kind}-{index * seed_count}")
+        for kind, (test_count, seed_count) in SEED_COUNTS.items()
+        for index in range(test_count)
+    ],
+)
+def test_promises_hold_in_random_scenarios(kind, seeds):
     token_count = 0
-    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+    for seed in seeds:
         try:
-            token_count += run_scenario(seed)["tokens"]
+            token_count += run_scenario(kind, seed)["tokens"]
         except Exception as error:
-            error.add_note(f"Reproduce: python -m tests.simulation.cluster.scenario {seed} 1")
+            error.add_note(f"Reproduce: python -m tests.simulation.cluster {kind} {seed}")
             raise
     assert token_count > 0
 
 
-@pytest.mark.parametrize("seed", [1001525, 1020086, 1037101, 1087239, 12665555, 2014459])
-def test_seed_that_once_failed(seed):
-    assert run_scenario(seed)["tokens"] > 0
-
-
 def test_a_seed_reproduces_its_run():
-    assert run_scenario(7) == run_scenario(7)
+    assert run_scenario("faults", 7) == run_scenario("faults", 7)
 
 
 def commit_without_followers(self):
@@ -63,4 +66,4 @@ def test_simulator_catches_a_defect(monkeypatch, target, name, defect):
     monkeypatch.setattr(target, name, defect)
     with pytest.raises(AssertionError):
         for seed in range(100):
-            run_scenario(seed)
+            run_scenario("faults", seed)

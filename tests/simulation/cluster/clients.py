@@ -1,112 +1,14 @@
-"""Clients that follow the documented retry rules and record everything that they receive."""
+"""Clients that follow the documented retry rules, and keep every response for the checker."""
 
 from itertools import pairwise
 
-from msgspec import msgpack
-
-from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
-from nobleflow.protocol.streams import NewStream
+from tests.simulation.cluster.responses import RESPONSE_CLASSES, NativeResponse
 
 IDLE_TIMEOUT_SECONDS = 3.0
+ACCEPTANCE_TIMEOUT_SECONDS = 6.0
+"""Before its first byte a response may wait for the ledger."""
+WHOLE_ANSWER_TIMEOUT_SECONDS = 25.0
 RETRY_SECONDS = 0.1
-
-
-def build_request(*, wallet_id, answer_length, max_tokens=200, prompt_length=20, **fields):
-    generation_request = GenerationRequest(prompt_token_ids=list(range(prompt_length)), seed=answer_length)
-    return NewStream(
-        wallet_id=wallet_id,
-        key_id="key",
-        model=SIMULATED_MODEL.name,
-        generation_request=msgpack.encode(generation_request),
-        prompt_token_estimate=prompt_length,
-        max_tokens=max_tokens,
-        **fields,
-    )
-
-
-class Response:
-    """One connection. Implements StreamSink, and checks the order of the calls that it gets."""
-
-    is_resumable = True
-
-    def __init__(self, client, process):
-        self.process = process
-        self.reader = None
-        self.is_open = True
-        self.is_paused = False
-        self._client = client
-        self._events = client.cluster.events
-        self._next_offset = len(client.token_ids)
-        self._is_started = self._is_finished = False
-        self.received_at = self._events.now
-
-    def send_request(self):
-        client, stream_service = self._client, self.process.core.stream_service
-        if not self.is_open:
-            return
-        self.process.connections[self] = None
-        if client.receipt is None:
-            self.reader = stream_service.create_stream(client.request, self)
-        else:
-            self.reader = stream_service.read_stream(client.receipt, client.request.wallet_id, self._next_offset, self)
-
-    def close(self):
-        self.is_open = False
-        self.process.connections.pop(self, None)
-        if self.reader:
-            self.process.machine.call_later(0, self.reader.close)
-
-    def reset(self):
-        self._client.retry(self)
-
-    def set_paused(self, is_paused):
-        self.is_paused = is_paused
-        self.received_at = self._events.now
-        if self.reader:
-            self.process.machine.run_event(self.reader.pause if is_paused else self.reader.resume)
-
-    def start(self, info):
-        assert not self._is_started and not self._is_finished
-        self._is_started = True
-        self._receipt = info.receipt
-        self.received_at = self._events.now
-        if self.is_open:
-            self._client.handle_start(info)
-
-    def send_tokens(self, run):
-        self.send_keepalive()
-        assert run.offset == self._next_offset and run.token_ids, f"{run} follows offset {self._next_offset}"
-        self._next_offset += len(run.token_ids)
-        self._client.cluster.checker.record_tokens(self._receipt, run)
-        if self.is_open:
-            self._client.handle_tokens(run)
-
-    def send_keepalive(self):
-        assert self._is_started and not self._is_finished
-        # A client that has stopped reading gets no keepalives, but it can still get the end marker.
-        if self.is_open and not self.is_paused:
-            self._client.cluster.checker.record_silence(self.process, self.received_at)
-        self.received_at = self._events.now
-
-    def end(self, end):
-        self.send_keepalive()
-        self._is_finished = True
-        assert end.token_count == self._next_offset, f"{end} follows offset {self._next_offset}"
-        self._client.cluster.checker.record_end(self._receipt, end)
-        if self.is_open:
-            self._client.end = end
-            self._client.ended_at = self._events.now
-            self.close()
-
-    def fail(self, error):
-        assert not self._is_finished
-        self._is_finished = True
-        if error.code == "unavailable":
-            self._client.retry(self)
-        elif self.is_open:
-            self._client.error = error
-            self.close()
 
 
 class Client:
@@ -114,12 +16,17 @@ class Client:
         self.cluster = cluster
         self.request = request
         self.receipt = receipt
+        self.responses = []
         self.token_ids = []
         self.texts = []
         self.token_times = []
-        self.end = self.error = self.response = None
-        self.is_connected = False
-        self.accepted_at = None
+        self.end = self.error = self.accepted_at = self.ended_at = None
+        self.is_connected = self.has_cancelled = False
+        self._cursor = -1
+
+    @property
+    def response(self):
+        return self.responses[-1] if self.responses else None
 
     @property
     def is_finished(self):
@@ -132,52 +39,70 @@ class Client:
         if self.is_finished or (self.response and self.response.is_open):
             return
         self.is_connected = True
-        process = (router or self.cluster.random.choice(self.cluster.routers)).select_process()
-        response = self.response = Response(self, process)
-        if process.refuses_connections:
-            self.retry(response)
+        request, process = self.request, self._select_process(router)
+        response_class = RESPONSE_CLASSES[request.api]
+        if self.receipt is None or (request.api == "chat" and (request.idempotency_key or request.is_sdk)):
+            data = request.encode_creation(retry_count=len(self.responses))
+            response = response_class(process, data, handle_update=self._handle_update)
         else:
-            process.machine.call_later(0.001, response.send_request)
-            self._check_idle_timeout(response)
+            # A chat completion has no cursor, so its client reads the receipt through the native API.
+            response_class = NativeResponse if request.api == "chat" else response_class
+            data = request.encode_read(self.receipt, self._cursor)
+            response = response_class(process, data, handle_update=self._handle_update, cursor=self._cursor)
+            response.receipt = self.receipt
+        self.responses.append(response)
+        self._check_idle_timeout(response)
 
-    def disconnect(self):
+    def disconnect(self, *, is_half_open=False):
         self.is_connected = False
         if self.response:
-            self.response.close()
-
-    def retry(self, response):
-        if response.is_open:
-            response.close()
-            self.cluster.events.schedule(RETRY_SECONDS, lambda: self.is_connected and self.connect())
+            self.response.close(is_half_open=is_half_open)
 
     def cancel(self):
-        def check_outcome(outcome, _):
-            assert outcome.code == "unavailable" if isinstance(outcome, RequestError) else outcome.end, outcome
+        def check_outcome(response):
+            assert not response.error or response.error.code == "unavailable", response.error
+            if response.end:
+                self.cluster.checker.record_end(response.receipt, response.end)
 
-        process = self.cluster.random.choice(self.cluster.routers).select_process()
         if self.receipt:
-            stream_service, wallet_id = process.core.stream_service, self.request.wallet_id
-            process.machine.run_event(
-                lambda: stream_service.query_stream(self.receipt, wallet_id, check_outcome, cancels=True)
-            )
+            self.has_cancelled = True
+            data = self.request.encode_cancellation(self.receipt)
+            NativeResponse(self._select_process(), data, handle_update=check_outcome)
 
-    def handle_start(self, info):
-        assert self.receipt in (None, info.receipt)
-        self.receipt = info.receipt
-        self.accepted_at = self.accepted_at or self.cluster.events.now
-        self.cluster.checker.record_acceptance(self.request, info)
+    def _select_process(self, router=None):
+        return (router or self.cluster.random.choice(self.cluster.routers)).select_process()
 
-    def handle_tokens(self, run):
-        self.token_ids += run.token_ids
-        self.texts += run.texts
-        self.token_times.append(self.cluster.events.now)
+    def _handle_update(self, response):
+        now = self.cluster.events.now
+        self.receipt = response.receipt or self.receipt
+        if self.receipt and response.status == 200:
+            self.accepted_at = self.accepted_at or now
+        if isinstance(response, NativeResponse) and response.cursor > self._cursor:
+            self.token_ids += response.token_ids[self._cursor - response.cursor :]
+            self.texts += response.texts[self._cursor - response.cursor :]
+        if response.arrivals and response.arrivals[-1][0] == now:
+            self.token_times.append(now)
+        self._cursor = max(self._cursor, response.cursor)
+        if response.end:
+            self.end, self.ended_at = response.end, now
+            response.close()
+        elif response.error and response.error.code != "unavailable":
+            self.error = response.error
+        elif not response.is_open:
+            self._retry_later()
+
+    def _retry_later(self):
+        self.cluster.events.schedule(RETRY_SECONDS, lambda: self.is_connected and self.connect())
 
     def _check_idle_timeout(self, response):
         if not response.is_open:
             return
-        # Before its first byte a response may wait for the ledger, which has a longer timeout.
-        timeout_seconds = IDLE_TIMEOUT_SECONDS if self.receipt else 2 * IDLE_TIMEOUT_SECONDS
+        if response.is_event_stream:
+            timeout_seconds = IDLE_TIMEOUT_SECONDS
+        else:
+            timeout_seconds = ACCEPTANCE_TIMEOUT_SECONDS if self.request.is_streaming else WHOLE_ANSWER_TIMEOUT_SECONDS
         if self.cluster.events.now - response.received_at > timeout_seconds and not response.is_paused:
-            self.retry(response)
+            response.close()
+            self._retry_later()
         else:
             self.cluster.events.schedule(0.5, self._check_idle_timeout, response)

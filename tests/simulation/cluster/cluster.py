@@ -1,12 +1,15 @@
 """A whole cluster in one process, driven by one seed."""
 
+from itertools import count
 from random import Random
 
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.checker import PromiseChecker
-from tests.simulation.cluster.clients import Client, build_request
+from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.events import EventQueue
+from tests.simulation.cluster.fault_log import FaultLog
 from tests.simulation.cluster.ledger import SimulatedLedger
+from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.routers import PeerNetwork, Router
 from tests.simulation.cluster.workers import Worker, build_profile
 
@@ -23,10 +26,12 @@ class SimulatedCluster:
         self.network = PeerNetwork(self.events, self.random)
         self.ledger = SimulatedLedger(self.events, self.random)
         self.ledger.create_wallet(WALLET_ID, WALLET_BALANCE)
+        self.fault_log = FaultLog(self.events)
         self.checker = PromiseChecker(self)
         self.routers = [Router(self, f"router{index}", process_count) for index in range(router_count)]
         self.workers = []
         self.clients = []
+        self._key_numbers = count()
 
     def start(self, worker_count=0):
         for router in self.routers:
@@ -46,8 +51,15 @@ class SimulatedCluster:
         worker.start()
         return worker
 
-    def open_stream(self, *, router=None, wallet_id=WALLET_ID, **fields):
-        client = Client(self, build_request(wallet_id=wallet_id, **fields))
+    def open_stream(self, *, router=None, **fields):
+        """`fields` are those of StreamRequest."""
+        return self.send_request(self.build_request(**fields), router)
+
+    def build_request(self, *, wallet_id=WALLET_ID, **fields):
+        return StreamRequest(wallet_id=wallet_id, key_id=f"key{next(self._key_numbers)}", **fields)
+
+    def send_request(self, request, router=None):
+        client = Client(self, request)
         self.clients.append(client)
         client.connect(router)
         return client
@@ -90,7 +102,7 @@ class SimulatedCluster:
             "used slots": sum(abs(worker.used_slot_count) for pool in pools for worker in pool.workers),
             "failed checks": sum(len(core.list_failed_checks()) for core in cores),
         }
-        return {name: count for name, count in counts.items() if count}
+        return {name: value for name, value in counts.items() if value}
 
     def advance_time(self, seconds):
         self.events.advance_time(seconds)

@@ -4,6 +4,7 @@ import heapq
 from itertools import count
 
 START_UNIX_TIME = 1_800_000_000
+START_MONOTONIC_TIME = 1000
 
 
 class EventQueue:
@@ -47,7 +48,7 @@ class Machine:
         self._held_timers = []
 
     def monotonic(self):
-        return 1000 + self.events.now * self._clock_rate
+        return START_MONOTONIC_TIME + self.events.now * self._clock_rate
 
     def time(self):
         return START_UNIX_TIME + self.events.now + self.unix_offset_seconds

@@ -1,5 +1,6 @@
 """Random faults. Each one schedules its own repair."""
 
+from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.memory_storage import MemoryDisk
 
 
@@ -66,6 +67,7 @@ class FaultInjector:
     def inject_link_reset(self):
         first, second = self._random.sample(self._cluster.list_processes(), 2)
         first.machine.run_event(first.handle_link_reset, second.info.process_id)
+        self._repair_later(lambda: None, seconds=0.001)
 
     def inject_slow_disk(self):
         router = self._random.choice(self._cluster.routers)
@@ -79,10 +81,10 @@ class FaultInjector:
         self._random.choice(self._cluster.list_processes()).machine.unix_offset_seconds += self._random.uniform(-20, 20)
 
     def inject_ledger_outage(self):
-        self._set_temporarily(self._cluster.ledger, "outage_started_at", self._cluster.events.now, None)
+        self._set_temporarily(self._cluster.ledger, "outage_started_at", self._cluster.events.now, None, LEDGER)
 
     def inject_unreliable_ledger(self):
-        self._set_temporarily(self._cluster.ledger, "loss_probability", 0.4, 0.0)
+        self._set_temporarily(self._cluster.ledger, "loss_probability", 0.4, 0.0, LEDGER)
 
     def inject_worker_drop(self):
         if worker := self._take_node(self._list_busy_workers()):
@@ -114,13 +116,17 @@ class FaultInjector:
             self._repair_later(worker.wake, worker)
 
     def inject_worker_outage(self):
-        self._random.choice(self._list_busy_workers()).outage_until = self._cluster.events.now + self._draw_duration()
+        worker, seconds = self._random.choice(self._list_busy_workers()), self._draw_duration()
+        worker.outage_until = self._cluster.events.now + seconds
+        self._repair_later(lambda: None, seconds=seconds, scope=worker)
 
     def inject_worker_slowdown(self):
-        self._set_temporarily(self._random.choice(self._list_busy_workers()).generator, "slowdown_factor", 12, 1)
+        worker = self._random.choice(self._list_busy_workers())
+        self._set_temporarily(worker.generator, "slowdown_factor", 12, 1, worker)
 
     def inject_worker_misbehavior(self):
-        self._set_temporarily(self._random.choice(self._list_busy_workers()), "corruption_probability", 0.3, 0.0)
+        worker = self._random.choice(self._list_busy_workers())
+        self._set_temporarily(worker, "corruption_probability", 0.3, 0.0, worker)
 
     def _crash_router(self, router, *, loses_disk=False):
         if not self._take_node([router]):
@@ -144,17 +150,19 @@ class FaultInjector:
         self._faulty_nodes.append(node)
         return node
 
-    def _set_temporarily(self, target, name, value, normal_value):
+    def _set_temporarily(self, target, name, value, normal_value, scope=ROUTERS):
         setattr(target, name, value)
-        self._repair_later(lambda: setattr(target, name, normal_value))
+        self._repair_later(lambda: setattr(target, name, normal_value), scope=scope)
 
-    def _repair_later(self, repair, node=None, seconds=None):
+    def _repair_later(self, repair, node=None, seconds=None, scope=ROUTERS):
         def finish_fault():
             repair()
+            interval.ended_at = self._cluster.events.now
             self.active_fault_count -= 1
             if node:
                 self._faulty_nodes.remove(node)
 
+        interval = self._cluster.fault_log.start_fault(node if node in self._cluster.workers else scope)
         self.active_fault_count += 1
         self._schedule(seconds or self._draw_duration(), finish_fault)
 

@@ -3,7 +3,7 @@
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
-from nobleflow.protocol.ledger import CreateWallets, SettleResult
+from nobleflow.protocol.ledger import CreateWallets, Reserve, SettleResult
 
 RETRY_SECONDS = 0.3
 
@@ -15,11 +15,15 @@ class SimulatedLedger:
         self.state = LedgerState()
         self.outage_started_at = None
         self.loss_probability = 0.0
+        self.key_ids = {}
+        """By receipt, the API key of its reservation."""
 
     def create_wallet(self, wallet_id, balance):
         self.apply_operation(CreateWallets([wallet_id], balance))
 
     def apply_operation(self, operation):
+        if isinstance(operation, Reserve):
+            self.key_ids[operation.receipt] = operation.key_id
         result = apply_operation(self.state, operation)
         assert result != SettleResult("conflict"), f"{operation} contradicts an earlier settlement"
         wallets = self.state.wallets.values()

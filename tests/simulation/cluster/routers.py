@@ -1,15 +1,21 @@
-"""Router processes: the production core and membership on simulated disks and an unreliable network."""
+"""Router processes: the production core, membership and HTTP server on simulated disks and an unreliable network."""
 
+from math import inf
 from random import Random
 
+from nobleflow.api.context import ApiContext
+from nobleflow.api.server import ApiServer, build_application
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
 from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
+from tests.simulation.cluster.client_sockets import SimulatedSocket
+from tests.simulation.cluster.event_loop import SimulatedEventLoop
 from tests.simulation.cluster.events import Machine
 from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.cluster.requests import SECRETS
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
 
@@ -67,6 +73,8 @@ class RouterProcess:
         self.machine = Machine(
             cluster.events, clock_rate=router.clock_rate, unix_offset_seconds=router.unix_offset_seconds
         )
+        self.loop = SimulatedEventLoop(self.machine)
+        self.killed_at = inf
         self.refuses_connections = False
         self.connections = {}
         """Client and worker connections, which are reset when the process is killed."""
@@ -85,6 +93,7 @@ class RouterProcess:
             host=self,
         )
         self._is_flush_scheduled = False
+        ledger = LedgerLink(cluster.ledger, self.machine)
         self.core = RouterCore(
             config=cluster.config,
             info=self.info,
@@ -93,9 +102,18 @@ class RouterProcess:
             storage=self._storage,
             vocabularies=router.vocabularies,
             membership=self._membership,
-            ledger=LedgerLink(cluster.ledger, self.machine),
+            ledger=ledger,
             host=self,
         )
+        api_context = ApiContext(
+            stream_service=self.core.stream_service,
+            membership=self._membership,
+            process=self.info,
+            ledger=ledger,
+            secrets=SECRETS,
+            models=cluster.config.models,
+        )
+        self.loop.create_task(ApiServer(build_application(api_context)).start(SimulatedSocket(cluster.events)))
         cluster.network.processes[process_id] = self
         self.machine.call_later(random.uniform(0, TIMER_INTERVAL_SECONDS), self._check_timeouts)
 
@@ -103,6 +121,7 @@ class RouterProcess:
         if not self.machine.is_running:
             return
         self.machine.is_running = False
+        self.killed_at = self.cluster.events.now
         self._storage.crash(self._random)
         self.refuses_connections = not is_power_loss
         if not is_power_loss:
@@ -151,6 +170,7 @@ class RouterProcess:
         self._membership.check_timeouts()
 
     def _schedule_storage(self, queue):
+        self.router.write_count += 1
         self.machine.call_later(self._random.uniform(0.2, 1) * self.router.write_seconds, self._complete_storage, queue)
 
     def _complete_storage(self, queue):
@@ -167,6 +187,7 @@ class Router:
         self.vocabularies = MemoryVocabularies(cluster.config.models)
         self.processes = []
         self.write_seconds = 0.002
+        self.write_count = 0
         self.clock_rate = 1.0
         self.unix_offset_seconds = 0.0
 

@@ -10,6 +10,7 @@ from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
 
+MAX_JITTER_SECONDS = 0.015
 POISON_TOKEN_ID = FIRST_BYTE_TOKEN_ID
 """A valid id that is sent only in runs that a router must refuse."""
 
@@ -87,6 +88,10 @@ class Worker(WorkerObserver):
         self.corruption_probability = 0.0
         self.claim_results = []
         self.removed_jobs = []
+        self.simulated_jobs = []
+        """The removed jobs again, with the time of each token."""
+        self.dial_times = []
+        self.behavior = None
         self._random = Random(cluster.random.getrandbits(64))
 
     def start(self):
@@ -98,6 +103,7 @@ class Worker(WorkerObserver):
             timers=self.machine,
             random=self._random,
             get_answer_length=lambda request: request.seed,
+            record_job=self.simulated_jobs.append,
         )
         self.agent = StaleWorkerAgent(
             self.generator,
@@ -126,12 +132,13 @@ class Worker(WorkerObserver):
         return [*self.removed_jobs, *self.agent.jobs.values()]
 
     def dial(self, url, listener):
+        self.dial_times.append(self.cluster.events.now)
         router = next(router for router in self.cluster.routers if url.startswith(router.url))
         return WorkerLink(self, router.select_process(), listener)
 
     def draw_delay(self):
         held_seconds = max(0.0, self.outage_until - self.cluster.events.now)
-        return held_seconds + self.round_trip_seconds / 2 + self._random.expovariate(300)
+        return held_seconds + self.round_trip_seconds / 2 + min(self._random.expovariate(300), MAX_JITTER_SECONDS)
 
     def handle_job_removed(self, job):
         self.removed_jobs.append(job)
@@ -152,10 +159,11 @@ class Worker(WorkerObserver):
             invalid_runs = [
                 JobRun(run.handle, run.epoch + random.choice([-1, 1]), run.offset, poison),
                 JobRun(run.handle, run.epoch, run.offset + 1000, poison),
-                JobRun(run.handle, run.epoch, run.offset, poison * 255),
                 JobRun(run.handle, run.epoch, run.offset, [*poison, 999_999]),
                 JobRun(255, run.epoch, run.offset, poison),
             ]
+            if all(job.max_tokens < 255 for job in self.agent.jobs.values()):
+                invalid_runs.append(JobRun(run.handle, run.epoch, run.offset, poison * 255))
             frame.runs.insert(0, random.choice(invalid_runs))
             if random.random() < 0.3:
                 frame.runs.remove(run)

@@ -1,0 +1,119 @@
+"""The TCP connection between a client and the HTTP server of a router process."""
+
+import asyncio
+import socket
+import struct
+from math import inf
+
+from tests.simulation.cluster.events import OrderedChannel
+
+UPSTREAM_DELAY_SECONDS = 0.001
+
+# The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("2xBB52xI")
+
+
+class SimulatedSocket:
+    """The options that the server sets, and the TCP state from which it detects a half-open connection."""
+
+    family = socket.AF_INET
+
+    def __init__(self, events):
+        self._events = events
+        self.silent_since = inf
+
+    def setsockopt(self, *arguments):
+        pass
+
+    def getsockopt(self, level, option, size):
+        assert (level, option) == (socket.IPPROTO_TCP, socket.TCP_INFO)
+        silence_seconds = max(self._events.now - self.silent_since, 0)
+        return _TCP_INFO.pack(min(int(silence_seconds), 255), 0, int(1000 * silence_seconds)).ljust(size, b"\0")
+
+
+class ClientTransport(asyncio.Transport):
+    """The server's end. What it writes reaches `receiver` without delay, so a sent byte is also a received one."""
+
+    def __init__(self, process, receiver):
+        self._events = process.cluster.events
+        self._socket = SimulatedSocket(self._events)
+        super().__init__({"socket": self._socket, "peername": ("192.0.2.1", 1), "sockname": ("192.0.2.2", 1)})
+        self._process = process
+        self._receiver = receiver
+        self._protocol = None
+        self._is_buffer_full = False
+        self._upstream = OrderedChannel(process.machine, lambda: UPSTREAM_DELAY_SECONDS)
+        self.closed_at = inf
+        """When the server's end was closed, by either side or by the death of its process."""
+
+    # The client's calls.
+
+    def send_request(self, data):
+        self._send_upstream(self._accept, data)
+
+    def set_buffer_full(self, is_full):
+        if self._protocol is None:
+            self._is_buffer_full = is_full
+        else:
+            self._call_server(self._protocol.pause_writing if is_full else self._protocol.resume_writing)
+
+    def send_fin(self):
+        self._send_upstream(lambda: self._protocol.eof_received() or self.close())
+
+    def stop_answering(self):
+        """Leave the connection half-open."""
+        self._socket.silent_since = self._events.now
+
+    # The process's calls.
+
+    def reset(self):
+        self.closed_at = min(self.closed_at, self._events.now)
+        self._events.schedule(0, self._receiver.handle_reset)
+
+    # asyncio.Transport
+
+    def write(self, data):
+        if not self.is_closing():
+            self._events.schedule(0, self._receiver.receive_data, bytes(data))
+
+    def writelines(self, chunks):
+        self.write(b"".join(chunks))
+
+    def close(self):
+        if not self.is_closing():
+            self.closed_at = self._events.now
+            del self._process.connections[self]
+            self._process.loop.call_soon(self._protocol.connection_lost, None)
+            self._events.schedule(0, self._receiver.handle_server_close)
+
+    abort = close
+
+    def is_closing(self):
+        return self.closed_at < inf or not self._process.machine.is_running
+
+    def get_write_buffer_size(self):
+        return 0
+
+    def set_write_buffer_limits(self, high=None, low=None):
+        pass
+
+    def pause_reading(self):
+        pass
+
+    def resume_reading(self):
+        pass
+
+    def _send_upstream(self, callback, *arguments):
+        self._upstream.send(self._call_server, callback, *arguments)
+
+    def _call_server(self, callback, *arguments):
+        loop = self._process.loop
+        self._process.machine.run_event(lambda: self.is_closing() or loop.run_callback(callback, *arguments))
+
+    def _accept(self, data):
+        self._process.connections[self] = None
+        self._protocol = self._process.loop.create_protocol()
+        self._protocol.connection_made(self)
+        if self._is_buffer_full:
+            self._protocol.pause_writing()
+        self._protocol.data_received(data)

@@ -1,0 +1,68 @@
+"""What a client asks for, and its HTTP requests in each of the three APIs."""
+
+import json
+from dataclasses import dataclass
+
+from nobleflow.protocol.credentials import Secrets, sign_api_key
+from nobleflow.protocol.generation import SIMULATED_MODEL
+
+SECRETS = Secrets(["c" * 32], ["s" * 32], ["a" * 32])
+
+_PATHS = {"native": "/v1/streams", "chat": "/v1/chat/completions", "responses": "/v1/responses"}
+
+
+@dataclass(frozen=True, kw_only=True)
+class StreamRequest:
+    wallet_id: str
+    key_id: str
+    """Unique, so that the ledger's operations tell which request a receipt belongs to."""
+    answer_length: int
+    """It is sent as the seed, from which the simulated workers read it."""
+    max_tokens: int | None = 200
+    prompt_length: int = 20
+    api: str = "native"
+    has_messages: bool = False
+    """Whether the native API gets messages and not token ids. Only messages get characters that span two tokens."""
+    is_streaming: bool = True
+    is_background: bool = False
+    stop: tuple[str, ...] = ()
+    idempotency_key: str | None = None
+    is_sdk: bool = False
+    """Whether the request has the retry count header of OpenAI's SDKs."""
+
+    def encode_creation(self, retry_count):
+        headers = {"Idempotency-Key": self.idempotency_key} if self.idempotency_key else {}
+        if self.is_sdk:
+            headers["X-Stainless-Retry-Count"] = retry_count
+        return self.encode_http("POST", _PATHS[self.api], headers, json.dumps(self._build_body()).encode())
+
+    def encode_read(self, receipt, cursor):
+        """`cursor` is the last offset, or the last sequence number of the Responses API; -1 if there is none."""
+        if self.api == "responses":
+            return self.encode_http("GET", f"/v1/responses/{receipt}?stream=true&starting_after={cursor}")
+        return self.encode_http("GET", f"/v1/streams/{receipt}?after={cursor}")
+
+    def encode_cancellation(self, receipt):
+        return self.encode_http("POST", f"/v1/streams/{receipt}/cancel")
+
+    def encode_http(self, method, target, headers=None, body=b""):
+        fields = {
+            "Host": "router",
+            "Authorization": f"Bearer {sign_api_key(SECRETS, self.wallet_id, self.key_id)}",
+            "Content-Length": len(body),
+            **(headers or {}),
+        }
+        lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {value}" for name, value in fields.items()), "", ""]
+        return "\r\n".join(lines).encode() + body
+
+    def _build_body(self):
+        messages = [{"role": "user", "content": "word" * max(self.prompt_length - 4, 1)}]
+        body = {"model": SIMULATED_MODEL.name, "seed": self.answer_length, "stop": self.stop or None}
+        if self.api == "native":
+            prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": [1] * self.prompt_length}
+            return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}
+        body["stream"] = self.is_streaming
+        if self.api == "chat":
+            options = {"include_usage": True} if self.is_streaming else None
+            return body | {"messages": messages, "max_tokens": self.max_tokens, "stream_options": options}
+        return body | {"input": messages, "max_output_tokens": self.max_tokens, "background": self.is_background}

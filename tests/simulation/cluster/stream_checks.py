@@ -1,0 +1,182 @@
+"""Checks of each finished stream: its text in every response, its end, its authors and its bill."""
+
+import codecs
+from collections import Counter, defaultdict
+from dataclasses import dataclass, replace
+from itertools import accumulate
+
+from nobleflow.protocol.simulated_model import get_simulated_vocabulary
+from nobleflow.protocol.streams import StreamSummary
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.requests import StreamRequest
+from tests.simulation.cluster.responses import End, NativeResponse, ResponsesApiResponse
+
+
+@dataclass
+class FinishedStream:
+    receipt: str
+    request: StreamRequest
+    token_ids: list[int]
+    texts: list[str]
+    end: End
+    summary: StreamSummary
+    clients: list[Client]
+    """All that sent its request. One without an idempotency key starts another stream with each attempt."""
+
+    def list_responses(self):
+        return [
+            response for client in self.clients for response in client.responses if response.receipt == self.receipt
+        ]
+
+    def list_epochs(self):
+        """Return each assignment with the offset at which its tokens end."""
+        assignments = self.summary.assignments
+        end_offsets = [assignment.start_offset for assignment in assignments[1:]] + [len(self.token_ids)]
+        return list(zip(assignments, end_offsets, strict=False))
+
+
+def read_finished_streams(cluster):
+    """Read every accepted stream again from its start, through the native API of any router."""
+    clients_by_key = defaultdict(list)
+    for client in cluster.clients:
+        clients_by_key[client.request.key_id].append(client)
+    readers = {}
+    for receipt in cluster.ledger.list_accepted_receipts():
+        request = clients_by_key[cluster.ledger.key_ids[receipt]][0].request
+        readers[request, receipt] = reader = Client(cluster, replace(request, api="native", is_streaming=True), receipt)
+        reader.connect()
+    cluster.run_until(lambda: all(reader.is_finished for reader in readers.values()), timeout_seconds=20)
+    streams = []
+    for (request, receipt), reader in readers.items():
+        assert reader.end, f"{receipt} is not readable: {reader.error}"
+        summary = cluster.query_stream(receipt)
+        assert isinstance(summary, StreamSummary), summary
+        clients = clients_by_key[request.key_id]
+        streams.append(FinishedStream(receipt, request, reader.token_ids, reader.texts, reader.end, summary, clients))
+    return streams
+
+
+def check_stream(cluster, stream):
+    assert len(cluster.checker.token_ids.get(stream.receipt, ())) == len(stream.token_ids), f"{stream.receipt} shrank"
+    assert stream.texts == render_texts(stream.token_ids), f"{stream.receipt}: the texts do not spell the ids"
+    _check_end(cluster, stream)
+    _check_responses(stream)
+    _check_authors(cluster, stream)
+    _check_payment(cluster, stream)
+
+
+def check_wallets(cluster, streams):
+    charges = Counter()
+    for stream in streams:
+        charges[stream.request.wallet_id] += len(stream.token_ids)
+    for wallet_id, wallet in cluster.ledger.state.wallets.items():
+        assert (wallet.balance, wallet.reserved) == (wallet.deposited - charges[wallet_id], 0), wallet
+    keyed_requests = Counter(stream.request for stream in streams if stream.request.idempotency_key)
+    assert all(count == 1 for count in keyed_requests.values()), "one idempotency key started several streams"
+    requests = {stream.receipt: stream.request for stream in streams}
+    for client in cluster.clients:
+        for response in client.responses:
+            assert requests.get(response.receipt, client.request) == client.request, f"{client.request} got another's"
+        if client.error:
+            assert client.receipt is None, f"{client.receipt}: {client.error}"
+            assert client.error.code in ("overloaded", "insufficient_balance"), client.error
+
+
+def render_texts(token_ids):
+    vocabulary, decoder = get_simulated_vocabulary(), codecs.getincrementaldecoder("utf-8")(errors="replace")
+    return [decoder.decode(vocabulary.get_token_bytes(token_id)) for token_id in token_ids]
+
+
+def _find_stop(text, stop_strings):
+    """Return the index of the first stop string in `text`, or None."""
+    return min((text.index(stop) for stop in stop_strings if stop in text), default=None)
+
+
+def _check_end(cluster, stream):
+    request, reason, token_count = stream.request, stream.end.reason, len(stream.token_ids)
+    reserved = cluster.ledger.get_record(stream.receipt).reserved
+    assert request.max_tokens in (None, reserved) and token_count <= reserved, f"{stream.receipt}: {reserved=}"
+    assert cluster.checker.ends.get(stream.receipt, stream.end) == stream.end, f"{stream.receipt} has two ends"
+    prefixes = list(accumulate(stream.texts)) if request.stop else []
+    match_count = sum(_find_stop(prefix, request.stop) is not None for prefix in prefixes)
+    assert match_count <= 1, f"{stream.receipt} continues for {match_count - 1} tokens after {request.stop}"
+    if match_count:
+        assert reason == "stop", f"{stream.receipt} matches {request.stop}, but has {reason=}"
+    elif reason == "stop":
+        assert token_count >= request.answer_length or _has_dishonest_author(cluster, stream), (
+            f"{stream.receipt} is cut"
+        )
+    elif reason == "length":
+        assert token_count == reserved, f"{stream.receipt} has {reason=} at {token_count=} of {reserved}"
+    elif reason == "cancelled":
+        is_requested = any(client.has_cancelled for client in stream.clients)
+        assert is_requested or not request.idempotency_key, f"{stream.receipt} was cancelled without a request"
+    elif reason == "abandoned":
+        assert not (request.is_background and token_count), f"{stream.receipt} was abandoned in the background"
+    else:
+        assert stream.end.is_interrupted, f"{stream.receipt}: a valid request has {reason=}"
+
+
+def _has_dishonest_author(cluster, stream):
+    """No router can tell a worker's early `stop` from the model's."""
+    return bool(cluster.get_worker(stream.summary.assignments[-1].worker_id).behavior)
+
+
+def _check_responses(stream):
+    whole_text = "".join(stream.texts)
+    expected_text = whole_text[: _find_stop(whole_text, stream.request.stop)]
+    deltas = {}
+    for response in stream.list_responses():
+        text = "".join(response.texts)
+        if isinstance(response, NativeResponse):
+            assert response.texts == stream.texts[response.start_cursor + 1 : response.cursor + 1], stream.receipt
+        elif isinstance(response, ResponsesApiResponse) and response.is_event_stream:
+            first_index = max(response.start_cursor + 1 - response.FIRST_DELTA_NUMBER, 0)
+            for index, delta in enumerate(response.texts, first_index):
+                assert deltas.setdefault(index, delta) == delta, f"{stream.receipt}: readers disagree at delta {index}"
+            text = "".join(deltas[index] for index in range(len(deltas)))
+            _check_text(stream, text, expected_text, is_complete=response.end is not None)
+            assert response.whole_text in (None, expected_text), f"{stream.receipt}: {response.whole_text=}"
+        else:
+            _check_text(stream, text, expected_text, is_complete=response.end is not None and response.status == 200)
+        if end := response.end:
+            # The Responses API has one status for both.
+            reasons = ("cancelled", "abandoned") if isinstance(response, ResponsesApiResponse) else ()
+            assert end.reason == stream.end.reason or {end.reason, stream.end.reason} <= {*reasons}, (end, stream.end)
+            assert end.token_count in (None, stream.end.token_count), (end, stream.end)
+
+
+def _check_text(stream, text, expected_text, *, is_complete):
+    is_correct = text == expected_text if is_complete else expected_text.startswith(text)
+    assert is_correct, f"{stream.receipt}: {stream.request.api} gave {text!r}, not {expected_text!r}"
+
+
+def _check_authors(cluster, stream):
+    epochs = stream.list_epochs()
+    assert len({assignment.worker_id for assignment, _ in epochs}) == len(epochs), "a worker returned"
+    assert epochs or not stream.token_ids
+    for assignment, end_offset in epochs:
+        prefix = stream.token_ids[: assignment.start_offset]
+        own_token_ids = stream.token_ids[assignment.start_offset : end_offset]
+        jobs = [
+            job
+            for job in cluster.get_worker(assignment.worker_id).list_jobs()
+            if (job.receipt, job.epoch) == (stream.receipt, assignment.epoch)
+        ]
+        assert all(job.prefix_token_ids == prefix for job in jobs), f"{assignment} got another prefix"
+        is_author = any(job.token_ids[: len(own_token_ids)] == own_token_ids for job in jobs)
+        assert is_author or not own_token_ids, f"{stream.receipt}: {assignment} did not write its tokens"
+
+
+def _check_payment(cluster, stream):
+    record, last = cluster.ledger.get_record(stream.receipt), (stream.summary.assignments or [None])[-1]
+    expected_record = ("settled", stream.request.wallet_id, len(stream.token_ids))
+    assert (record.state, record.wallet_id, record.charged) == expected_record, record
+    is_paid = last is not None and not stream.end.is_interrupted
+    expected_amount = len(stream.token_ids) - last.start_offset if is_paid else 0
+    assert record.paid == expected_amount and (not expected_amount or record.worker_id == last.worker_id), record
+    for worker in cluster.workers:
+        for receipt, epoch, status, amount in worker.claim_results:
+            if receipt == stream.receipt and status != "pending":
+                is_payee = is_paid and (worker.worker_id, epoch) == (last.worker_id, last.epoch)
+                assert (status, amount) == (("paid", expected_amount) if is_payee else ("fenced", 0))

@@ -1,0 +1,93 @@
+"""Checks that compare when a worker generated each token with when clients were connected and received it."""
+
+from bisect import bisect_left
+from itertools import accumulate
+from math import inf
+
+from tests.simulation.cluster.events import START_MONOTONIC_TIME
+from tests.simulation.cluster.fault_log import ROUTERS
+from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
+from tests.simulation.cluster.workers import MAX_JITTER_SECONDS
+
+RECOVERY_SECONDS = 4.0
+"""The time after a fault, or after a worker's move to another router, in which no latency is expected."""
+ATTACHMENT_SECONDS = 0.5
+"""The time in which a new reader gets the tokens that waited at the worker, beyond that worker's round trip."""
+FLUSHES_PER_TOKEN = 3
+"""The leader's proposal, a follower's write and the commit."""
+COMMIT_SECONDS = 0.012
+"""Two disk writes and up to four messages between routers."""
+READER_LEASE_SECONDS = 2.5
+"""How much later than its edge a remote leader may notice that a reader has left."""
+
+
+def check_latency(cluster, stream):
+    """Every token that no fault delayed must arrive within the configured batching. Return how many were judged."""
+    config = cluster.config
+    flush_seconds = max(config.max_flush_interval_seconds, cluster.min_flush_seconds)
+    max_added_seconds = config.max_token_hold_seconds + FLUSHES_PER_TOKEN * flush_seconds + COMMIT_SECONDS
+    emissions, judged_count = list_emissions(cluster, stream), 0
+    for response in stream.list_responses():
+        for offset, arrived_at in _list_arrivals(stream, response):
+            worker, emitted_at = emissions[offset]
+            deadline = emitted_at + worker.round_trip_seconds / 2 + MAX_JITTER_SECONDS + max_added_seconds
+            # Tokens wait at the worker only while the stream has no reader, which the first response always is.
+            if response is not stream.clients[0].responses[0]:
+                deadline = max(deadline, response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS)
+            calm_since = emitted_at - RECOVERY_SECONDS
+            if (
+                deadline < min(response.closed_at, response.paused_at)
+                and not cluster.fault_log.has_fault((ROUTERS, worker), calm_since, deadline)
+                and not any(calm_since < time < deadline for time in worker.dial_times[1:])
+            ):
+                latency_seconds = arrived_at - emitted_at
+                assert arrived_at <= deadline, f"{stream.receipt}: {offset=}, {emitted_at=}, {latency_seconds=}"
+                judged_count += 1
+    return judged_count
+
+
+def check_billing_follows_reader(cluster, stream):
+    """No token is charged that was generated after the last connection had been closed, reset or lost in a crash."""
+    if stream.request.is_background or not stream.token_ids:
+        return
+    _, emitted_at = list_emissions(cluster, stream)[-1]
+    closed_at = max(_get_detection_time(response) for client in stream.clients for response in client.responses)
+    assert emitted_at <= closed_at + READER_LEASE_SECONDS, f"{stream.receipt}: {emitted_at=} is after {closed_at=}"
+
+
+def list_emissions(cluster, stream):
+    """Return for each token its worker, and the time from which that worker could send it."""
+    emissions = []
+    for assignment, end_offset in stream.list_epochs():
+        worker = cluster.get_worker(assignment.worker_id)
+        if token_count := end_offset - assignment.start_offset:
+            [state] = [
+                state
+                for state in worker.simulated_jobs
+                if (state.job.receipt, state.job.epoch) == (stream.receipt, assignment.epoch)
+            ]
+            times = [max(time, state.assigned_at) for time in state.emit_times[:token_count]]
+            emissions += [(worker, time - START_MONOTONIC_TIME) for time in times]
+    return emissions
+
+
+def _list_arrivals(stream, response):
+    """Yield the offset and the arrival time of each token that `response` should show. The time may be infinite."""
+    if not response.is_event_stream or (stream.request.stop and not isinstance(response, NativeResponse)):
+        return
+    # A position counts tokens from `first_offset`, or for a chat completion characters.
+    first_offset = response.start_cursor + 1
+    if isinstance(response, ResponsesApiResponse):
+        first_offset = max(first_offset - response.FIRST_DELTA_NUMBER, 0)
+    measure = len if isinstance(response, ChatResponse) else lambda text: 1
+    received_positions = [0, *accumulate(map(measure, response.texts))]
+    positions = [received_positions[text_count] for _, text_count in response.arrivals]
+    for offset, position in enumerate(accumulate(map(measure, stream.texts[first_offset:])), first_offset):
+        if stream.texts[offset]:
+            index = bisect_left(positions, position)
+            yield offset, response.arrivals[index][0] if index < len(positions) else inf
+
+
+def _get_detection_time(response):
+    """Return when the response's router knew that it was closed, or stopped."""
+    return min(response.transport.closed_at, response.process.killed_at)
