@@ -8,13 +8,15 @@ from nobleflow.router.config_sources import Setting, format_toml_value, list_set
 
 MANUAL_FILE = Path(__file__).parents[1] / "docs/configuration.md"
 SECTION_STARTS = {
-    "data_dir": "Identity and storage",
+    "data_dir": "Storage and ledger",
+    "models": "Models",
+    "router_id": "Cluster",
     "host": "Addresses",
     "tls_cert_file": "TLS",
     "cors_origins": "Connections",
     "member_retention_seconds": "Operation",
     "retention_seconds": "Journal and streams",
-    "models": "Scheduling",
+    "predictive_handoff": "Scheduling",
 }
 
 
@@ -31,8 +33,6 @@ def build_manual() -> str:
 def format_default(setting: Setting) -> str:
     if setting.is_required:
         return "Required"
-    if setting.name == "models":
-        return "The simulated model"
     return "" if setting.default in (msgspec.NODEFAULT, "", ()) else f"`{format_toml_value(setting.default)}`"
 
 

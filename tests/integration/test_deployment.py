@@ -68,6 +68,7 @@ class Deployment:
     def start_router(self, router_id: str) -> None:
         port = self.router_ports[router_id]
         replacements = {'"router-1"': f'"{router_id}"', "/var/lib/nobleflow/router": str(self.directory / router_id)}
+        replacements["# simulate = true"] = "simulate = true"
         config_file = self._copy_example("router.toml", replacements | {"0.0.0.0": "127.0.0.1"}, f"{router_id}-")
         ports = ["--port", port, "--worker-port", port + 1, "--peer-port", port + 2]
         self.start_process(router_id, *NOBLEFLOW, "router", "--config", config_file, "--processes", 1, *ports)

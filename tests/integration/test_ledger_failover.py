@@ -163,7 +163,7 @@ async def test_empty_nodes_never_create_a_second_cluster_and_copy_a_restored_bac
     cluster = await start_ledger(start_cluster)
     await cluster.create_wallet(123, "saved")
     *empty_nodes, restored = cluster.ledger_nodes
-    tls = write_certificates(tmp_path / "tls", cluster.secrets.cluster_secrets, "operator.invalid")
+    tls = write_certificates(tmp_path / "tls", cluster.read_ledger_secrets(), "operator.invalid")
     dsn = build_dsn([Member(restored.host, restored.port)], tls, REPLICATION_USER)
     options = [f"--dbname={dsn}", f"--pgdata={tmp_path / 'backup'}", "--checkpoint=fast", "--no-slot", "--no-sync"]
     await run_program(str(find_postgres_directory() / "pg_basebackup"), *options)

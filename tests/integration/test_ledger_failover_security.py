@@ -11,8 +11,8 @@ from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wai
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
 from nobleflow.localcluster import LocalCluster
-from nobleflow.network.secrets_file import write_secrets
-from nobleflow.protocol.credentials import generate_secret
+from nobleflow.network.secrets_file import get_ledger_secrets_file, write_secrets
+from nobleflow.protocol.credentials import LedgerSecrets, generate_secret
 from tests.conftest import ClusterFactory
 from tests.support import wait_until
 
@@ -40,11 +40,10 @@ async def list_accepting_servers(member: Member, context: ssl.SSLContext) -> lis
     return servers
 
 
-async def change_cluster_secrets(cluster: LocalCluster, cluster_secrets: list[str]) -> None:
+async def change_ledger_secrets(cluster: LocalCluster, ledger_secrets: list[str]) -> None:
     """Return when every node has restarted its servers and is in sync again."""
     old_attempt_ids = {status.attempt_id for status in (await fetch_node_statuses(cluster)).values()}
-    cluster.secrets.cluster_secrets = cluster_secrets
-    write_secrets(cluster.secrets_file, cluster.secrets)
+    write_secrets(get_ledger_secrets_file(cluster.secrets_file), LedgerSecrets(ledger_secrets))
 
     async def have_all_restarted() -> bool:
         attempt_ids = {status.attempt_id for status in (await fetch_node_statuses(cluster)).values()}
@@ -59,20 +58,22 @@ async def test_every_port_accepts_exactly_the_listed_secrets_across_a_rotation(
 ) -> None:
     cluster = await start_cluster(ledger="postgres", router_count=0)
     member = Member(cluster.ledger_nodes[0].host, cluster.ledger_nodes[0].port)
-    old_secret, new_secret = cluster.secrets.cluster_secrets[0], generate_secret()
+    old_secret, new_secret = cluster.read_ledger_secrets()[0], generate_secret()
     # Each context trusts the server, so that only the server can refuse the connection.
     new_files = write_certificates(tmp_path / "new", [new_secret, old_secret], "operator.invalid")
     new_context = new_files.create_context(ssl.Purpose.SERVER_AUTH)
     anonymous_context = ssl.create_default_context(cafile=new_files.authorities)
+    router_files = write_certificates(tmp_path / "router", [*cluster.secrets.cluster_secrets, old_secret], "a.invalid")
 
     assert await list_accepting_servers(member, anonymous_context) == []
+    assert await list_accepting_servers(member, router_files.create_context(ssl.Purpose.SERVER_AUTH)) == []
     assert await list_accepting_servers(member, new_context) == []
     with pytest.raises(asyncpg.InvalidAuthorizationSpecificationError):
         await asyncpg.connect(host=member.host, port=member.postgres_port, user="postgres", ssl=False)
 
     load = LedgerLoad(cluster, operations_per_second=200)
     async with load.run():
-        await change_cluster_secrets(cluster, [old_secret, new_secret])
+        await change_ledger_secrets(cluster, [old_secret, new_secret])
         await load.wait_for_progress()
     assert await load.find_violations() == []
     assert len(await list_accepting_servers(member, new_context)) == 5

@@ -20,9 +20,15 @@ from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
 from nobleflow.localcluster.config import Options
 from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.link import LinkOptions
-from nobleflow.network.secrets_file import write_secrets
+from nobleflow.network.secrets_file import get_ledger_secrets_file, write_secrets
 from nobleflow.network.tls import create_client_context
-from nobleflow.protocol.credentials import Secrets, generate_secrets, sign_api_key, sign_worker_credential
+from nobleflow.protocol.credentials import (
+    LedgerSecrets,
+    generate_secret,
+    generate_secrets,
+    sign_api_key,
+    sign_worker_credential,
+)
 from tests.certificates import create_certificates
 from tests.support import wait_until
 
@@ -51,14 +57,14 @@ def start_node(tmp_path: Path) -> Iterator[NodeStarter]:
         print(f"--- {name}\n{(tmp_path / f'{name}.log').read_text()[-2000:]}", file=sys.stderr)
 
 
-async def wait_for_primary(members: list[Member], secrets: Secrets) -> Member:
+async def wait_for_primary(members: list[Member], ledger_secrets: LedgerSecrets) -> Member:
     async def find_primary() -> Member | None:
         statuses = await fetch_statuses(session, members)
         if not is_fully_replicated(statuses):
             return None
         return next(member for member in members if statuses[member.name].role == "primary")
 
-    async with open_operator_session(secrets.cluster_secrets) as session:
+    async with open_operator_session(ledger_secrets.ledger_secrets) as session:
         return await wait_until(find_primary, 180, interval_seconds=0.2)
 
 
@@ -78,6 +84,8 @@ async def test_streams_are_billed_across_a_ledger_failover_with_separate_authori
     public = create_certificates(tmp_path / "public", f"DNS:{PUBLIC_HOST}")
     secrets, secrets_file = generate_secrets(), tmp_path / "secrets.json"
     write_secrets(secrets_file, secrets)
+    ledger_secrets = LedgerSecrets([generate_secret()])
+    write_secrets(get_ledger_secrets_file(secrets_file), ledger_secrets)
     shared = {"secrets_file": secrets_file, "tls_cert_file": internal.cert_file, "tls_key_file": internal.key_file}
     members = [Member(INTERNAL_HOST, allocate_port(PORT_COUNT)) for _ in range(3)]
     addresses = [member.service_address for member in members]
@@ -95,6 +103,7 @@ async def test_streams_are_billed_across_a_ledger_failover_with_separate_authori
             "router_id": f"router-{port}",
             "data_dir": tmp_path / f"router-{port}",
             "processes": 1,
+            "simulate": True,
             "port": port,
             "worker_port": port + 1,
             "peer_port": port + 2,
@@ -107,7 +116,7 @@ async def test_streams_are_billed_across_a_ledger_failover_with_separate_authori
             "public_worker_url": f"wss://{PUBLIC_HOST}:{port + 1}",
         }
         start_node(f"router-{port}", "router", shared | options)
-    primary = await wait_for_primary(members, secrets)
+    primary = await wait_for_primary(members, ledger_secrets)
     link_options = LinkOptions(LEDGER_SERVICE, secrets, create_client_context(internal.ca_file))
     async with LedgerClient(addresses, link_options) as ledger:
         await ledger.create_wallets(["alice"], BALANCE)

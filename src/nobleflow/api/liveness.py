@@ -15,6 +15,8 @@ _SILENCE_MILLISECONDS = 4_000
 """With the check interval, a half-open connection is detected within 5 s."""
 _MIN_UNANSWERED_TRANSMISSIONS = 2
 _STALLED_READER_TIMEOUT_MILLISECONDS = 300_000
+_TCP_NOTSENT_LOWAT = 25
+"""From linux/tcp.h. The socket module lacks it if Python was built against old headers, as conda-forge's is."""
 
 # The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
 _TCP_INFO = struct.Struct("2xBB52xI")
@@ -23,7 +25,7 @@ _TCP_INFO = struct.Struct("2xBB52xI")
 def configure_listener(listener: socket.socket) -> None:
     """Set the options that accepted sockets inherit, which saves five system calls for each connection."""
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _STALLED_READER_TIMEOUT_MILLISECONDS)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BUFFER_BYTES)
+    listener.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, WRITE_BUFFER_BYTES)
     # A non-streaming request writes nothing until its end, so only keepalive probes can go unanswered.
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)

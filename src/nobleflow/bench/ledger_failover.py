@@ -31,7 +31,7 @@ _TICK_SECONDS = 0.01
 
 async def fetch_node_statuses(cluster: LocalCluster) -> dict[str, NodeStatus]:
     """Return the status of each ledger node that responds, by node id."""
-    async with open_operator_session(cluster.secrets.cluster_secrets) as session:
+    async with open_operator_session(cluster.read_ledger_secrets()) as session:
         statuses = await fetch_statuses(session, parse_members(cluster.ledger_addresses))
     names = {node.node_id: Member(node.host, node.port).name for node in cluster.ledger_nodes}
     return {node_id: statuses[name] for node_id, name in names.items() if name in statuses}

@@ -57,6 +57,7 @@ def describe_cluster(
             "peer_port": peer_port,
             "seeds": [f"{seed}:{peer_port}" for seed in router_addresses[:SEED_COUNT]],
             "ledger_addresses": members,
+            "simulate": True,
             **router_options,
         }
         prefix = ["taskset", "--cpu-list", router_cpus] if router_cpus else []

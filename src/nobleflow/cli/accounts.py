@@ -54,7 +54,7 @@ receipt_app.command("show")(show_receipt)
 
 def _validate_identifier(value: str | None) -> str | None:
     if value is not None and not IDENTIFIER_PATTERN.fullmatch(value):
-        raise typer.BadParameter(f"{value[:80]!r} must match {IDENTIFIER_PATTERN.pattern}")
+        raise typer.BadParameter(f"{value[:200]!r} must match {IDENTIFIER_PATTERN.pattern}")
     return value
 
 

@@ -42,7 +42,7 @@ class AdminClient:
     def __init__(self, access: AdminAccess) -> None:
         self.router_urls = resolve_router_urls(access.router_url, access.data_dir)
         admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
-        self._headers = {"Authorization": f"Bearer {admin_token}"}
+        self._authorization = f"Bearer {admin_token}"
         tls_context = create_client_context(access.tls_ca_file)
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
@@ -52,7 +52,8 @@ class AdminClient:
         """Return the answer of the first router that is reachable and does not answer 5xx."""
         failures = []
         for url in self.router_urls:
-            request = urllib.request.Request(url + path, method=method, headers=self._headers)
+            request = urllib.request.Request(url + path, method=method)
+            request.add_unredirected_header("Authorization", self._authorization)
             try:
                 with self._opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
                     return msgspec.json.decode(response.read(), type=document_type)

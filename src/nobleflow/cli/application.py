@@ -3,13 +3,26 @@
 import importlib
 import sys
 from collections.abc import Mapping, Sequence
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
 from nobleflow.cli.common import CommandError, ExitCode, print_error
 from nobleflow.cli.extras import has_extra
+from nobleflow.cli.output_streams import redact_credentials
 from nobleflow.network.errors import ConfigError
+
+
+class _RedactingGroup(TyperGroup):
+    """Typer's usage errors quote the argument that they refuse."""
+
+    def invoke(self, ctx: Any) -> Any:
+        try:
+            return super().invoke(ctx)
+        except typer.TyperException as error:
+            error.message = redact_credentials(error.message)
+            raise
 
 
 def _print_version(is_requested: bool) -> None:
@@ -22,7 +35,7 @@ def _print_version(is_requested: bool) -> None:
 
 def run_application(modules: Mapping[str, tuple[str, Sequence[str]]]) -> None:
     """`modules` gives the extra and the commands of each module name."""
-    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app = typer.Typer(cls=_RedactingGroup, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
     @app.callback()
     def describe_product(

@@ -13,8 +13,10 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from nobleflow.cli.output_streams import redact_credentials
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import read_text_file
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import Secrets
 
@@ -65,16 +67,20 @@ def read_cluster_field(data_dir: Path, field: str, option_name: str) -> Any:
     """Return `field` of the local cluster's description, which stands in for the missing option `option_name`."""
     path = data_dir / "cluster.json"
     try:
-        return msgspec.json.decode(path.read_bytes())[field]
-    except (OSError, ValueError, KeyError, TypeError) as error:
-        reason = error.strerror if isinstance(error, OSError) else f"no {field!r} in it"
+        return msgspec.json.decode(read_text_file(path), type=dict)[field]
+    except (OSError, ValueError, KeyError) as error:
+        reason = f"no {field!r} in it" if isinstance(error, KeyError) else getattr(error, "strerror", error)
         raise ConfigError(
             f"give --{option_name}, or the --data-dir of a running `nobleflow dev` ({path}: {reason})"
         ) from error
 
 
+def resolve_secrets_file(secrets_file: Path | None, data_dir: Path) -> Path:
+    return secrets_file or Path(read_cluster_field(data_dir, "secrets_file", "secrets-file"))
+
+
 def resolve_secrets(secrets_file: Path | None, data_dir: Path) -> Secrets:
-    return read_secrets(secrets_file or Path(read_cluster_field(data_dir, "secrets_file", "secrets-file")))
+    return read_secrets(resolve_secrets_file(secrets_file, data_dir))
 
 
 def resolve_ledger_addresses(ledger_addresses: str | None, data_dir: Path) -> list[str]:
@@ -97,14 +103,22 @@ def resolve_router_urls(router_url: str | None, data_dir: Path) -> list[str]:
 
 def resolve_admin_token(admin_token: str | None, secrets_file: Path | None, data_dir: Path) -> str:
     if admin_token:
-        return admin_token
+        return _parse_token(admin_token, "admin-token")
     if secrets_file:
         return read_secrets(secrets_file).admin_tokens[0]
-    return str(read_cluster_field(data_dir, "admin_token", "admin-token"))
+    return _parse_token(str(read_cluster_field(data_dir, "admin_token", "admin-token")), "admin-token")
 
 
 def resolve_api_key(api_key: str | None, data_dir: Path) -> str:
-    return api_key or str(read_cluster_field(data_dir, "api_key", "api-key"))
+    return _parse_token(api_key or str(read_cluster_field(data_dir, "api_key", "api-key")), "api-key")
+
+
+def _parse_token(text: str, option_name: str) -> str:
+    """`$(cat FILE)` keeps a file's byte order mark and CR. An HTTP library's error would quote the whole token."""
+    token = text.removeprefix("\ufeff").strip()
+    if not (token.isascii() and token.isprintable()):
+        raise ConfigError(f"--{option_name} must be one line of printable ASCII characters")
+    return token
 
 
 def split_list(text: str) -> list[str]:
@@ -119,7 +133,7 @@ def escape_control_characters(text: str, *, keep: str = "") -> str:
 
 
 def print_error(message: str) -> None:
-    print(f"error: {escape_control_characters(message)}", file=sys.stderr)
+    print(f"error: {escape_control_characters(redact_credentials(message))}", file=sys.stderr)
 
 
 def print_json(value: object) -> None:

@@ -20,7 +20,7 @@ from nobleflow.cli.common import (
     print_json,
     print_table,
     resolve_ledger_addresses,
-    resolve_secrets,
+    resolve_secrets_file,
     split_list,
 )
 from nobleflow.cli.extras import require_extra
@@ -32,6 +32,7 @@ from nobleflow.ledger.retention import DEFAULT_RETENTION_DAYS
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.logs import configure_logging
+from nobleflow.network.secrets_file import read_ledger_secrets, read_secrets
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
 
 app = typer.Typer()
@@ -45,7 +46,9 @@ def run_ledger_node(
     ],
     members: Annotated[str, typer.Option(help="host:port of all three nodes, separated by commas.")],
     data_dir: Annotated[Path, typer.Option(help="Where this node stores its data.")],
-    secrets_file: Annotated[Path, typer.Option(envvar="NOBLEFLOW_SECRETS_FILE", help="The cluster's secrets file.")],
+    secrets_file: Annotated[
+        Path, typer.Option(envvar="NOBLEFLOW_SECRETS_FILE", help="FILE.json, with FILE.ledger.json beside it.")
+    ],
     postgres_parameter: Annotated[
         list[str] | None, typer.Option(help="NAME=VALUE, such as shared_buffers=8GB. May be repeated.")
     ] = None,
@@ -59,6 +62,7 @@ def run_ledger_node(
     member = Member(*parse_address(address))
     has_tls = create_server_context(tls_cert_file, tls_key_file) is not None
     require_tls_outside_loopback(member.host, has_tls=has_tls, allow_plaintext=allow_plaintext)
+    read_secrets(secrets_file)  # The service would otherwise fail and be restarted without end.
     paths = {"export-dir": export_dir, "tls-cert-file": tls_cert_file, "tls-key-file": tls_key_file}
     config = NodeConfig(
         member=member,
@@ -100,13 +104,16 @@ def show_status(
     if len(addresses) == 1:
         raise ConfigError(f"ledger_addresses={addresses} is a single service; only three replicated nodes have roles")
     members = parse_members(addresses)
-    secrets = resolve_secrets(secrets_file, data_dir)
+    secrets_file = resolve_secrets_file(secrets_file, data_dir)
+    ledger_secrets = read_ledger_secrets(secrets_file).ledger_secrets
+    if not set(ledger_secrets).isdisjoint(read_secrets(secrets_file).cluster_secrets):
+        typer.echo("warning: routers can be PostgreSQL superusers until `secrets rotate --kind ledger` ends", err=True)
     require_extra("postgres", "a replicated ledger")
 
     from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
 
     async def fetch_all_statuses() -> dict[str, NodeStatus]:
-        async with open_operator_session(secrets.cluster_secrets) as session:
+        async with open_operator_session(ledger_secrets) as session:
             return await fetch_statuses(session, members, timeout_seconds=3)
 
     statuses = asyncio.run(fetch_all_statuses())

@@ -1,9 +1,9 @@
 """The `nobleflow` command. Only the module of the requested command is imported, which keeps start-up quick."""
 
-import io
 import sys
 
 from nobleflow.cli.extras import require_extra
+from nobleflow.cli.output_streams import reopen_output_streams
 from nobleflow.network.errors import ConfigError
 
 # Each module of this package defines `app = typer.Typer()`. The values are its extra and its top-level commands.
@@ -23,8 +23,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
 
 
 def main() -> None:
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(encoding="utf-8")  # The locale's encoding may lack an answer's characters.
+    reopen_output_streams()
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     modules = {name: (extra, commands) for name, (extra, commands) in COMMAND_MODULES.items() if command in commands}
     try:

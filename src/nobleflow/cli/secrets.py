@@ -9,8 +9,14 @@ import typer
 
 from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.secrets_file import read_secrets, write_secrets
-from nobleflow.protocol.credentials import Secrets, derive_metrics_token, generate_secret, generate_secrets
+from nobleflow.network.secrets_file import get_ledger_secrets_file, read_ledger_secrets, read_secrets, write_secrets
+from nobleflow.protocol.credentials import (
+    LedgerSecrets,
+    Secrets,
+    derive_metrics_token,
+    generate_secret,
+    generate_secrets,
+)
 
 app = typer.Typer()
 secrets_app = typer.Typer(no_args_is_help=True, help="Create and rotate the cluster's secrets.")
@@ -21,6 +27,7 @@ class SecretKind(StrEnum):
     CLUSTER = "cluster"
     SIGNING = "signing"
     ADMIN = "admin"
+    LEDGER = "ledger"
 
 
 class RotationStep(StrEnum):
@@ -31,11 +38,25 @@ class RotationStep(StrEnum):
 
 @secrets_app.command("generate")
 def generate_secrets_file(secrets_file: Path) -> None:
-    """Write a new file with mode 0600. Copy it to every router and ledger node."""
-    if secrets_file.exists():
-        raise ConfigError(f"secrets_file={secrets_file} exists; replacing it would invalidate every API key")
+    """Write FILE.json for every node, and FILE.ledger.json for replicated ledger nodes only, with mode 0600."""
+    ledger_secrets_file = get_ledger_secrets_file(secrets_file)
+    _require_missing_file(secrets_file)
+    _require_missing_file(ledger_secrets_file)
     _save_secrets(secrets_file, generate_secrets())
-    typer.echo(f"wrote {secrets_file}", err=True)
+    _save_secrets(ledger_secrets_file, LedgerSecrets([generate_secret()]))
+    typer.echo(f"wrote {secrets_file} for every node, and {ledger_secrets_file} for ledger nodes only", err=True)
+
+
+@secrets_app.command("split")
+def split_ledger_secret(secrets_file: Path) -> None:
+    """Write FILE.ledger.json for ledger nodes that still trust the cluster secret, and begin to rotate away from it."""
+    ledger_secrets_file = get_ledger_secrets_file(secrets_file)
+    _require_missing_file(ledger_secrets_file)
+    cluster_secret, *other_secrets = read_secrets(secrets_file).cluster_secrets
+    if other_secrets:
+        raise ConfigError(f"secrets_file={secrets_file} has several cluster_secrets; finish that rotation first")
+    _save_secrets(ledger_secrets_file, LedgerSecrets([cluster_secret, _generate_successor(cluster_secret)]))
+    typer.echo(f"wrote {ledger_secrets_file}; `secrets rotate --kind ledger` must still promote and retire", err=True)
 
 
 @secrets_app.command("metrics-token")
@@ -47,7 +68,7 @@ def print_metrics_token(secrets_file: Path) -> None:
 @secrets_app.command("rotate")
 def rotate_secret(
     secrets_file: Path,
-    kind: Annotated[SecretKind, typer.Option(help="The list to change.")],
+    kind: Annotated[SecretKind, typer.Option(help="The list to change. That of `ledger` is in FILE.ledger.json.")],
     step: Annotated[
         RotationStep,
         typer.Option(help="add: accept a new secret. promote: use the new secret. retire: accept only that one."),
@@ -56,18 +77,23 @@ def rotate_secret(
     as_json: JsonOption = False,
 ) -> None:
     """Apply one step of a rotation. Copy the file to every node before the next step; nodes reload it by themselves."""
-    secrets = read_secrets(secrets_file)
-    entries = {
-        SecretKind.CLUSTER: secrets.cluster_secrets,
-        SecretKind.SIGNING: secrets.signing_secrets,
-        SecretKind.ADMIN: secrets.admin_tokens,
-    }[kind]
+    secrets: Secrets | LedgerSecrets
+    if kind == SecretKind.LEDGER:
+        secrets = read_ledger_secrets(secrets_file)
+        secrets_file, entries = get_ledger_secrets_file(secrets_file), secrets.ledger_secrets
+    else:
+        secrets = read_secrets(secrets_file)
+        entries = {
+            SecretKind.CLUSTER: secrets.cluster_secrets,
+            SecretKind.SIGNING: secrets.signing_secrets,
+            SecretKind.ADMIN: secrets.admin_tokens,
+        }[kind]
     is_promoted = _get_generation(entries[0]) == max(map(_get_generation, entries))
     next_step = RotationStep.ADD if len(entries) == 1 else RotationStep.RETIRE if is_promoted else RotationStep.PROMOTE
     if step != next_step:
         raise ConfigError(f"--step {step} is out of order: the next step for --kind {kind} is {next_step}")
     if step == RotationStep.ADD:
-        entries.append(f"g{_get_generation(entries[0]) + 1}-{generate_secret()}")
+        entries.append(_generate_successor(entries[0]))
     elif step == RotationStep.PROMOTE:
         entries.sort(key=_get_generation, reverse=True)
     else:
@@ -84,7 +110,16 @@ def _get_generation(secret: str) -> int:
     return int(match[1]) if match else 0
 
 
-def _save_secrets(secrets_file: Path, secrets: Secrets) -> None:
+def _generate_successor(secret: str) -> str:
+    return f"g{_get_generation(secret) + 1}-{generate_secret()}"
+
+
+def _require_missing_file(path: Path) -> None:
+    if path.exists():
+        raise ConfigError(f"secrets_file={path} exists; replacing it would lock out everything that relies on it")
+
+
+def _save_secrets(secrets_file: Path, secrets: Secrets | LedgerSecrets) -> None:
     try:
         write_secrets(secrets_file, secrets)
     except OSError as error:

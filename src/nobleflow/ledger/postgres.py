@@ -69,7 +69,7 @@ class PostgresStorage:
         if self._scan_pool or (self._writer and self._writer.is_closed()):
             self.close()
         async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
-            connection = self._writer or await asyncpg.connect(self._dsn, server_settings=_WRITER_SETTINGS)
+            connection = self._writer or await _connect_writer(self._dsn)
             self._writer = connection
             if await connection.fetchval("SELECT pg_is_in_recovery()"):
                 raise StandbyError("the database is a standby")
@@ -132,13 +132,23 @@ class PostgresStorage:
             yield connection
 
 
+async def _connect_writer(dsn: str) -> asyncpg.Connection:
+    try:
+        return await asyncpg.connect(dsn, server_settings=_WRITER_SETTINGS)
+    except asyncpg.ClientConfigurationError as error:
+        raise ConfigError(f"invalid dsn: {error}") from error
+    except OSError:
+        raise  # A certificate error is also a ValueError.
+    except ValueError:
+        # The parser's message quotes the part that it misread, which is usually in the password.
+        raise ConfigError("invalid dsn: percent-encode the characters /?#@[] in its user and password") from None
+
+
 @asynccontextmanager
 async def _translate_errors(timeout_seconds: float | None, close: Callable[[], None]) -> AsyncIterator[None]:
     try:
         async with asyncio.timeout(timeout_seconds):
             yield
-    except asyncpg.ClientConfigurationError as error:
-        raise ConfigError(f"invalid dsn: {error}") from error
     except asyncpg.IntegrityConstraintViolationError as error:
         raise ConstraintError(error.message) from error
     except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError) as error:

@@ -10,8 +10,8 @@ import msgspec
 from nobleflow.localcluster.config import ClusterConfig
 from nobleflow.localcluster.errors import ClusterError
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.secrets_file import read_secrets, write_secrets
-from nobleflow.protocol.credentials import Secrets, generate_secrets
+from nobleflow.network.secrets_file import get_ledger_secrets_file, read_secrets, write_secrets
+from nobleflow.protocol.credentials import LedgerSecrets, Secrets, generate_secret, generate_secrets
 
 
 class ClusterDirectory:
@@ -56,6 +56,8 @@ class ClusterDirectory:
         """Generate the secrets on the first start."""
         if not self.secrets_file.exists():
             write_secrets(self.secrets_file, generate_secrets())
+        if not (ledger_secrets_file := get_ledger_secrets_file(self.secrets_file)).exists():
+            write_secrets(ledger_secrets_file, LedgerSecrets([generate_secret()]))
         return read_secrets(self.secrets_file)
 
     def create_node_directory(self, node_id: str) -> Path:

@@ -24,6 +24,7 @@ from nobleflow.localcluster.node import LedgerNode, Node, RouterNode, ServerNode
 from nobleflow.localcluster.node_factory import NodeFactory
 from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.network.link import LinkOptions
+from nobleflow.network.secrets_file import read_ledger_secrets
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
@@ -95,6 +96,9 @@ class LocalCluster:
     def api_key(self) -> str:
         return sign_api_key(self.secrets, DEFAULT_WALLET_ID, "default")
 
+    def read_ledger_secrets(self) -> list[str]:
+        return read_ledger_secrets(self.secrets_file).ledger_secrets
+
     def get_node(self, node_id: str) -> Node:
         """Raise KeyError if there is no such node."""
         return {node.node_id: node for node in self.nodes}[node_id]
@@ -143,7 +147,7 @@ class LocalCluster:
         from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
 
         member = Member(node.host, node.port)
-        async with open_operator_session(self.secrets.cluster_secrets) as session:
+        async with open_operator_session(self.read_ledger_secrets()) as session:
             status = (await fetch_statuses(session, [member])).get(member.name)
         return status.role if status else None
 

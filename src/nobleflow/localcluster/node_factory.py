@@ -136,6 +136,7 @@ class NodeFactory:
             "worker_port": router.worker_port,
             "peer_port": router.peer_port,
             "processes": self._config.processes_per_router,
+            "simulate": True,
             "seeds": ",".join(seed.peer_address for seed in routers[:SEED_COUNT]),
             "ledger_addresses": ",".join(node.address for node in ledger_nodes),
         }

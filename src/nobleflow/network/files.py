@@ -1,8 +1,15 @@
-"""Small files that must never be seen half written."""
+"""Small files: those that people edit, and those that must never be seen half written."""
 
+import json
 import os
 import tempfile
 from pathlib import Path
+
+
+def read_text_file(path: Path) -> str:
+    """Read UTF-8, or UTF-16 as Windows PowerShell writes it, without a byte order mark. Raise OSError or ValueError."""
+    content = path.read_bytes()
+    return content.decode(json.detect_encoding(content))
 
 
 def replace_file(path: Path, content: bytes) -> None:

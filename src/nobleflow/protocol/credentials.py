@@ -12,6 +12,8 @@ IDENTIFIER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 """Wallet, key, worker and router ids."""
 
 SecretList = Annotated[list[Annotated[str, Meta(min_length=32)]], Meta(min_length=1)]
+TokenList = Annotated[list[Annotated[str, Meta(min_length=32, pattern=r"\A[!-~][ -~]*[!-~]\Z")]], Meta(min_length=1)]
+"""A token must survive an HTTP header unchanged."""
 
 
 class Secrets(Struct, forbid_unknown_fields=True):
@@ -21,7 +23,14 @@ class Secrets(Struct, forbid_unknown_fields=True):
     """Authenticate peer and ledger links."""
     signing_secrets: SecretList
     """Sign API keys, worker credentials and resume tokens."""
-    admin_tokens: SecretList
+    admin_tokens: TokenList
+
+
+class LedgerSecrets(Struct, forbid_unknown_fields=True):
+    """Kept apart from `Secrets`, which every router has, because it grants PostgreSQL's superuser role."""
+
+    ledger_secrets: SecretList
+    """The authorities of mutual TLS between the replicated ledger nodes derive from these."""
 
 
 class ApiKey(NamedTuple):

@@ -5,11 +5,13 @@ import socket
 from typing import Annotated, Literal
 
 from msgspec import Meta, field
+from msgspec.structs import force_setattr
 
 from nobleflow.network.addresses import format_address, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import require_tls_outside_loopback
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
+from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
 from nobleflow.router.core_config import CoreConfig
 
@@ -33,6 +35,10 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The file from `nobleflow secrets generate`, the same on every node. It is reloaded when it changes."""
     ledger_addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
     """host:port of each ledger service."""
+    models: tuple[ModelConfig, ...] = ()
+    """The models that workers may serve, from `nobleflow fingerprint`. Required without simulate."""
+    simulate: bool = False
+    """Also offer nobleflow-sim, which answers with random words and is billed like any model. Only for tests."""
     router_id: str = field(default_factory=_get_host_name)
     """A name that is unique in the cluster and stable across restarts. Default: the host name."""
     zone: str = ""
@@ -89,6 +95,14 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The lowest level that is logged: debug, info, warning or error."""
 
     def __post_init__(self) -> None:
+        if self.simulate and SIMULATED_MODEL not in self.models:
+            force_setattr(self, "models", (*self.models, SIMULATED_MODEL))
+        if not self.models:
+            raise ConfigError(
+                "models is empty: add the entry that `nobleflow fingerprint` prints, "
+                "or give --simulate to test with a model that answers with random words"
+            )
+        super().__post_init__()
         if not IDENTIFIER_PATTERN.fullmatch(self.router_id):
             raise ConfigError(f"router_id={self.router_id!r} must match {IDENTIFIER_PATTERN.pattern}")
         if self.get_advertise_host() in ("", "0.0.0.0", "::"):

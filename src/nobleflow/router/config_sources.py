@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import read_text_file
 from nobleflow.router.config import RouterConfig
 
 VARIABLE_PREFIX = "NOBLEFLOW_"
@@ -85,7 +86,7 @@ def load_config(
     values: dict[str, object] = {}
     if config_file is not None:
         try:
-            values = tomllib.loads(config_file.read_text(encoding="utf-8-sig"))
+            values = tomllib.loads(read_text_file(config_file))
         except (OSError, ValueError) as error:
             raise ConfigError(f"cannot read config={config_file}: {error}") from error
     for setting in list_settings():

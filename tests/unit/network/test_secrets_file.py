@@ -55,3 +55,20 @@ def test_invalid_utf_8_is_a_configuration_error(tmp_path: Path) -> None:
     path.write_bytes(b'{"admin_tokens": ["\xff"]}')
     with pytest.raises(ConfigError, match="cannot read"):
         read_secrets(path)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_file_is_read_as_windows_editors_save_it(tmp_path: Path, encoding: str) -> None:
+    path, secrets = tmp_path / "secrets.json", generate_secrets()
+    write_secrets(path, secrets)
+    path.write_text(path.read_text(), encoding=encoding, newline="\r\n")
+    assert read_secrets(path) == secrets
+
+
+def test_token_that_no_header_can_carry_is_refused_and_not_quoted(tmp_path: Path) -> None:
+    path, secrets = tmp_path / "secrets.json", generate_secrets()
+    secrets.admin_tokens[0] += "\n"
+    write_secrets(path, secrets)
+    with pytest.raises(ConfigError, match="admin_tokens") as error:
+        read_secrets(path)
+    assert secrets.admin_tokens[0].strip() not in str(error.value)

@@ -17,15 +17,19 @@ REQUIRED = {"data_dir": "data", "secrets_file": "secrets.json", "ledger_addresse
 TLS = {"tls_cert_file": "node.pem", "tls_key_file": "node.key", "tls_ca_file": "ca.pem"}
 
 
+SIMULATE = {"NOBLEFLOW_SIMULATE": "true"}
+SMALL_MODEL = '{"name": "small", "fingerprint": "f", "context_tokens": 2048}'
+
+
 def load_flags(**flags: str) -> RouterConfig:
-    return load_config(None, {}, {name: [value] for name, value in (REQUIRED | flags).items()})
+    return load_config(None, SIMULATE, {name: [value] for name, value in (REQUIRED | flags).items()})
 
 
 def test_flag_overrides_variable_which_overrides_file_which_overrides_default(tmp_path: Path) -> None:
     config_file = tmp_path / "router.toml"
     config_file.write_text(build_sample_config() + 'router_id = "r0"\nzone = "file"\nport = 1\nworker_port = 2\n')
     environment = {"NOBLEFLOW_ZONE": "variable", "NOBLEFLOW_PORT": "3", "NOBLEFLOW_ALLOW_PLAINTEXT": "true"}
-    config = load_config(config_file, environment, {"zone": ["flag"], "seeds": ["a:1, b:2", "c:3"]})
+    config = load_config(config_file, environment | SIMULATE, {"zone": ["flag"], "seeds": ["a:1, b:2", "c:3"]})
     assert (config.zone, config.port, config.worker_port, config.peer_port) == ("flag", 3, 2, 8500)
     assert config.seeds == ("a:1", "b:2", "c:3")
 
@@ -33,15 +37,23 @@ def test_flag_overrides_variable_which_overrides_file_which_overrides_default(tm
 def test_sample_shows_the_real_defaults(tmp_path: Path) -> None:
     config_file = tmp_path / "router.toml"
     config_file.write_text(re.sub(r"(?m)^# ", "", build_sample_config()))
-    config = load_config(config_file, {}, {})
+    config = load_config(config_file, SIMULATE, {})
     assert config == load_flags(
         data_dir=config.data_dir, secrets_file=config.secrets_file, router_id="router-1", processes="4"
     )
 
 
 def test_models_can_be_given_as_json() -> None:
-    (model,) = load_flags(models='[{"name": "small", "fingerprint": "f", "context_tokens": 2048}]').models
+    (model,) = load_flags(models=f"[{SMALL_MODEL}]", simulate="false").models
     assert (model.name, model.context_tokens) == ("small", 2048)
+
+
+def test_simulated_model_is_offered_only_on_request(tmp_path: Path) -> None:
+    assert [model.name for model in load_flags(models=f"[{SMALL_MODEL}]").models] == ["small", "nobleflow-sim"]
+    (tmp_path / "sample.toml").write_text(build_sample_config())
+    for config_file in (tmp_path / "sample.toml", REPOSITORY / "deploy/router.toml"):
+        with pytest.raises(ConfigError, match="models is empty"):
+            load_config(config_file, {}, {})
 
 
 def test_unknown_key_is_an_error_and_unknown_variable_is_reported(tmp_path: Path) -> None:
@@ -69,6 +81,7 @@ def test_missing_setting_names_its_flag_and_variable() -> None:
         ({"drain_timeout_seconds": "nan"}, "drain_timeout_seconds"),
         ({"drain_delay_seconds": "30"}, "must be less than drain_timeout_seconds"),
         ({"models": "small"}, "models must be a JSON array"),
+        ({"models": f"[{SMALL_MODEL}, {SMALL_MODEL}]"}, "distinct names"),
         ({"host": "0.0.0.0", **TLS}, "advertise_host must name this machine"),
         ({"tls_cert_file": "node.pem"}, "must be set together"),
         ({"public_url": "chat.example"}, "must start with http"),
@@ -109,11 +122,13 @@ def test_manual_lists_the_current_settings_and_defaults() -> None:
 
 def test_deployment_example_is_valid() -> None:
     assert (
-        load_config(REPOSITORY / "deploy/router.toml", {}, {}).get_client_url() == "https://router-1.example.com:8400"
+        load_config(REPOSITORY / "deploy/router.toml", SIMULATE, {}).get_client_url()
+        == "https://router-1.example.com:8400"
     )
 
 
-def test_file_is_read_as_utf_8_with_an_optional_byte_order_mark(tmp_path: Path) -> None:
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_file_is_read_as_windows_editors_save_it(tmp_path: Path, encoding: str) -> None:
     path = tmp_path / "router.toml"
-    path.write_text(build_sample_config() + 'zone = "zürich"', encoding="utf-8-sig")
-    assert load_config(path, {}, {}).zone == "zürich"
+    path.write_text(build_sample_config() + 'zone = "zürich"', encoding=encoding, newline="\r\n")
+    assert load_config(path, SIMULATE, {}).zone == "zürich"

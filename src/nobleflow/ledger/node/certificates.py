@@ -1,4 +1,4 @@
-"""Mutual TLS between the nodes, with certificate authorities derived from the cluster secrets.
+"""Mutual TLS between the nodes, with certificate authorities derived from the ledger secrets.
 
 Every holder of a secret computes the same authority, so there is no key to distribute and no stored password to
 change. A node presents a certificate of the first secret's authority and trusts the authorities of all secrets.
@@ -58,9 +58,9 @@ class TlsFiles:
         }
 
 
-def write_certificates(directory: Path, cluster_secrets: Sequence[str], host: str) -> TlsFiles:
+def write_certificates(directory: Path, ledger_secrets: Sequence[str], host: str) -> TlsFiles:
     """Write the trusted authorities, and a new key with a client and server certificate for `host`."""
-    authority_keys = [_derive_authority_key(secret) for secret in cluster_secrets]
+    authority_keys = [_derive_authority_key(secret) for secret in ledger_secrets]
     key = ec.generate_private_key(ec.SECP256R1())
     usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     certificate = (

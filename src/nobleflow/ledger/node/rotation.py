@@ -1,4 +1,4 @@
-"""Applies changes of the cluster secrets. etcd reads its authorities only at its start, so each needs a restart.
+"""Applies changes of the ledger secrets. etcd reads its authorities only at its start, so each needs a restart.
 
 A rotation has three steps, and nodes trust each other only while they are at most one step apart. So the nodes
 restart one at a time, and go through every step in order even if the secrets file is already further.
@@ -13,7 +13,12 @@ import aiohttp
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
 from nobleflow.ledger.node.status import fetch_statuses, open_operator_session
-from nobleflow.network.secrets_file import RELOAD_INTERVAL_SECONDS, read_secrets, watch_secrets
+from nobleflow.network.secrets_file import (
+    RELOAD_INTERVAL_SECONDS,
+    get_ledger_secrets_file,
+    read_ledger_secrets,
+    watch_secrets,
+)
 
 _MAX_BLOCKED_CHECK_COUNT = 3
 
@@ -28,17 +33,17 @@ def select_next_node(statuses: Mapping[str, NodeStatus]) -> str:
 class SecretRotation:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._secrets = read_secrets(config.secrets_file)
-        self._steps = deque([self._secrets.cluster_secrets])
+        self._secrets = read_ledger_secrets(config.secrets_file)
+        self._steps = deque([self._secrets.ledger_secrets])
 
-    def get_cluster_secrets(self) -> list[str]:
+    def get_ledger_secrets(self) -> list[str]:
         return self._steps[0]
 
     async def wait_for_next_step(self, status: NodeStatus, session: aiohttp.ClientSession) -> None:
-        """Return when the servers must restart with a new value of `get_cluster_secrets`."""
+        """Return when the servers must restart with a new value of `get_ledger_secrets`."""
         async with asyncio.TaskGroup() as group:
             tasks = [
-                group.create_task(watch_secrets(self._config.secrets_file, self._secrets)),
+                group.create_task(watch_secrets(get_ledger_secrets_file(self._config.secrets_file), self._secrets)),
                 group.create_task(self._record_steps(status)),
             ]
             await self._advance_when_safe(status, session)
@@ -47,8 +52,8 @@ class SecretRotation:
 
     async def _record_steps(self, status: NodeStatus) -> None:
         while True:
-            if self._secrets.cluster_secrets != self._steps[-1]:
-                self._steps.append(self._secrets.cluster_secrets)
+            if self._secrets.ledger_secrets != self._steps[-1]:
+                self._steps.append(self._secrets.ledger_secrets)
             status.pending_rotation_count = len(self._steps) - 1
             await asyncio.sleep(RELOAD_INTERVAL_SECONDS / 4)
 

@@ -26,10 +26,10 @@ def create_session(tls: TlsFiles) -> aiohttp.ClientSession:
 
 
 @contextlib.asynccontextmanager
-async def open_operator_session(cluster_secrets: Sequence[str]) -> AsyncIterator[aiohttp.ClientSession]:
+async def open_operator_session(ledger_secrets: Sequence[str]) -> AsyncIterator[aiohttp.ClientSession]:
     """Yield a session for a program that is not a node."""
     with tempfile.TemporaryDirectory() as directory:
-        session = create_session(write_certificates(Path(directory), cluster_secrets, "operator.invalid"))
+        session = create_session(write_certificates(Path(directory), ledger_secrets, "operator.invalid"))
     async with session:
         yield session
 

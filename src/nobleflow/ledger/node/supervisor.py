@@ -89,7 +89,7 @@ class Attempt:
 
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
         shutil.rmtree(config.etcd_directory, ignore_errors=True)
-        self._tls = write_certificates(config.tls_directory, rotation.get_cluster_secrets(), config.member.host)
+        self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
         self._database = LocalDatabase(config, self._tls, launcher)
         self._database.reset_volatile_files()

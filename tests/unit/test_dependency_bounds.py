@@ -1,0 +1,25 @@
+"""A library whose private names the product uses can change them in any release, so only tested ones may install."""
+
+import re
+import tomllib
+from pathlib import Path
+
+import pytest
+from packaging.requirements import Requirement
+from packaging.version import Version
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("name", ["aiofastnet", "aiohttp", "patroni", "uvloop"])
+def test_only_the_locked_release_and_its_later_patches_are_admitted(name: str) -> None:
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    groups = [project["dependencies"], *project["optional-dependencies"].values()]
+    specifiers = [item.specifier for group in groups for item in map(Requirement, group) if item.name == name]
+    (locked_text,) = re.findall(rf"(?m)^{name}==(\S+)", (REPOSITORY / "requirements.lock").read_text())
+    locked = Version(locked_text)
+    earlier = f"{locked.major}.{locked.minor}.0" if locked.micro else f"{locked.major}.{locked.minor - 1}.99"
+    candidates = [earlier, locked_text, f"{locked.major}.{locked.minor + 1}.0"]
+    assert specifiers
+    for specifier in specifiers:
+        assert list(specifier.filter(candidates)) == [locked_text]
