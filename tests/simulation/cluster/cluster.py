@@ -31,6 +31,7 @@ class SimulatedCluster:
         self.routers = [Router(self, f"router{index}", process_count) for index in range(router_count)]
         self.workers = []
         self.clients = []
+        self._last_action_at = 0.0
         self._key_numbers = count()
 
     def start(self, worker_count=0):
@@ -64,6 +65,11 @@ class SimulatedCluster:
         client.connect(router)
         return client
 
+    def schedule_action(self, delay_seconds, callback, *arguments):
+        """Schedule a client's action. The cluster does not count as idle before it."""
+        self._last_action_at = max(self._last_action_at, self.events.now + delay_seconds)
+        self.events.schedule(delay_seconds, callback, *arguments)
+
     def query_stream(self, receipt):
         outcomes = []
         process = next(process for process in self.list_processes() if process.machine.is_running)
@@ -89,6 +95,7 @@ class SimulatedCluster:
         pools = [pool for core in cores for pool in core._registry.pools.values()]
         counts = {
             "clients": sum(client.is_connected and not client.is_finished for client in self.clients),
+            "client actions": self.events.now < self._last_action_at,
             "reservations": self.ledger.count_open_reservations(),
             "worker jobs": sum(len(worker.agent.jobs) for worker in self.workers),
             "claims": sum(worker.agent.open_claim_count for worker in self.workers),

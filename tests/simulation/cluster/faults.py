@@ -1,5 +1,6 @@
 """Random faults. Each one schedules its own repair."""
 
+from tests.simulation.cluster.behaviors import CorruptRuns
 from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.memory_storage import MemoryDisk
 
@@ -97,13 +98,9 @@ class FaultInjector:
             self._repair_later(worker.start, worker, seconds=self._random.uniform(5, 14))
 
     def inject_worker_notice(self):
-        def restart_worker():
-            worker.drop()
-            worker.start()
-
         if worker := self._take_node(self._list_busy_workers()):
             worker.agent.give_notice()
-            self._repair_later(restart_worker, worker)
+            self._repair_later(worker.restart, worker)
 
     def inject_worker_hang(self):
         if worker := self._take_node(self._list_busy_workers()):
@@ -120,13 +117,18 @@ class FaultInjector:
         worker.outage_until = self._cluster.events.now + seconds
         self._repair_later(lambda: None, seconds=seconds, scope=worker)
 
+    def inject_worker_reconnection(self):
+        worker = self._random.choice(self._list_busy_workers())
+        worker.link.cut()
+        self._repair_later(lambda: None, seconds=0.001, scope=worker)
+
     def inject_worker_slowdown(self):
         worker = self._random.choice(self._list_busy_workers())
         self._set_temporarily(worker.generator, "slowdown_factor", 12, 1, worker)
 
     def inject_worker_misbehavior(self):
         worker = self._random.choice(self._list_busy_workers())
-        self._set_temporarily(worker, "corruption_probability", 0.3, 0.0, worker)
+        self._set_temporarily(worker, "behavior", [CorruptRuns(0.3)], [], worker)
 
     def _crash_router(self, router, *, loses_disk=False):
         if not self._take_node([router]):

@@ -17,6 +17,7 @@ class SimulatedLedger:
         self.loss_probability = 0.0
         self.key_ids = {}
         """By receipt, the API key of its reservation."""
+        self.reservation_times = {}
 
     def create_wallet(self, wallet_id, balance):
         self.apply_operation(CreateWallets([wallet_id], balance))
@@ -24,6 +25,7 @@ class SimulatedLedger:
     def apply_operation(self, operation):
         if isinstance(operation, Reserve):
             self.key_ids[operation.receipt] = operation.key_id
+            self.reservation_times.setdefault(operation.receipt, self.events.now)
         result = apply_operation(self.state, operation)
         assert result != SettleResult("conflict"), f"{operation} contradicts an earlier settlement"
         wallets = self.state.wallets.values()

@@ -1,7 +1,7 @@
 """What a client asks for, and its HTTP requests in each of the three APIs."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from nobleflow.protocol.credentials import Secrets, sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
@@ -30,11 +30,21 @@ class StreamRequest:
     is_sdk: bool = False
     """Whether the request has the retry count header of OpenAI's SDKs."""
 
+    @property
+    def has_key(self):
+        """Whether a repeat of the request can find its stream."""
+        return self.is_sdk or self.idempotency_key is not None
+
+    def get_attempt_key_id(self, retry_count):
+        """Without a key each attempt starts a stream, so each gets an API key of its own."""
+        return self.key_id if self.has_key else f"{self.key_id}-{retry_count}"
+
     def encode_creation(self, retry_count):
         headers = {"Idempotency-Key": self.idempotency_key} if self.idempotency_key else {}
         if self.is_sdk:
             headers["X-Stainless-Retry-Count"] = retry_count
-        return self.encode_http("POST", _PATHS[self.api], headers, json.dumps(self._build_body()).encode())
+        attempt = replace(self, key_id=self.get_attempt_key_id(retry_count))
+        return attempt.encode_http("POST", _PATHS[self.api], headers, json.dumps(self._build_body()).encode())
 
     def encode_read(self, receipt, cursor):
         """`cursor` is the last offset, or the last sequence number of the Responses API; -1 if there is none."""

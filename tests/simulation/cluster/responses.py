@@ -228,7 +228,9 @@ class ResponsesApiResponse(Response):
         self._set_receipt(response["id"])
         if response["status"] in _RESPONSE_REASONS:
             self.whole_text = response["output"][0]["content"][0]["text"]
-            self.end = End(_RESPONSE_REASONS[response["status"]], response["usage"]["output_tokens"])
+            is_invalid = response["error"] and response["error"]["code"] == "invalid_prompt"
+            reason = "invalid_prompt" if is_invalid else _RESPONSE_REASONS[response["status"]]
+            self.end = End(reason, response["usage"]["output_tokens"])
 
 
 RESPONSE_CLASSES = {"native": NativeResponse, "chat": ChatResponse, "responses": ResponsesApiResponse}

@@ -1,33 +1,47 @@
 """One random run per kind and seed: a cluster, load and faults, then repair, quiescence and the final checks."""
 
+import logging
 from collections import Counter
 from functools import partial
+from math import inf
 from random import Random
 
+from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.limits import randomize_limits
-from tests.simulation.cluster.timing_checks import check_billing_follows_reader, check_latency
+from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
+from tests.simulation.cluster.timing_checks import (
+    check_billing_follows_reader,
+    check_interruption_has_cause,
+    check_latency,
+    check_unreceived_is_free,
+)
 from tests.simulation.cluster.workloads import OTHER_WALLET_ID, add_small_worker, build_cluster, start_random_client
 
 LOAD_SECONDS = 10
 BATCHED_STREAM_COUNT = 64
 QUIESCENCE_TIMEOUT_SECONDS = 120
 
+logger = logging.getLogger(__name__)
+
 
 def run_scenario(kind, seed):
     """Raise AssertionError if a promise is broken. Return counts of what happened."""
     random = Random(f"{kind}-{seed}")
     with randomize_limits(random):
-        return _finish_run(SCENARIOS[kind](random))
+        return _finish_run(SCENARIOS[kind](random), kind)
 
 
-def run_faults(random):
+def run_faults(random, is_strict=False):
     """A few streams under many overlapping faults."""
     cluster = build_cluster(random)
     for _ in range(random.randint(2, 6)):
         add_small_worker(cluster)
     cluster.advance_time(1)
+    if is_strict:
+        LivenessMonitor(cluster)
     injector = FaultInjector(cluster)
     # Each run uses a few kinds of fault, which finds deeper interleavings than a uniform mix.
     faults = random.sample(injector.list_faults(), random.randint(2, 8))
@@ -66,16 +80,83 @@ def run_busy(random):
     return cluster
 
 
-SCENARIOS = {"faults": run_faults, "busy": run_busy}
+def run_workers(random):
+    """Healthy routers with default policies, a few correct workers, and others with generated behaviour."""
+    cluster = build_cluster(random, config=CoreConfig(resume_window_seconds=5, segment_duration_seconds=4))
+    for _ in range(random.randint(1, 4)):
+        add_small_worker(cluster)
+    shared_behavior_seed = random.choice([None, random.random()])
+    faulty_workers = [
+        cluster.add_worker(slot_count=4, prefill_tokens_per_second=random.choice([2000, 8000]))
+        for _ in range(random.choice([1, 2, 2, 4, 8]))
+    ]
+    for worker in faulty_workers:
+        worker.restart(draw_behavior(Random(shared_behavior_seed or random.random())))
+        logger.warning("%s behaves as %s", worker.worker_id, worker.behavior)
+    faults = [cluster.fault_log.start_fault(worker) for worker in faulty_workers]
+    LivenessMonitor(cluster)
+    cluster.advance_time(1.5)
+    for _ in range(random.randint(4, 10)):
+        start_client = partial(start_random_client, cluster, answer_length=random.randint(1, 20), is_streaming=True)
+        cluster.events.schedule(random.uniform(0, LOAD_SECONDS), start_client)
+    cluster.advance_time(LOAD_SECONDS)
+    # A worker may keep a stream for long by being slow, so the monitor judges the stalls and not this timeout.
+    deadline = cluster.events.now + MAX_STALL_SECONDS * (len(faulty_workers) + 2)
+    cluster.run_until(lambda: cluster.events.now > deadline or not _count_waiting_clients(cluster), inf, 0.5)
+    for worker, fault in zip(faulty_workers, faults, strict=True):
+        worker.restart()
+        fault.ended_at = cluster.events.now
+    return cluster
 
 
-def _finish_run(cluster):
+def run_overload(random):
+    """Bursts of requests for more slots than exist, with answers that outlast the search for a worker."""
+    cluster = build_cluster(random, shapes=[(3, 1), (5, 1), (3, 2)])
+    for _ in range(random.randint(2, 6)):
+        cluster.add_worker(slot_count=random.randint(1, 4), decode_tokens_per_second=10)
+    LivenessMonitor(cluster)
+    cluster.advance_time(1.5)
+    injector = FaultInjector(cluster)
+    for _ in range(random.randint(1, 3)):
+        burst_time, burst_seconds = random.uniform(0.1, LOAD_SECONDS), random.choice([0, 0.1, 2])
+        if random.random() < 0.4:
+            fault = random.choice([injector.inject_ledger_outage, injector.inject_unreliable_ledger])
+            cluster.events.schedule(burst_time - 0.1, fault)
+        for _ in range(random.randint(10, 40)):
+            fields = {"answer_length": random.choice([5, 120, 120]), "max_tokens": 120, "stop": ()}
+            start_client = partial(start_random_client, cluster, **fields)
+            cluster.events.schedule(burst_time + random.uniform(0, burst_seconds), start_client)
+    cluster.advance_time(LOAD_SECONDS + 2)
+    cluster.run_until(lambda: not injector.active_fault_count)
+    return cluster
+
+
+def run_strict(random):
+    return run_faults(random, is_strict=True)
+
+
+SCENARIOS = {
+    "faults": run_faults,
+    "busy": run_busy,
+    "workers": run_workers,
+    "overload": run_overload,
+    "strict": run_strict,
+}
+
+
+def _count_waiting_clients(cluster):
+    return sum(client.is_connected and not client.is_finished for client in cluster.clients)
+
+
+def _finish_run(cluster, kind):
     cluster.run_until(lambda: not cluster.describe_remaining_work(), QUIESCENCE_TIMEOUT_SECONDS, step_seconds=0.5)
     for client in cluster.clients:
         client.disconnect()
     counts = Counter(client.error.code for client in cluster.clients if client.error)
     for stream in cluster.checker.check_final_state():
         check_billing_follows_reader(cluster, stream)
+        check_interruption_has_cause(cluster, stream) if kind not in ("faults", "busy") else None
+        check_unreceived_is_free(cluster, stream) if kind == "strict" else None
         counts["timed_tokens"] += check_latency(cluster, stream)
         counts["tokens"] += len(stream.token_ids)
         counts["handoffs"] += len(stream.summary.assignments[1:])

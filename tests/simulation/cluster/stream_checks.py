@@ -42,7 +42,7 @@ def read_finished_streams(cluster):
         clients_by_key[client.request.key_id].append(client)
     readers = {}
     for receipt in cluster.ledger.list_accepted_receipts():
-        request = clients_by_key[cluster.ledger.key_ids[receipt]][0].request
+        request = clients_by_key[cluster.ledger.key_ids[receipt].partition("-")[0]][0].request
         readers[request, receipt] = reader = Client(cluster, replace(request, api="native", is_streaming=True), receipt)
         reader.connect()
     cluster.run_until(lambda: all(reader.is_finished for reader in readers.values()), timeout_seconds=20)
@@ -113,13 +113,16 @@ def _check_end(cluster, stream):
         assert is_requested or not request.idempotency_key, f"{stream.receipt} was cancelled without a request"
     elif reason == "abandoned":
         assert not (request.is_background and token_count), f"{stream.receipt} was abandoned in the background"
+    elif reason == "invalid_prompt":
+        liar_count = sum(worker.has_misbehaved for worker in cluster.workers)
+        assert liar_count >= 2 and not token_count, f"{stream.receipt} has {reason=}, {liar_count=}, {token_count=}"
     else:
-        assert stream.end.is_interrupted, f"{stream.receipt}: a valid request has {reason=}"
+        assert reason == "no_replacement", f"{stream.receipt} has {reason=}"
 
 
 def _has_dishonest_author(cluster, stream):
     """No router can tell a worker's early `stop` from the model's."""
-    return bool(cluster.get_worker(stream.summary.assignments[-1].worker_id).behavior)
+    return cluster.get_worker(stream.summary.assignments[-1].worker_id).has_misbehaved
 
 
 def _check_responses(stream):

@@ -31,8 +31,8 @@ def check_latency(cluster, stream):
         for offset, arrived_at in _list_arrivals(stream, response):
             worker, emitted_at = emissions[offset]
             deadline = emitted_at + worker.round_trip_seconds / 2 + MAX_JITTER_SECONDS + max_added_seconds
-            # Tokens wait at the worker only while the stream has no reader, which the first response always is.
-            if response is not stream.clients[0].responses[0]:
+            # Tokens wait at the worker only while the stream has no reader, and the response that created it is one.
+            if len(stream.clients) > 1 or response is not stream.clients[0].responses[0]:
                 deadline = max(deadline, response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS)
             calm_since = emitted_at - RECOVERY_SECONDS
             if (
@@ -53,6 +53,39 @@ def check_billing_follows_reader(cluster, stream):
     _, emitted_at = list_emissions(cluster, stream)[-1]
     closed_at = max(_get_detection_time(response) for client in stream.clients for response in client.responses)
     assert emitted_at <= closed_at + READER_LEASE_SECONDS, f"{stream.receipt}: {emitted_at=} is after {closed_at=}"
+
+
+def check_unreceived_is_free(cluster, stream):
+    """A caller that got neither text nor a receipt pays nothing.
+
+    The exception is a connection that ends between the event that decides the charge and its commit.
+    """
+    request = stream.request
+    if not stream.token_ids or stream.list_responses() or (request.is_background and request.has_key):
+        return
+    description = f"{stream.receipt} reached no client, but is charged {len(stream.token_ids)} for {request}"
+    emission_times = [time for _, time in list_emissions(cluster, stream)]
+    if request.is_background:
+        decided_at = cluster.ledger.reservation_times[stream.receipt]
+    elif request.is_streaming:
+        decided_at = emission_times[0]
+    else:
+        assert stream.end.reason in ("stop", "length"), description
+        decided_at = emission_times[-1]
+    closed_at = max(
+        _get_detection_time(response)
+        for client in stream.clients
+        for retry_count, response in enumerate(client.responses)
+        if request.get_attempt_key_id(retry_count) == cluster.ledger.key_ids[stream.receipt]
+    )
+    may_be_remote = request.has_key or cluster.fault_log.has_fault([ROUTERS], end_time=decided_at)
+    assert decided_at <= closed_at + READER_LEASE_SECONDS * may_be_remote, description
+
+
+def check_interruption_has_cause(cluster, stream):
+    """Acceptance is a promise of capacity, so only a fault of a worker or a router can lead to an interruption."""
+    if stream.end.is_interrupted:
+        assert cluster.fault_log.has_fault([ROUTERS, *cluster.workers]), f"{stream.receipt}: too many were accepted"
 
 
 def list_emissions(cluster, stream):

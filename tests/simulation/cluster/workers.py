@@ -1,18 +1,15 @@
-"""Workers: the production agent and generator, on connections that can be held, cut or corrupted."""
+"""Workers: the production agent and generator, on connections that can be held, cut or filtered."""
 
 from random import Random
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.simulated_model import FIRST_BYTE_TOKEN_ID
-from nobleflow.protocol.worker import Hello, JobRun, JobStatus, Report, decode_worker_frame, encode_frame
+from nobleflow.protocol.worker import decode_router_frame, decode_worker_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
 
 MAX_JITTER_SECONDS = 0.015
-POISON_TOKEN_ID = FIRST_BYTE_TOKEN_ID
-"""A valid id that is sent only in runs that a router must refuse."""
 
 
 class WorkerLink:
@@ -32,7 +29,22 @@ class WorkerLink:
             self._upstream.send(self._accept)
 
     def send(self, data):
-        self._upstream.send(self._receive_at_router, self._worker.corrupt_frame(data))
+        if not self._worker.behavior:
+            self._upstream.send(self._receive_at_router, data)
+            return
+        frames = [decode_worker_frame(data)]
+        for trait in self._worker.behavior:
+            frames = [result for frame in frames for result in trait.filter_sent(self._worker, frame)]
+        for frame in frames:
+            self.send_frame(frame)
+
+    def send_frame(self, frame):
+        self._upstream.send(self._receive_at_router, encode_frame(frame))
+
+    def cut(self):
+        """Both ends see a reset, and the frames on their way to the agent are lost."""
+        self._upstream.send(self._close_at_router)
+        self._worker.machine.run_event(self._close_at_agent)
 
     def close(self):
         self._is_agent_open = False
@@ -46,7 +58,7 @@ class WorkerLink:
 
     def send_to_agent(self, frame):
         if self._is_router_open:
-            self._downstream.send(self._call_agent, self._agent_listener.handle_data, encode_frame(frame))
+            self._downstream.send(self._call_agent, self._receive_at_agent, encode_frame(frame))
 
     def _accept(self):
         self.process.connections[self] = None
@@ -57,9 +69,22 @@ class WorkerLink:
         if self._is_router_open:
             self._pool_listener.receive_frame(decode_worker_frame(data))
 
+    def _receive_at_agent(self, data):
+        self._worker.link = self
+        if not self._worker.behavior:
+            self._agent_listener.handle_data(data)
+            return
+        frames = [decode_router_frame(data)]
+        for trait in self._worker.behavior:
+            frames = [result for frame in frames for result in trait.filter_received(self._worker, frame)]
+        for frame in frames:
+            self._agent_listener.handle_data(encode_frame(frame))
+
     def _close_at_router(self):
         self.reset()
-        self._pool_listener.handle_disconnect()
+        if listener := self._pool_listener:
+            self._pool_listener = None
+            listener.handle_disconnect()
 
     def _call_agent(self, method, *arguments):
         if self._is_agent_open:
@@ -85,14 +110,17 @@ class Worker(WorkerObserver):
         self.round_trip_seconds = round_trip_seconds
         self.router_urls = [router.url for router in cluster.routers]
         self.outage_until = 0.0
-        self.corruption_probability = 0.0
         self.claim_results = []
         self.removed_jobs = []
         self.simulated_jobs = []
         """The removed jobs again, with the time of each token."""
         self.dial_times = []
-        self.behavior = None
-        self._random = Random(cluster.random.getrandbits(64))
+        self.behavior = []
+        """The traits that filter its frames. See behaviors.py."""
+        self.has_misbehaved = False
+        self.link = None
+        """The connection that was dialed last, or that delivered the last frame."""
+        self.random = Random(cluster.random.getrandbits(64))
 
     def start(self):
         self.is_silent = False
@@ -101,7 +129,7 @@ class Worker(WorkerObserver):
             self.profile,
             clock=self.machine,
             timers=self.machine,
-            random=self._random,
+            random=self.random,
             get_answer_length=lambda request: request.seed,
             record_job=self.simulated_jobs.append,
         )
@@ -111,10 +139,18 @@ class Worker(WorkerObserver):
             dialer=self,
             clock=self.machine,
             timers=self.machine,
-            random=self._random,
+            random=self.random,
             observer=self,
         )
         self.agent.start()
+
+    def restart(self, behavior=()):
+        self.drop()
+        self.behavior = behavior
+        self.has_misbehaved |= bool(behavior)
+        self.start()
+        for trait in behavior:
+            trait.start(self)
 
     def drop(self, *, is_silent=False):
         self.is_silent = is_silent
@@ -134,40 +170,18 @@ class Worker(WorkerObserver):
     def dial(self, url, listener):
         self.dial_times.append(self.cluster.events.now)
         router = next(router for router in self.cluster.routers if url.startswith(router.url))
-        return WorkerLink(self, router.select_process(), listener)
+        self.link = WorkerLink(self, router.select_process(), listener)
+        return self.link
 
     def draw_delay(self):
         held_seconds = max(0.0, self.outage_until - self.cluster.events.now)
-        return held_seconds + self.round_trip_seconds / 2 + min(self._random.expovariate(300), MAX_JITTER_SECONDS)
+        return held_seconds + self.round_trip_seconds / 2 + min(self.random.expovariate(300), MAX_JITTER_SECONDS)
 
     def handle_job_removed(self, job):
         self.removed_jobs.append(job)
 
     def handle_claim_result(self, receipt, epoch, status, amount):
         self.claim_results.append((receipt, epoch, status, amount))
-
-    def corrupt_frame(self, data):
-        if not self.corruption_probability or self._random.random() > self.corruption_probability:
-            return data
-        frame, random = decode_worker_frame(data), self._random
-        other_receipts = [receipt for receipt in self.cluster.checker.token_ids if receipt not in self.agent.jobs]
-        if isinstance(frame, Hello) and other_receipts:
-            frame.jobs.append(JobStatus(random.choice(other_receipts), 255, random.randint(1, 2), 0, 5, False))
-        if isinstance(frame, Report) and frame.runs:
-            run = random.choice(frame.runs)
-            poison = [POISON_TOKEN_ID]
-            invalid_runs = [
-                JobRun(run.handle, run.epoch + random.choice([-1, 1]), run.offset, poison),
-                JobRun(run.handle, run.epoch, run.offset + 1000, poison),
-                JobRun(run.handle, run.epoch, run.offset, [*poison, 999_999]),
-                JobRun(255, run.epoch, run.offset, poison),
-            ]
-            if all(job.max_tokens < 255 for job in self.agent.jobs.values()):
-                invalid_runs.append(JobRun(run.handle, run.epoch, run.offset, poison * 255))
-            frame.runs.insert(0, random.choice(invalid_runs))
-            if random.random() < 0.3:
-                frame.runs.remove(run)
-        return encode_frame(frame)
 
 
 def build_profile(slot_count=2, prefill_tokens_per_second=2000, decode_tokens_per_second=20, chunk_tokens=512):

@@ -8,9 +8,9 @@ OTHER_WALLET_ID = "other"
 POOR_WALLET_ID = "nearly-empty"
 
 
-def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2))):
+def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None):
     """Return a running cluster without workers. A shape is a number of routers and of processes in each."""
-    config = CoreConfig(
+    config = config or CoreConfig(
         resume_window_seconds=random.choice([2, 5]),
         segment_duration_seconds=random.choice([1, 4]),
         speculative_standby=random.random() < 0.8,
@@ -47,6 +47,7 @@ def add_small_worker(cluster):
 
 def draw_request_fields(random, wallet_id, idempotency_key):
     api = random.choice(["native", "native", "chat", "responses"])
+    has_own_key = random.random() < 0.5
     return {
         "wallet_id": wallet_id,
         "answer_length": random.randint(1, 60),
@@ -57,13 +58,14 @@ def draw_request_fields(random, wallet_id, idempotency_key):
         "is_streaming": api == "native" or random.random() < 0.7,
         "is_background": api != "chat" and random.random() < 0.15,
         "stop": random.choice([(), (), (), ("s t", "ee"), ("e, ", "🌊")]),
-        "idempotency_key": random.choice([None, idempotency_key, idempotency_key]),
+        "idempotency_key": idempotency_key if has_own_key else None,
+        "is_sdk": api != "native" and not has_own_key and random.random() < 0.4,
     }
 
 
 def start_random_client(cluster, wallet_ids=(WALLET_ID, WALLET_ID, OTHER_WALLET_ID, POOR_WALLET_ID), **overrides):
     """Send a random request, and schedule one random action of its client."""
-    random, schedule = cluster.random, cluster.events.schedule
+    random, schedule = cluster.random, cluster.schedule_action
     wallet_id = random.choice(wallet_ids)
     # Different wallets use the same idempotency keys.
     idempotency_key = f"key{sum(client.request.wallet_id == wallet_id for client in cluster.clients)}"
