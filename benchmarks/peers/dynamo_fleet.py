@@ -136,11 +136,12 @@ class FleetWorker:
             raise EngineShutdown("the worker has no free slot")
         context_token_ids = request["token_ids"]
         token_count = request["sampling_options"]["seed"] - len(context_token_ids)
-        job = Job("", GenerationRequest(prompt_token_ids=context_token_ids, ignore_eos=True), token_count, [], epoch=1)
+        generation_request = GenerationRequest(prompt_token_ids=context_token_ids, ignore_eos=True)
+        job = Job("", 0, generation_request, token_count, [], epoch=1, decodes=True)
         outputs = self._outputs[job] = asyncio.Queue()
         self._record_event(job, compute_digest(context_token_ids))
         self._generator.prepare_job(job)
-        self._generator.assign_job(job)
+        self._generator.update_job(job)
         try:
             while "finish_reason" not in (message := await outputs.get()):
                 yield message

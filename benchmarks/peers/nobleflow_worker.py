@@ -42,9 +42,10 @@ class PacedGenerator:
         job.prompt_token_count = count_prompt_tokens(job.request)
         self._listener.handle_job_accepted(job)
 
-    def assign_job(self, job: Job) -> None:
+    def update_job(self, job: Job) -> None:
         job.prefill_position = job.context_token_count
-        self._tasks[job] = asyncio.create_task(self._generate_tokens(job))
+        if job.epoch:
+            self._tasks[job] = asyncio.create_task(self._generate_tokens(job))
 
     def remove_job(self, job: Job) -> None:
         if task := self._tasks.pop(job, None):

@@ -377,5 +377,5 @@ def test_job_that_every_worker_refuses_does_not_take_their_slots_from_other_stre
         cluster.advance_time(0.3)
     cluster.advance_time(5)
 
-    assert {client.end.reason for client in invalid_clients} == {"no_replacement"}
+    assert {client.end.reason for client in invalid_clients} == {"invalid_prompt"}
     assert [client.error for client in clients] == [None] * 20

@@ -30,7 +30,7 @@ def test_lying_worker_is_replaced_and_earns_nothing(monkeypatch, caplog, violati
         runs[-1].finish_reason = finish_reason
         liar.agent._link.send(Report(runs, 0, 0.0))
 
-    monkeypatch.setattr(liar.generator, "assign_job", send_whole_answer)
+    monkeypatch.setattr(liar.generator, "update_job", send_whole_answer)
     client = cluster.open_stream(answer_length=ANSWER_LENGTH, max_tokens=MAX_TOKENS)
     cluster.advance_time(1)
     cluster.add_worker()

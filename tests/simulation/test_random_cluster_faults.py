@@ -5,8 +5,9 @@ import pytest
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
+from nobleflow.scheduling import job_proxy
 from nobleflow.scheduling.messages import PrepareJob
-from nobleflow.streams import assigner, leader, reader, service
+from nobleflow.streams import leader, reader, service
 from tests.simulation.cluster.scenario import run_scenario
 
 SEED_COUNTS = {"faults": (8, 15), "busy": (2, 1)}
@@ -54,7 +55,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
     [
         (Leadership, "advance_commit", commit_without_followers),
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
-        (assigner, "PrepareJob", reverse_prefix),
+        (job_proxy, "PrepareJob", reverse_prefix),
         (leader.StreamLeader, "_settle_credits", lambda self: None),
         (reader.Reader, "check_silence", lambda self, now: None),
         (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),

@@ -1,5 +1,6 @@
 """What a worker is asked to generate, and the limits on it."""
 
+from math import sqrt
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -8,8 +9,7 @@ MAX_ANSWER_TOKENS = 131_072
 PREFILL_DOUBLING_TOKENS = 10_000
 """Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
 
-FinishReason = Literal["stop", "length", "invalid_prompt"]
-"""Why a worker ends an answer. Only workers tokenize, so only they can find a prompt too long or otherwise invalid."""
+FinishReason = Literal["stop", "length"]
 
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
 
@@ -52,3 +52,10 @@ SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", c
 def compute_prefill_work(token_count: int) -> float:
     """The cost model of the scheduler's predictions and of the simulated generator, in tokens at an empty context."""
     return token_count * (1 + token_count / PREFILL_DOUBLING_TOKENS)
+
+
+def count_prefill_tokens(start_position: int, work: float) -> int:
+    """Return how many tokens from `start_position` on cost at most `work`, but at least one."""
+    end_work = compute_prefill_work(start_position) + max(work, 0.0)
+    end_position = (sqrt(1 + 4 * end_work / PREFILL_DOUBLING_TOKENS) - 1) * PREFILL_DOUBLING_TOKENS / 2
+    return max(1, int(end_position) - start_position)

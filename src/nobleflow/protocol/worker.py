@@ -36,7 +36,7 @@ Handle = Annotated[int, Meta(ge=0, lt=MAX_JOBS)]
 """Names a job in reports. The worker chooses it, and may reuse it once the job is deleted."""
 Speed = Annotated[float, Meta(ge=0.01, le=1e9)]
 Name = Annotated[str, Meta(max_length=128)]
-RefusalReason = Literal["full", "departing", "invalid_request", "unknown_job", "failed"]
+RefusalReason = Literal["full", "departing", "invalid_prompt", "invalid_request", "unknown_job", "failed"]
 ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
 
 
@@ -243,7 +243,7 @@ REPORT_HEADER = struct.Struct("<BxHIII")
 ITEM_HEADER = struct.Struct("<BBBBII")
 """The handle, the kind, the finish code, the token count, the epoch and the offset. Token ids follow, as uint32."""
 TOKENS_KIND, PREFILL_KIND, EARLY_TOKENS_KIND = range(3)
-FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length", "invalid_prompt")
+FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 """By finish code."""
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode

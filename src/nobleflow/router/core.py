@@ -25,6 +25,7 @@ from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage
 from nobleflow.scheduling.own_health import STALL_SECONDS
+from nobleflow.scheduling.penalties import PenaltyTable
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.scheduling.search import SlotSearch
@@ -79,10 +80,11 @@ class RouterCore:
         self._streams: dict[str, StreamLeader] = {}
         self._outbox = outbox = Outbox(info.process_id, self.request_flush)
         self._reader_registry = ReaderRegistry(clock, outbox, random)
-        self._sessions = SessionContext(config, clock, outbox, {})
+        self.penalties = penalties = PenaltyTable(outbox, membership)
+        self._sessions = SessionContext(config, clock, outbox, {}, penalties)
         self._registry = WorkerRegistry(self._sessions, info, membership, random)
         self._search = SlotSearch(self._registry, membership, outbox, random)
-        self._handoffs = HandoffContext(config, outbox, self._search, {})
+        self._handoffs = HandoffContext(config, outbox, self._search, penalties, self._registry.count_workers, {})
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         context = LeaderContext(
             config,
@@ -177,7 +179,8 @@ class RouterCore:
         self._registry.check_timeouts(read_at, now)
         self._reader_registry.check_timeouts(now)
         for handoff in list(self._handoffs.watched):
-            handoff.decide(now)
+            handoff.advance(now)
+        self._deliver_local_messages()
         self._search.check_timeouts(now)
         if now >= self._next_stream_check_at:
             self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
@@ -298,11 +301,12 @@ class RouterCore:
                 self.journal.receive_message(sender_id, cast(JournalMessage, message))
 
     def _deliver_local_messages(self) -> None:
+        """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
         while True:
-            self._search.place_new_searches(self._clock.monotonic())
-            messages = self._outbox.take_local_messages()
-            if messages is None:
-                return
+            if (messages := self._outbox.take_local_messages()) is None:
+                self._search.place_new_searches(self._clock.monotonic())
+                if (messages := self._outbox.take_local_messages()) is None:
+                    return
             self._dispatch_messages(self._info.process_id, messages)
 
     def _send_messages(self) -> None:

@@ -25,6 +25,8 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Choose a replacement by predicted time to first token instead of at random."""
     speculative_standby: bool = True
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
+    early_decode: bool = False
+    """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
     interference_limit: bool = True
     """Place new streams within max_interference_seconds and max_first_token_seconds."""
     slow_worker_replacement: bool = True

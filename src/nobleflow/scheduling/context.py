@@ -13,6 +13,7 @@ from nobleflow.protocol.worker import (
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.own_health import OwnHealth
+from nobleflow.scheduling.penalties import PenaltyTable
 
 
 @dataclass(slots=True)
@@ -22,6 +23,7 @@ class SessionContext:
     outbox: Outbox
     leased_jobs: dict[Job, str]
     """The jobs whose leader is remote or unknown, with the ids of their workers."""
+    penalties: PenaltyTable
     health: OwnHealth = field(default_factory=OwnHealth)
     token_hold_seconds: float = 0.0
     # The stream layer is built on top of the pools, and sets these two afterwards.

@@ -11,15 +11,12 @@ from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import WorkerEstimates
 
 _STEP_TOLERANCE = 1.1
-_MIN_QUARANTINE_SECONDS = 2.0
-_MAX_QUARANTINE_SECONDS = 300.0
 
 
 class FailureDetector:
     __slots__ = (
         "_config",
         "_estimates",
-        "_quarantine_seconds",
         "heard_at",
         "is_overdue",
         "is_silent",
@@ -30,7 +27,6 @@ class FailureDetector:
     def __init__(self, config: SchedulingConfig, estimates: WorkerEstimates, now: float) -> None:
         self._config = config
         self._estimates = estimates
-        self._quarantine_seconds = _MIN_QUARANTINE_SECONDS
         self.heard_at = now
         self.report_deadline = self.step_deadline = inf
         self.is_silent = self.is_overdue = False
@@ -67,12 +63,3 @@ class FailureDetector:
         self.is_silent = False
         self.is_overdue = self.is_overdue and not has_stepped
         return True
-
-    def start_quarantine(self, now: float) -> float:
-        """Return when a worker that failed a job may be tried again. The period doubles with each failure."""
-        end = now + self._quarantine_seconds
-        self._quarantine_seconds = min(2 * self._quarantine_seconds, _MAX_QUARANTINE_SECONDS)
-        return end
-
-    def record_finished_job(self) -> None:
-        self._quarantine_seconds = _MIN_QUARANTINE_SECONDS

@@ -4,6 +4,8 @@ from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import Hello
 
 MIN_PREFILL_TOKENS_PER_SECOND = 20.0
+MAX_SLOW_STEP_SECONDS = 0.45
+"""A decode step this long is slow in any pool, also in one whose median is that worker."""
 MIN_MARGIN_SECONDS = 0.06
 MAX_MARGIN_SECONDS = 2.0
 INITIAL_ROUND_TRIP_SECONDS = 0.1

@@ -1,349 +1,391 @@
-"""Decides, for one stream, when to prepare a standby, when to fence the worker and when to give up."""
+"""Decides, for one stream, which worker writes it. handoff_states.py has the states and their transitions.
 
+Each event updates what is known about a job. `advance` then derives the state and applies that state's rule.
+"""
+
+import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
-from typing import Protocol
-
-from msgspec.structs import replace
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
-from nobleflow.cluster.outbox import Outbox
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS, SchedulingConfig
-from nobleflow.scheduling.messages import (
-    Condition,
-    JobReport,
-    OfferSlot,
-    Priority,
-    ReleaseJob,
-    RenewJob,
-    RequestSlot,
-    StopJob,
-)
-from nobleflow.scheduling.search import SlotSearch
+from nobleflow.scheduling.candidates import CandidateContext, Candidates, SlotQuery
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.estimates import MIN_PREFILL_TOKENS_PER_SECOND
+from nobleflow.scheduling.handoff_states import RULES, STATE_BY_CONDITION, Fence, Rule, State
+from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot, StopJob
 
+logger = logging.getLogger(__name__)
+
+_PROGRESS_TIMEOUT_SECONDS = 8.0
+"""The longest wait for a token from a connected primary. It allows for another stream's prefill chunk."""
+_DETACHED_PROGRESS_TIMEOUT_SECONDS = 4.5
+"""The same if the primary has reconnected since its last token. With the search, it ends within 15 s."""
+_BLOCKED_GRACE_SECONDS = 30.0
+"""How long a BLOCKED stream waits for its primary when no other worker is free, plus the slowest prefill."""
+_MIN_LEAD_SECONDS = 1.0
+"""A job that is within its deadline is worth replacing only by one that is this much earlier."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
-_MAX_STALLED_REATTACHMENTS = 5
-_MIN_GAIN_SECONDS = 0.1
-_MAX_DEMAND_REFUSALS = 3
-"""After this many refusals the job is probably invalid, so its search no longer limits admission."""
 
 
 @dataclass(slots=True)
-class JobView:
-    """What the leader knows about a job."""
-
-    worker_id: str
-    registry_id: ProcessId | None
-    condition: Condition
-    condition_since: float
-    heard_at: float
-    connection_number: int = -1
-    assigned_connection_number: int = -1
-    """The connection for which `AssignJob` was last sent."""
-    is_accepted: bool = False
-    prefix_token_count: int = 0
-    prompt_token_count: int = 0
-    assign_at: float = inf
-    first_token_at: float = inf
-    """As predicted when the slot was offered."""
-
-    def set_condition(self, condition: Condition, now: float) -> None:
-        if condition != self.condition and self.condition != "invalid":
-            self.condition = condition
-            self.condition_since = now
-
-    def apply_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
-        self.registry_id = registry_id
-        self.heard_at = now
-        self.connection_number = report.connection_number
-        self.is_accepted = report.is_accepted
-        self.prefix_token_count = report.prefix_token_count
-        self.prompt_token_count = report.prompt_token_count
-        self.assign_at = now + report.assign_in_seconds
-        self.set_condition(report.condition, now)
-
-
-class HandoffSubject(Protocol):
-    """The stream whose worker is managed."""
-
-    receipt: str
-
-    @property
-    def last_token_at(self) -> float | None: ...
-
-    @property
-    def committed_epoch(self) -> int: ...
-
-    def is_accepted(self) -> bool:
-        """The first search starts before ACCEPT commits, but the client's wait starts only then."""
-
-    def needs_worker(self) -> bool: ...
-
-    def build_slot_request(self, priority: Priority) -> RequestSlot: ...
-
-    def prepare_standby(self, standby: JobView) -> None: ...
-
-    def propose_assignment(self, standby: JobView, cause: str) -> None: ...
-
-    def synchronize_primary(self, primary: JobView, report: JobReport, now: float) -> None: ...
-
-    def is_context_possible(self, report: JobReport) -> bool: ...
-
-    def can_adopt_job(self, report: JobReport) -> bool: ...
-
-    def interrupt(self) -> None: ...
-
-
-@dataclass(slots=True)
-class HandoffContext:
-    config: SchedulingConfig
-    outbox: Outbox
-    search: SlotSearch
+class HandoffContext(CandidateContext):
+    count_workers: Callable[[str], int]
+    """Returns the number of a model's workers in the whole cluster."""
     watched: dict["Handoff", None]
-    """The streams that need a decision on every timer tick."""
+    """The streams that need `advance` on every timer tick."""
 
 
 class Handoff:
     __slots__ = (
+        "_candidates",
         "_context",
         "_counted_at",
-        "_reattached_at",
-        "_refusal_count",
-        "_replaced_jobs",
-        "_search_priority",
+        "_is_committing",
+        "_needed_since",
+        "_primary",
+        "_replaced",
+        "_reviewed_offset",
         "_search_seconds",
-        "_stalled_reattachment_count",
         "_stream",
-        "primary",
-        "standby",
     )
 
-    def __init__(self, context: HandoffContext, stream: HandoffSubject, worker_id: str | None, now: float) -> None:
-        """`worker_id` holds the last epoch of a stream that was taken over."""
+    def __init__(self, context: HandoffContext, stream: ManagedStream, now: float) -> None:
         self._context = context
         self._stream = stream
-        self.primary = JobView(worker_id, None, "detached", now, now) if worker_id else None
-        self.standby: JobView | None = None
-        self._replaced_jobs: dict[str, JobView] = {}
-        """Former primaries whose replacement has not committed yet."""
-        self._search_priority: Priority | None = None
-        self._refusal_count = 0
-        """Standbys in a row that were lost before they accepted the job."""
+        self._candidates = Candidates(context, stream)
+        self._primary: JobProxy | None = None
+        if stream.assignments:
+            self._primary = JobProxy(context.outbox, stream, stream.assignments[-1].worker_id, None, now)
+            self._primary.start_offset = stream.assignments[-1].start_offset
+            self._primary.deadline = now
+        self._replaced: JobProxy | None = None
+        """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
+        self._is_committing = False
+        self._needed_since: float | None = None
+        self._reviewed_offset = stream.next_offset
         self._search_seconds = 0.0
         self._counted_at: float | None = None
-        self._stalled_reattachment_count = 0
-        self._reattached_at = now
 
-    # Events.
+    # Events from the stream.
+
+    def set_needs_tokens(self, needs_tokens: bool, now: float) -> None:
+        self._needed_since = now if needs_tokens else None
+        if needs_tokens and self._primary and not self._is_committing:
+            self._primary.send_assign(now)
+        self.advance(now)
+
+    def handle_committed_assignment(self, now: float) -> None:
+        assert self._primary is not None
+        self._is_committing = False
+        if self._replaced:
+            self._replaced.send_stop()
+            self._replaced = None
+        self._primary.postpone_deadlines(now)
+        self._primary.send_assign(now)
+        self.advance(now)
+
+    def handle_token_gap(self, now: float) -> None:
+        if self._primary and not self._is_committing:
+            self._primary.request_resend(now)
+
+    def handle_invalid_output(self, violation: str, now: float) -> None:
+        primary, attempts = self._primary, self._candidates.attempts
+        assert primary is not None
+        if violation != "empty_answer":
+            self._context.penalties.start_quarantine(primary.worker_id, violation, now)
+        elif attempts.empty_answer_worker_id is None:
+            attempts.empty_answer_worker_id = primary.worker_id
+        else:
+            self._stream.end_stream("stop")
+            return
+        attempts.record_failure(primary.worker_id)
+        primary.is_failure_recorded = True
+        primary.set_condition("invalid", now)
+        self.advance(now)
+
+    def handle_committed_end(self) -> None:
+        if self._primary:
+            self._primary.send_stop()
+            self._primary = None
+
+    def release_jobs(self, now: float) -> None:
+        """This process no longer leads the stream. The primary will look for the next leader."""
+        self._candidates.stop_all(now)
+        self._context.watched.pop(self, None)
+        for job in (self._primary, self._replaced):
+            if job:
+                job.send_release()
+
+    # Events from registries and from the search.
 
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
-        primary, standby = self.primary, self.standby
-        if report.epoch > self._stream.committed_epoch:
+        primary = self._primary
+        if report.epoch > len(self._stream.assignments):
             return  # A later leader granted that epoch.
-        if report.condition not in ("lost", "detached") and not self._stream.is_context_possible(report):
-            report = replace(report, condition="invalid")
-        if primary and report.worker_id == primary.worker_id and self._stream.can_adopt_job(report):
-            if report.connection_number < primary.connection_number:
-                return
-            if report.connection_number > primary.connection_number:
-                self._count_reattachment(primary, now)
-            elif primary.condition == "lost":
-                return
-            primary.apply_report(registry_id, report, now)
-            if report.condition not in ("lost", "detached"):
-                self._stream.synchronize_primary(primary, report, now)
-        elif (
-            standby and (report.worker_id, registry_id) == (standby.worker_id, standby.registry_id) and not report.epoch
-        ):
-            standby.apply_report(registry_id, report, now)
-            if registry_id != self._context.outbox.local_id:
-                self._context.outbox.send(registry_id, RenewJob(report.receipt, report.worker_id))
-        elif replaced := self._replaced_jobs.get(report.worker_id):
-            # If the handoff does not commit, the next leader needs this job.
-            replaced.registry_id = registry_id
+        if candidate := self._candidates.find_job(registry_id, report.worker_id):
+            if not report.epoch:
+                self._apply_candidate_report(candidate, registry_id, report, now)
+        elif primary and report.worker_id == primary.worker_id and self._is_primary_job(primary, report):
+            self._apply_primary_report(primary, registry_id, report, now)
+        elif self._replaced and report.worker_id == self._replaced.worker_id:
+            self._replaced.registry_id = registry_id
         else:
             self._decline_job(registry_id, report.worker_id, report.epoch)
-        self.decide(now)
-
-    def _decline_job(self, registry_id: ProcessId, worker_id: str, epoch: int) -> None:
-        """Stop a job that is neither the primary nor the standby."""
-        for job in (self.primary, self.standby):
-            if job and (job.registry_id, job.worker_id) == (registry_id, worker_id) and not epoch:
-                return  # A late duplicate of a message about that very job.
-        self._context.outbox.send(registry_id, StopJob(self._stream.receipt, worker_id, epoch))
-
-    def reject_primary(self, now: float) -> None:
-        assert self.primary is not None
-        self.primary.set_condition("invalid", now)
-        self.decide(now)
-
-    def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
-        for job in (self.primary, self.standby):
-            if job and job.registry_id == process_id and job.condition != "lost":
-                job.set_condition("detached", now)
-                self.decide(now)
-
-    def handle_stall(self, now: float) -> None:
-        """This process did not run for a while, so the wait for a re-attachment starts again."""
-        for job in (self.primary, self.standby):
-            if job:
-                job.heard_at = job.condition_since = now
-
-    def check_leases(self, read_at: float, now: float) -> None:
-        for job in (self.primary, self.standby):
-            is_remote = job and job.registry_id != self._context.outbox.local_id
-            if job and is_remote and read_at - job.heard_at > LEASE_TIMEOUT_SECONDS and job.condition != "lost":
-                job.set_condition("detached", now)
-                self.decide(now)
-
-    def list_replaced_worker_ids(self) -> list[str]:
-        return list(self._replaced_jobs)
-
-    def stop_replaced_job(self, worker_id: str) -> None:
-        self._stop_job(self._replaced_jobs.pop(worker_id))
-
-    def stop_jobs(self) -> None:
-        """The stream's end has committed."""
-        self._cancel_replacement()
-        if self.primary:
-            self._stop_job(self.primary)
-            self.primary = None
-
-    def release_jobs(self) -> None:
-        """This process no longer leads the stream. The primary will look for the next leader."""
-        self._cancel_replacement()
-        for job in (self.primary, *self._replaced_jobs.values()):
-            if job and job.registry_id is not None:
-                self._context.outbox.send(job.registry_id, ReleaseJob(self._stream.receipt, job.worker_id))
-
-    def _stop_job(self, job: JobView) -> None:
-        if job.registry_id is not None:
-            message = StopJob(
-                self._stream.receipt, job.worker_id, self._stream.committed_epoch, job.condition == "invalid"
-            )
-            self._context.outbox.send(job.registry_id, message)
-
-    # The search's callbacks.
+        self.advance(now)
 
     def build_slot_request(self) -> RequestSlot:
-        assert self._search_priority is not None
-        return self._stream.build_slot_request(self._search_priority)
+        return self._candidates.build_slot_request(self._primary)
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
-        """Start the prefill at once, and only then look for a quicker worker, so that looking costs no time."""
-        config = self._context.config
-        is_slow = offer.first_token_seconds > config.comparison_threshold_seconds
-        if is_slow and config.predictive_handoff and self._search_priority == Priority.HANDOFF:
-            max_seconds = offer.first_token_seconds - _MIN_GAIN_SECONDS
-            request = replace(self.build_slot_request(), max_first_token_seconds=max_seconds)
-            self._context.search.request_quicker_slots(request)
-        self._search_priority = None
-        self._start_standby(registry_id, offer, now)
+        self._candidates.add_job(registry_id, offer, self._primary, now)
+        if self._needed_since is not None:
+            self.advance(now)
 
     def receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
-        """Exchange the standby for a quicker one, or give the slot back."""
         assert offer.worker_id is not None
-        standby = self.standby
-        if (
-            standby
-            and now + offer.first_token_seconds + _MIN_GAIN_SECONDS / 2 < standby.first_token_at
-            and offer.worker_id != standby.worker_id
-            and offer.worker_id not in self._stream.build_slot_request(Priority.HANDOFF).excluded_worker_ids
-        ):
-            self._drop_standby()
-            self._start_standby(registry_id, offer, now)
-        else:
+        if self._candidates.exchange_job(registry_id, offer, self._primary, now):
+            self.advance(now)
+        elif not self._candidates.find_job(registry_id, offer.worker_id):
             self._decline_job(registry_id, offer.worker_id, 0)
 
-    def _start_standby(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
-        assert offer.worker_id is not None
-        self.standby = JobView(offer.worker_id, registry_id, "healthy", now, now)
-        self.standby.first_token_at = now + offer.first_token_seconds
-        self._stream.prepare_standby(self.standby)
+    def _apply_candidate_report(self, job: JobProxy, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        job.apply_report(registry_id, report, now)
+        if registry_id != self._context.outbox.local_id:
+            job.renew_lease()
+            if report.is_accepted and report.decodes != job.decodes:
+                job.send_extend(now, decodes=job.decodes)
 
-    # The policy.
-
-    def decide(self, now: float) -> None:
-        primary = self.primary
-        if not self._stream.needs_worker() or (primary and primary.condition == "healthy"):
-            self._cancel_replacement()
+    def _apply_primary_report(self, primary: JobProxy, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        known_number = primary.report.connection_number if primary.report else -1
+        if report.connection_number < known_number + (primary.condition == "lost"):
             return
-        self._context.watched[self] = None
-        if primary and primary.condition == "detached" and now < primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS:
-            return
-        if self.standby and self.standby.condition != "healthy":
-            self._refusal_count += self.standby.condition == "lost" and not self.standby.is_accepted
-            self._drop_standby()
-        standby = self.standby
-        if standby and standby.is_accepted:
-            self._search_seconds, self._counted_at, self._refusal_count = 0.0, None, 0
-            if now >= self._compute_fence_time(standby):
-                self.primary, self.standby = standby, None
-                self._stalled_reattachment_count = 0
-                self._context.watched.pop(self)
-                if primary:
-                    self._replaced_jobs[primary.worker_id] = primary
-                self._stream.propose_assignment(standby, primary.condition if primary else "first")
-            return
-        if standby is None and (priority := self._get_priority()) != self._search_priority:
-            self._search_priority = priority
-            self._context.search.start_search(self, now, is_demand=self._refusal_count < _MAX_DEMAND_REFUSALS)
-        self._count_search_time(now)
+        primary.apply_report(registry_id, report, now)
+        if report.condition not in ("lost", "detached"):
+            if not self._is_committing:
+                primary.synchronize_offset(report, now, needs_tokens=self._needed_since is not None)
+            primary.renew_lease()
 
-    def _get_priority(self) -> Priority:
-        if self.primary is None:
-            return Priority.FIRST_WORKER
-        return Priority.OPTIONAL if self.primary.condition == "slow" else Priority.HANDOFF
+    def _is_primary_job(self, primary: JobProxy, report: JobReport) -> bool:
+        """A job without an epoch can be the primary only while that epoch has no token from another job."""
+        if not report.is_accepted:
+            return False
+        if report.epoch:
+            return not self._is_committing and report.epoch == len(self._stream.assignments)
+        return not primary.has_written and report.prefix_token_count <= primary.start_offset
 
-    def _compute_fence_time(self, standby: JobView) -> float:
-        """A worker that may still deliver keeps its epoch, and so its pay, until the standby is about to be ready."""
-        primary, config = self.primary, self._context.config
-        if primary is None or not config.speculative_standby:
+    def _decline_job(self, registry_id: ProcessId, worker_id: str, epoch: int) -> None:
+        primary = self._primary
+        is_own_job = (
+            primary and not primary.refusal and (primary.registry_id, primary.worker_id) == (registry_id, worker_id)
+        )
+        if epoch or not is_own_job:  # Otherwise it is a late duplicate from before the primary's assignment.
+            self._context.outbox.send(registry_id, StopJob(self._stream.receipt, worker_id, epoch))
+
+    # Events from this process.
+
+    def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
+        self._detach_jobs(lambda job: job.registry_id == process_id, now)
+
+    def handle_stall(self, now: float) -> None:
+        """This process did not run for a while, so every wait starts again."""
+        if self._needed_since is not None:
+            self._needed_since = now
+        for job in self._list_jobs():
+            job.heard_at = job.condition_since = now
+            job.postpone_deadlines(now)
+
+    def check_timeouts(self, read_at: float, now: float) -> None:
+        """Call it at least every 0.25 s while the stream gets no tokens."""
+        local_id = self._context.outbox.local_id
+        expired_before = read_at - LEASE_TIMEOUT_SECONDS
+        self._detach_jobs(lambda job: job.registry_id not in (local_id, None) and job.heard_at < expired_before, now)
+
+    def _detach_jobs(self, is_unreachable: Callable[[JobProxy], bool], now: float) -> None:
+        for job in self._list_jobs():
+            if job.condition != "lost" and is_unreachable(job):
+                job.set_condition("detached", now)
+        self.advance(now)
+
+    def _list_jobs(self) -> list[JobProxy]:
+        return [self._primary, *self._candidates.jobs] if self._primary else self._candidates.jobs
+
+    # The state machine.
+
+    def advance(self, now: float) -> None:
+        candidates = self._candidates
+        self._review_progress(now)
+        state = self._get_state(now)
+        rule = RULES[state]
+        if state is State.COMMITTING:
+            candidates.cancel_search()
+        elif rule.priority is None or (state is State.STARTING and not self._needs_competitors(now)):
+            candidates.stop_all(now)
+        else:
+            self._review_primary(state, now)
+            candidates.review_jobs(now, decodes_early=self._decodes_early(rule, now))
+            if successor := self._select_successor(rule.fence, now):
+                self._propose_assignment(successor, state, now)
+            elif self._is_prompt_invalid(state, now):
+                self._stream.end_stream("invalid_prompt", candidates.attempts.get_prompt_token_count())
+                return
+            elif query := self._build_query(state, rule.priority, now):
+                candidates.search_slot(self, query, now)
+            else:
+                candidates.cancel_search()
+        if candidates.is_active:
+            self._context.watched[self] = None
+        else:
+            self._context.watched.pop(self, None)
+        self._count_search_time(rule, now)
+
+    def _get_state(self, now: float) -> State:
+        primary = self._primary
+        if self._needed_since is None:
+            return State.PAUSED
+        if primary is None:
+            return State.UNASSIGNED
+        if self._is_committing:
+            return State.COMMITTING
+        state = STATE_BY_CONDITION[primary.condition]
+        if state is State.DETACHED and now >= primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS:
+            return State.FAILED
+        progress_at = self._get_progress_time()
+        has_detached = primary.detached_at >= progress_at
+        deadline = progress_at + (_DETACHED_PROGRESS_TIMEOUT_SECONDS if has_detached else _PROGRESS_TIMEOUT_SECONDS)
+        if not primary.has_written:
+            deadline = max(deadline, primary.deadline)
+        if now <= deadline:
+            return State.STARTING if state is State.SERVING and not primary.has_written else state
+        slowest_prefill_seconds = compute_prefill_work(self._stream.context_token_count) / MIN_PREFILL_TOKENS_PER_SECOND
+        grace_seconds = _BLOCKED_GRACE_SECONDS + (0.0 if primary.has_written else slowest_prefill_seconds)
+        is_responsive = state in (State.SERVING, State.SLOW, State.DEPARTING) and not has_detached
+        return State.BLOCKED if is_responsive and now < deadline + grace_seconds else State.FAILED
+
+    def _get_progress_time(self) -> float:
+        assert self._needed_since is not None
+        return max(self._needed_since, self._stream.last_token_at or -inf)
+
+    def _review_progress(self, now: float) -> None:
+        if self._stream.next_offset > self._reviewed_offset:
+            self._reviewed_offset = self._stream.next_offset
+            if worker_id := self._candidates.attempts.record_progress():
+                self._context.penalties.start_quarantine(worker_id, "false_refusal", now)
+
+    def _review_primary(self, state: State, now: float) -> None:
+        """A primary that never wrote is one more failed attempt."""
+        primary = self._primary
+        if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
+            if not primary.has_written:
+                self._candidates.record_failure(primary, now)
+            elif state is State.FAILED and primary.condition == "healthy":
+                primary.is_failure_recorded = True
+                self._context.penalties.start_quarantine(primary.worker_id, "no_progress", now)
+
+    def _needs_competitors(self, now: float) -> bool:
+        is_late = now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS
+        return is_late or self._candidates.attempts.count_parallel_jobs() > 1
+
+    def _decodes_early(self, rule: Rule, now: float) -> bool:
+        """After failures, early tokens are also the only proof that a candidate works."""
+        return rule.decodes_early and (self._context.config.early_decode or self._needs_competitors(now))
+
+    def _select_successor(self, fence: Fence, now: float) -> JobProxy | None:
+        jobs = (
+            job for job in self._candidates.jobs if job.is_accepted and now >= self._get_fence_time(fence, job, now)
+        )
+        return min(jobs, key=lambda job: (not job.has_early_tokens, job.ready_at), default=None)
+
+    def _get_fence_time(self, fence: Fence, candidate: JobProxy, now: float) -> float:
+        primary, config = self._primary, self._context.config
+        if primary is None or fence is Fence.AT_ONCE:
             return -inf
-        match primary.condition:
-            case "slow" | "notice":
-                return standby.assign_at
-            case "silent" | "overdue":
-                stalled_since = self._stream.last_token_at or primary.condition_since
-                return max(standby.assign_at, stalled_since + config.fence_delay_seconds)
-            case _:
-                return -inf
+        if fence is Fence.WHEN_AHEAD:
+            return -inf if candidate.has_early_tokens and primary.predicted_at > now + _MIN_LEAD_SECONDS else inf
+        if not config.speculative_standby:
+            return -inf
+        if fence is Fence.AFTER_DELAY:
+            stalled_since = self._stream.last_token_at or primary.condition_since
+            return max(candidate.ready_at, stalled_since + config.fence_delay_seconds)
+        return candidate.ready_at
 
-    def _count_search_time(self, now: float) -> None:
-        """Only time in which this process ran and the stream had no working worker counts toward an interruption."""
-        if not self._stream.is_accepted() or (self.primary and self.primary.condition in ("slow", "notice")):
+    def _propose_assignment(self, successor: JobProxy, state: State, now: float) -> None:
+        """The other candidates continue until the successor's first token."""
+        assert successor.report is not None
+        cause = self._describe_cause(state)
+        if self._primary and not self._primary.has_written and self._primary.refusal != "preempted":
+            self._candidates.attempts.record_failure(self._primary.worker_id)
+        self._candidates.jobs.remove(successor)
+        self._candidates.cancel_search()
+        self._replaced, self._primary, self._is_committing = self._primary, successor, True
+        successor.start_offset = self._stream.next_offset
+        self._stream.start_epoch(
+            successor.worker_id, successor.report.prompt_token_count, cause, successor.decodes_since or now
+        )
+
+    def _describe_cause(self, state: State) -> str:
+        primary = self._primary
+        if primary is None:
+            return "first"
+        if primary.refusal == "preempted":
+            return "preempted"
+        if primary.condition == "healthy":
+            return "stalled" if state is State.FAILED else "slow"
+        return primary.condition
+
+    def _build_query(self, state: State, priority: Priority, now: float) -> SlotQuery | None:
+        """Return what to search for besides the jobs that may still deliver."""
+        attempts = self._candidates.attempts
+        jobs = self._candidates.list_responsive_jobs(now)
+        if self._primary and state is State.STARTING:
+            jobs.append(self._primary)
+        if self._stream.next_offset == 0 and attempts.is_prompt_invalid(is_search_exhausted=False):
+            return None
+        if len(jobs) < attempts.count_parallel_jobs():
+            return SlotQuery(priority)
+        if any(job.prepare_at is not None for job in jobs):
+            return SlotQuery(priority, needs_idle_worker=True)
+        if now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS:
+            # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
+            max_seconds = (min(job.predicted_at for job in jobs) - now) // 2
+            if max_seconds >= _MIN_LEAD_SECONDS:
+                return SlotQuery(Priority.OPTIONAL, max_seconds)
+        return None
+
+    def _is_prompt_invalid(self, state: State, now: float) -> bool:
+        candidates = self._candidates
+        return (
+            state in (State.UNASSIGNED, State.FAILED)
+            and self._stream.next_offset == 0
+            and candidates.attempts.is_prompt_invalid(is_search_exhausted=candidates.is_search_exhausted(now))
+            and not candidates.list_responsive_jobs(now)
+        )
+
+    def _count_search_time(self, rule: Rule, now: float) -> None:
+        """Only time in which this process ran and no worker had accepted counts toward an interruption."""
+        has_replacement = self._is_committing or any(job.is_accepted for job in self._candidates.jobs)
+        if has_replacement or not rule.is_timed or not self._stream.is_accepted:
             self._search_seconds, self._counted_at = 0.0, None
             return
         if self._counted_at is not None:
             self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
         self._counted_at = now
         if self._search_seconds > REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
-            self._stream.interrupt()
+            self._end_search()
 
-    def _count_reattachment(self, primary: JobView, now: float) -> None:
-        """Each connection restarts the progress deadline, so a worker could otherwise hold a stream for ever."""
-        has_progressed = (self._stream.last_token_at or -inf) > self._reattached_at
-        self._reattached_at = now
-        if has_progressed or not self._stream.needs_worker():
-            self._stalled_reattachment_count = 0
-            return
-        self._stalled_reattachment_count += 1
-        if self._stalled_reattachment_count > _MAX_STALLED_REATTACHMENTS:
-            primary.set_condition("invalid", now)
-
-    def _drop_standby(self) -> None:
-        assert self.standby is not None
-        self._stop_job(self.standby)
-        self.standby = None
-
-    def _cancel_replacement(self) -> None:
-        if self.standby:
-            self._drop_standby()
-        if self._search_priority is not None:
-            self._search_priority = None
-            self._context.search.cancel_search(self._stream.receipt)
-        self._search_seconds, self._counted_at = 0.0, None
-        self._context.watched.pop(self, None)
+    def _end_search(self) -> None:
+        """One worker's word on the prompt is believed only if the model has no other worker."""
+        stream, attempts = self._stream, self._candidates.attempts
+        is_only_worker = self._context.count_workers(stream.request.model) <= 1
+        if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
+            stream.end_stream("invalid_prompt", attempts.get_prompt_token_count())
+        elif attempts.empty_answer_worker_id and is_only_worker:
+            stream.end_stream("stop")
+        else:
+            logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
+            stream.end_stream("no_replacement")

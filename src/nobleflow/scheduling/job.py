@@ -1,11 +1,8 @@
 """One stream on one worker, as the worker's registry sees it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from nobleflow.cluster.lease import SourceLease
-
-MAX_BLOCKED_SECONDS = 8.0
-"""How long another job's prefill may keep a job from decoding."""
 
 
 @dataclass(slots=True, eq=False)
@@ -29,23 +26,20 @@ class Job:
     holds_slot: bool = True
     has_sent_last_token: bool = False
     is_stalled: bool = False
-    was_late: bool = False
     is_restored: bool = False
     """The job began on an earlier connection, so its prefill position was unknown."""
-    prefill_deadline: float = float("inf")
-    """A prefill that lasts beyond this time makes the job slow, even if it advances."""
     reviewed_offset: int = -1
     """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
+    decodes: bool = False
+    """It was told to generate before it has an epoch."""
+    early_token_ids: list[int] = field(default_factory=list)
+    """What it generated after its current prefix. They count only if its epoch starts exactly there."""
+    has_early_tokens: bool = False
+    """Also set by an early finish without a token."""
 
     @property
     def is_prefilling(self) -> bool:
         return self.prefill_position < self.context_token_count
-
-    def is_late(self, now: float) -> bool:
-        """Whether another worker would probably do better, whatever this one predicts for itself."""
-        if self.is_prefilling:
-            return now > self.prefill_deadline
-        return self.expects_progress and now - self.progress_at > MAX_BLOCKED_SECONDS
 
     @property
     def needs_steps(self) -> bool:

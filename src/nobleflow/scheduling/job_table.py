@@ -4,7 +4,7 @@ from typing import Literal
 
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.messages import Condition, JobReport
+from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
@@ -62,10 +62,12 @@ class JobTable:
         for job in self._worker.jobs.values():
             self.send_report(job, now)
 
-    def send_report(self, job: Job, now: float, condition: Condition | None = None) -> None:
+    def send_report(
+        self, job: Job, now: float, condition: Condition | None = None, refusal: JobRefusal | None = None
+    ) -> None:
         worker = self._worker
-        condition = condition or worker.get_condition(job, now)
-        if condition in ("silent", "overdue", "lost") and self._context.health.is_suspect(now):
+        condition = condition or worker.get_condition(job)
+        if condition in ("silent", "overdue", "lost") and not refusal and self._context.health.is_suspect(now):
             condition = "detached"
         report = JobReport(
             job.receipt,
@@ -77,9 +79,12 @@ class JobTable:
             job.awaits_assign,
             job.prefix_token_count,
             job.prompt_token_count,
-            worker.predict_assign_seconds(job, now) if job.awaits_assign else 0.0,
+            worker.predict_assign_seconds(job, now),
             job.next_offset,
             job.has_sent_last_token,
+            job.decodes,
+            job.has_early_tokens,
+            refusal,
         )
         for process_id in job.lease.start_renewal(now):
             self._context.outbox.send(process_id, report)

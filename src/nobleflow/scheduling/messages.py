@@ -4,7 +4,7 @@ from enum import IntEnum
 from typing import Literal
 
 from nobleflow.cluster.outbox import RelayMessage
-from nobleflow.protocol.worker import JobRun
+from nobleflow.protocol.worker import JobRun, RefusalReason
 
 Condition = Literal["healthy", "slow", "notice", "silent", "overdue", "stalled", "detached", "lost", "invalid"]
 """Why a job may need a replacement.
@@ -18,6 +18,9 @@ detached  It left its registry with the job, or the registry is unreachable or s
 lost      Its connection closed, or it has no such job.
 invalid   It sent tokens that break a limit, or reported an impossible context.
 """
+
+JobRefusal = RefusalReason | Literal["preempted"]
+"""Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot."""
 
 
 class Priority(IntEnum):
@@ -35,6 +38,7 @@ class RequestSlot(RelayMessage, tag="s_request"):
     excluded_worker_ids: tuple[str, ...]
     max_first_token_seconds: float | None = None
     """Set if the stream already has a slot, and only a quicker one is of use."""
+    needs_idle_worker: bool = False
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
@@ -43,6 +47,8 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     receipt: str
     worker_id: str | None
     first_token_seconds: float = 0.0
+    is_disruptive: bool = False
+    """The prefill would stall the worker's other streams for long."""
 
 
 class PrepareJob(RelayMessage, tag="s_prepare"):
@@ -51,6 +57,16 @@ class PrepareJob(RelayMessage, tag="s_prepare"):
     generation_request: bytes
     max_tokens: int
     prefix_token_ids: list[int]
+
+
+class ExtendJob(RelayMessage, tag="s_extend"):
+    """For a job without an epoch: the committed tokens from `prefix_offset` on, and whether it generates early."""
+
+    receipt: str
+    worker_id: str
+    prefix_offset: int
+    prefix_token_ids: list[int]
+    decodes: bool
 
 
 class AssignJob(RelayMessage, tag="s_assign"):
@@ -74,7 +90,6 @@ class StopJob(RelayMessage, tag="s_stop"):
     worker_id: str
     max_epoch: int
     """The registry ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
-    is_faulty: bool = False
 
 
 class ReleaseJob(RelayMessage, tag="s_release"):
@@ -100,6 +115,9 @@ class JobReport(RelayMessage, tag="s_report"):
     """When an `AssignJob` should leave the leader to arrive as the prefill ends."""
     next_offset: int
     has_sent_last_token: bool
+    decodes: bool = False
+    has_early_tokens: bool = False
+    refusal: JobRefusal | None = None
 
 
 class RelayRun(RelayMessage, tag="s_run"):
@@ -108,5 +126,15 @@ class RelayRun(RelayMessage, tag="s_run"):
     run: JobRun
 
 
-RegistryMessage = RequestSlot | PrepareJob | AssignJob | RenewJob | StopJob | ReleaseJob
+class QuarantineWorker(RelayMessage, tag="s_quarantine"):
+    """Sent once to every process. One that misses it gives the worker one more job."""
+
+    worker_id: str
+    quarantine_count: int
+    doubling_count: int
+    seconds: float
+    cause: str
+
+
+RegistryMessage = RequestSlot | PrepareJob | ExtendJob | AssignJob | RenewJob | StopJob | ReleaseJob | QuarantineWorker
 LeaderMessage = OfferSlot | JobReport | RelayRun

@@ -62,9 +62,8 @@ class WorkerMonitor:
         for job in worker.jobs.values():
             if now - job.progress_at > progress_timeout_seconds:
                 self._check_stall(job, now)
-            job.was_late = job.was_late or job.is_late(now)
             # A local lease needs no renewal, but a job that sends no tokens must still be compared with its stream.
-            if job.lease.is_local and (job.was_late or now - job.progress_at > _IDLE_REPORT_SECONDS):
+            if job.lease.is_local and now - job.progress_at > _IDLE_REPORT_SECONDS:
                 self._jobs.send_report(job, now)
         self._measure_decode_speed(now)
 

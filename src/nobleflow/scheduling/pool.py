@@ -4,6 +4,7 @@ from math import inf
 
 from nobleflow.cluster.interface import PoolLoad
 from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
@@ -22,7 +23,6 @@ class WorkerPool:
         self.starved_until = -inf
         """A handoff of another process found no slot here, so admission pauses to let one become free."""
         self.slow_step_seconds = inf
-        self.median_seconds_per_work = inf
 
     def add_worker(self, worker: WorkerState) -> None:
         self.workers.append(worker)
@@ -53,11 +53,11 @@ class WorkerPool:
             return
         reserve_count = int(len(self.workers) * self._config.reserve_share)
         fastest_first = sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work)
-        self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
         for worker in fastest_first:
             worker.is_in_reserve = reserve_count > 0 and worker.estimates.is_prefill_measured
             reserve_count -= worker.is_in_reserve
         if self._config.slow_worker_replacement:
             step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
             median_seconds = step_times[(len(step_times) - 1) // 2]
-            self.slow_step_seconds = max(_MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
+            relative_seconds = max(_MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
+            self.slow_step_seconds = min(relative_seconds, MAX_SLOW_STEP_SECONDS)

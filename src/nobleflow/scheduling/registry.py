@@ -22,15 +22,17 @@ from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import (
     AssignJob,
+    ExtendJob,
     OfferSlot,
     PrepareJob,
     Priority,
+    QuarantineWorker,
     RegistryMessage,
     ReleaseJob,
     RequestSlot,
     StopJob,
 )
-from nobleflow.scheduling.placement import select_worker
+from nobleflow.scheduling.placement import is_disruptive, select_worker
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.worker_state import WorkerState
@@ -60,6 +62,7 @@ class WorkerRegistry:
         self._revoked_worker_ids: set[str] = set()
         self._router_urls: list[str] = []
         self.pools = {model.name: WorkerPool(self._config) for model in self._config.models}
+        self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
         self.is_draining = False
@@ -79,6 +82,8 @@ class WorkerRegistry:
         worker = WorkerState(worker_id, hello, self._config, now)
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker, connection, now)
         pool.add_worker(worker)
+        if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
+            session.suspend_offers(penalty.ends_at)
         self._send_welcome(session)
         session.monitor.review_worker(now)
         # Workers that reconnect together must not be reviewed together ever after.
@@ -165,8 +170,17 @@ class WorkerRegistry:
         seconds = worker.predict_first_token_seconds(request.context_token_count, now)
         if request.max_first_token_seconds is not None and seconds > request.max_first_token_seconds:
             return None
+        offer = OfferSlot(
+            request.receipt, worker.worker_id, seconds, is_disruptive(worker, request.context_token_count)
+        )
         self.sessions[worker.worker_id].hold_slot(request, leader_id, now)
-        return OfferSlot(request.receipt, worker.worker_id, seconds)
+        return offer
+
+    def count_workers(self, model: str) -> int:
+        """Count those of every live process."""
+        loads = (peer.load.pools.get(model) for peer in self._membership.list_peers() if peer.is_alive)
+        local_count = len(self.pools[model].workers) if model in self.pools else 0
+        return local_count + sum(load.worker_count for load in loads if load)
 
     def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
@@ -175,6 +189,11 @@ class WorkerRegistry:
                 self._context.outbox.send(sender_id, offer or OfferSlot(message.receipt, None))
             return
         session = self.sessions.get(message.worker_id)
+        if isinstance(message, QuarantineWorker):
+            ends_at = self.penalties.record_quarantine(message, now)
+            if session:
+                session.suspend_offers(ends_at)
+            return
         job = session.worker.jobs.get(message.receipt) if session else None
         if session is None or job is None:
             return
@@ -182,7 +201,7 @@ class WorkerRegistry:
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
                     session.jobs.send_report(job, now, "lost")
-                session.stop_job(job, now, is_faulty=message.is_faulty)
+                session.stop_job(job, now)
         elif isinstance(message, ReleaseJob):
             if job.lease.source_id == sender_id:
                 self._search_leader(session, job, now)
@@ -192,6 +211,8 @@ class WorkerRegistry:
                 self._context.leased_jobs.pop(job, None)
             if isinstance(message, PrepareJob):
                 session.prepare_job(job, message, now)
+            elif isinstance(message, ExtendJob):
+                session.extend_job(job, message, now)
             elif isinstance(message, AssignJob):
                 session.assign_job(job, message, now)
 

@@ -3,11 +3,13 @@
 import msgspec
 
 from nobleflow.cluster.lease import SourceLease
-from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import (
+    MAX_RUN_TOKENS,
     REPORT_INTERVAL_SECONDS,
     Accepted,
     Assign,
+    Extend,
+    JobRun,
     JobStatus,
     PrefillProgress,
     Prepare,
@@ -19,14 +21,12 @@ from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.job_table import JobTable
-from nobleflow.scheduling.messages import AssignJob, PrepareJob, RelayRun, RequestSlot
+from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, RelayRun, RequestSlot
 from nobleflow.scheduling.monitor import WorkerMonitor
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
-_MAX_REFUSED_RECEIPTS = 64
-_PREFILL_TOLERANCE = 3
 
 
 class ProtocolError(Exception):
@@ -76,6 +76,9 @@ class WorkerSession:
             self._record_prefill(progress, now)
         for run in report.runs:
             job = jobs.get(self._receipts.get(run.handle, ""))
+            if job and run.early_prefix_token_count is not None:
+                self._record_early_run(job, run, now)
+                continue
             if job is None or run.epoch != job.epoch or job.awaits_assign or run.offset > job.next_offset:
                 # In flight when the job was stopped or a resend was requested. It is no progress.
                 continue
@@ -83,18 +86,13 @@ class WorkerSession:
             if end_offset > job.next_offset:
                 job.next_offset = end_offset
                 job.progress_at = now
-                if job.is_stalled or job.was_late or job.prefill_position < job.context_token_count:
+                if job.is_stalled or job.prefill_position < job.context_token_count:
                     self._record_decoding(job, now)
             elif end_offset < job.next_offset or run.finish_reason is None:
                 continue
-            leader_id = job.lease.source_id
-            if leader_id == context.outbox.local_id:
-                context.receive_local_run(job.receipt, worker.worker_id, run, now)
-            elif leader_id is not None:
-                context.outbox.send(leader_id, RelayRun(job.receipt, worker.worker_id, run))
+            self._forward_run(job, run, now)
             if run.finish_reason is not None:
                 job.has_sent_last_token = True
-                detector.record_finished_job()
                 self.jobs.release_slot(job)
         if report.ping_sequence:
             worker.pings.record_echo(report, now)
@@ -124,7 +122,6 @@ class WorkerSession:
         job.context_token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
         if worker.prefilling_jobs[0] is job:
             worker.prefill_progress_at = now
-        self._set_prefill_deadline(job, now)
         worker.detector.heard_at = now
         worker.detector.expect_report(REPORT_INTERVAL_SECONDS)
         self.jobs.send_report(job, now)
@@ -134,13 +131,13 @@ class WorkerSession:
         if job is None:
             return
         if refused.reason == "failed":
-            self.suspend_offers(self.worker.detector.start_quarantine(now))
-        elif refused.reason == "invalid_request":
-            # The job is at fault, so the worker stays available for other streams.
-            self.worker.refused_receipts = (*self.worker.refused_receipts[1 - _MAX_REFUSED_RECEIPTS :], job.receipt)
+            self._start_quarantine("failed", now)
+        elif refused.reason in ("invalid_prompt", "invalid_request"):
+            # The request may be at fault, so the worker stays available for other streams.
+            job.prompt_token_count = refused.prompt_token_count
         else:
             self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
-        self.jobs.send_report(job, now, "lost")
+        self.jobs.send_report(job, now, "lost", refused.reason)
         self.jobs.remove_job(job)
         # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
         self.connection.send_frame(Stop(job.receipt))
@@ -158,7 +155,6 @@ class WorkerSession:
         job.is_restored = True
         self._receipts[status.handle] = status.receipt
         self.jobs.add_job(job)
-        self._set_prefill_deadline(job, now)
         self.jobs.send_report(job, now)
 
     # Commands from leaders.
@@ -177,40 +173,85 @@ class WorkerSession:
         self.connection.send_frame(Prepare(job.receipt, request, command.max_tokens, command.prefix_token_ids))
         self.worker.detector.expect_reply(now)
 
+    def extend_job(self, job: Job, command: ExtendJob, now: float) -> None:
+        token_count = command.prefix_offset + len(command.prefix_token_ids)
+        if job.epoch or not job.is_prepared or not command.prefix_offset <= job.prefix_token_count <= token_count:
+            return
+        if (token_count, command.decodes) != (job.prefix_token_count, job.decodes):
+            new_token_ids = command.prefix_token_ids[job.prefix_token_count - command.prefix_offset :]
+            self.connection.send_frame(Extend(job.receipt, job.prefix_token_count, new_token_ids, command.decodes))
+            if job.is_accepted:
+                self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
+            self._extend_prefix(job, token_count, now)
+            job.decodes = command.decodes
+            self.jobs.send_report(job, now)
+
     def assign_job(self, job: Job, command: AssignJob, now: float) -> None:
         if not job.is_accepted or job.epoch not in (0, command.epoch):
             return
         self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
+        start_offset = command.prefix_offset + len(command.prefix_token_ids)
         if not job.epoch:
-            job.prefix_token_count = command.prefix_offset + len(command.prefix_token_ids)
-            if command.prefix_token_ids:
-                if not job.is_prefilling:
-                    self.jobs.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
-                job.context_token_count += len(command.prefix_token_ids)
+            self._extend_prefix(job, start_offset, now)
+        early_token_ids = job.early_token_ids if command.next_offset == job.prefix_token_count else []
+        job.early_token_ids = []
         if job.awaits_assign or job.has_sent_last_token:
             job.progress_at = now
         job.epoch = command.epoch
-        job.next_offset = command.next_offset
+        job.next_offset = command.next_offset + len(early_token_ids)
         job.reviewed_offset = -1
         job.awaits_assign = job.has_sent_last_token = False
         self.connection.send_frame(
-            Assign(job.receipt, command.epoch, command.prefix_offset, command.prefix_token_ids, command.next_offset)
+            Assign(job.receipt, command.epoch, command.prefix_offset, command.prefix_token_ids, job.next_offset)
         )
+        if early_token_ids:
+            self._forward_run(job, JobRun(0, job.epoch, command.next_offset, early_token_ids), now)
 
-    def stop_job(self, job: Job, now: float, *, is_faulty: bool = False) -> None:
+    def stop_job(self, job: Job, now: float) -> None:
         detector = self.worker.detector
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
         self.jobs.remove_job(job)
-        if is_faulty or job.is_stalled or (detector.is_overdue and not self.worker.used_slot_count):
+        if job.is_stalled or (detector.is_overdue and not self.worker.used_slot_count):
             detector.is_overdue = False
-            self.suspend_offers(detector.start_quarantine(now))
+            self._start_quarantine("no_progress", now)
+        elif job.has_sent_last_token:
+            self._context.penalties.record_finished_job(self.worker.worker_id, now)
 
     def suspend_offers(self, until: float) -> None:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
         self.pool.update_free_slots(self.worker)
 
-    # Progress and deadlines.
+    def _start_quarantine(self, cause: str, now: float) -> None:
+        self.suspend_offers(self._context.penalties.start_quarantine(self.worker.worker_id, cause, now))
+
+    def _extend_prefix(self, job: Job, token_count: int, now: float) -> None:
+        """The worker prefills the added tokens, and discards its early ones."""
+        if token_count > job.prefix_token_count:
+            if not job.is_prefilling:
+                self.jobs.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
+                job.progress_at = now
+            job.context_token_count += token_count - job.prefix_token_count
+            job.prefix_token_count = token_count
+            job.early_token_ids, job.has_early_tokens = [], False
+
+    # Tokens, progress and deadlines.
+
+    def _forward_run(self, job: Job, run: JobRun, now: float) -> None:
+        context, leader_id = self._context, job.lease.source_id
+        if leader_id == context.outbox.local_id:
+            context.receive_local_run(job.receipt, self.worker.worker_id, run, now)
+        elif leader_id is not None:
+            context.outbox.send(leader_id, RelayRun(job.receipt, self.worker.worker_id, run))
+
+    def _record_early_run(self, job: Job, run: JobRun, now: float) -> None:
+        """Keep up to one run's worth. The worker sends the rest, and its finish reason, again after `Assign`."""
+        is_current = job.is_accepted and not job.epoch and run.early_prefix_token_count == job.prefix_token_count
+        if is_current and run.offset == job.prefix_token_count + len(job.early_token_ids):
+            job.early_token_ids += run.token_ids[: MAX_RUN_TOKENS - len(job.early_token_ids)]
+            if not job.has_early_tokens and (run.token_ids or run.finish_reason):
+                job.has_early_tokens = True
+                self._record_decoding(job, now)
 
     def _record_prefill(self, progress: PrefillProgress, now: float) -> None:
         worker = self.worker
@@ -233,15 +274,8 @@ class WorkerSession:
     def _record_decoding(self, job: Job, now: float) -> None:
         """A token proves that the job's prefill is complete and that it is not stalled."""
         self.jobs.dequeue_prefill(job)
-        job.is_stalled = job.was_late = False
+        job.is_stalled = False
         self.jobs.send_report(job, now)
-
-    def _set_prefill_deadline(self, job: Job, now: float) -> None:
-        config = self._context.config
-        if config.slow_worker_replacement:
-            typical_seconds = compute_prefill_work(job.context_token_count) * self.pool.median_seconds_per_work
-            predicted_seconds = min(self.worker.predict_queue_seconds(now, job), _PREFILL_TOLERANCE * typical_seconds)
-            job.prefill_deadline = now + _PREFILL_TOLERANCE * predicted_seconds + config.progress_timeout_seconds
 
     def _expect_first_step(self, now: float) -> None:
         """Start the step deadline if the generator was idle until `now`."""

@@ -27,7 +27,6 @@ class WorkerState:
         "pings",
         "prefill_progress_at",
         "prefilling_jobs",
-        "refused_receipts",
         "slot_count",
         "slow_until",
         "used_slot_count",
@@ -46,7 +45,6 @@ class WorkerState:
         """Oldest first, which is the order in which a worker prefills."""
         self.prefill_progress_at = now
         """When the running prefill chunk began, as seen from here."""
-        self.refused_receipts: tuple[str, ...] = ()
         self.used_slot_count = 0
         self.free_slot_count = 0
         """Slots that may be offered now. The pool maintains it."""
@@ -64,7 +62,7 @@ class WorkerState:
             return 0
         return max(0, self.slot_count - self.used_slot_count)
 
-    def get_condition(self, job: Job, now: float) -> Condition:
+    def get_condition(self, job: Job) -> Condition:
         if job.has_sent_last_token and not self.detector.is_silent:
             return "healthy"
         if self.detector.is_silent:
@@ -75,7 +73,7 @@ class WorkerState:
             return "overdue"
         if self.has_given_notice:
             return "notice"
-        return "slow" if job.epoch and (self.is_slow or job.is_late(now)) else "healthy"
+        return "slow" if job.epoch and self.is_slow else "healthy"
 
     def predict_chunk_seconds(self) -> float:
         """Return the duration of the running prefill chunk, or 0."""

@@ -6,7 +6,7 @@ leadership, and a new leader builds its own from the committed state alone.
 
 import logging
 from array import array
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -15,11 +15,10 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ModelConfig
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
-from nobleflow.protocol.streams import DoneReason, InterruptionReason
+from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.handoff import Handoff, HandoffContext
-from nobleflow.streams.assigner import WorkerAssigner
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
@@ -61,7 +60,6 @@ class LeaderContext:
 
 class StreamLeader:
     __slots__ = (
-        "_assigner",
         "_cancel_queries",
         "_context",
         "_is_active",
@@ -101,8 +99,6 @@ class StreamLeader:
         self._output_check = OutputCheck(self._get_model(), now - context.config.resume_window_seconds)
         self._cancel_queries: dict[int, ProcessId] = {}
         self._writer_id = state.assignments[-1].worker_id if state.epoch else None
-        self._assigner = WorkerAssigner(self, context.outbox, context.metrics)
-        self.handoff = Handoff(context.handoffs, self._assigner, self._writer_id, now)
         self._is_active = True
         self._is_receipt_unknown = False
         """No reader has subscribed since the reservation, and no idempotency key can reveal the receipt."""
@@ -117,6 +113,28 @@ class StreamLeader:
         self.is_journaling = False
         self._vocabulary: Vocabulary | None = None
         self._stop_matcher: StopMatcher | None = None
+        self.handoff = Handoff(context.handoffs, self, now)
+
+    # The committed state, for the handoff.
+
+    @property
+    def request(self) -> NewStream:
+        return self.state.opening.request
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.state.info is not None
+
+    @property
+    def assignments(self) -> Sequence[Assignment]:
+        return self.state.assignments
+
+    @property
+    def context_token_count(self) -> int:
+        return (self.state.prompt_token_count or self.request.prompt_token_estimate) + self.state.token_count
+
+    def read_token_ids(self, start_offset: int) -> list[int]:
+        return self.state.token_log.token_ids[start_offset:].tolist()
 
     # Lifecycle.
 
@@ -138,9 +156,9 @@ class StreamLeader:
         self.state.listener = None
         if self.state.end is not None:
             self._context.metrics.pending_settlement_count -= 1
-        self.handoff.release_jobs()
+        self.handoff.release_jobs(self._context.clock.monotonic())
         self._subscriptions.release_readers()
-        del self.handoff, self._assigner  # Without this cycle, the prompt and tokens are freed at once.
+        del self.handoff  # Without this cycle, the prompt and tokens are freed at once.
 
     def handle_committed_record(self, record: Record) -> None:
         state, metrics = self.state, self._context.metrics
@@ -149,14 +167,18 @@ class StreamLeader:
                 metrics.accepted_stream_count += 1
                 self._subscriptions.publish_update(state.info, 0, None)
             case Assign():
-                self._assigner.announce_assignment(record, self._context.clock.monotonic())
+                if record.epoch > 1:
+                    increment_count(metrics.handoff_counts, record.cause)
+                    fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
+                    logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
+                self.handoff.handle_committed_assignment(self._context.clock.monotonic())
             case End():
                 increment_count(metrics.end_counts, record.reason)
                 if state.token_count > 1:
                     metrics.stall.record_value(self._longest_stall_seconds)
                     if state.epoch > 1:
                         metrics.handoff_stall.record_value(self._longest_stall_seconds)
-                self.handoff.stop_jobs()
+                self.handoff.handle_committed_end()
                 self._subscriptions.publish_update(None, state.token_count, state.end)
                 for request_id, process_id in self._cancel_queries.items():
                     self._context.outbox.send(process_id, QueryResult(request_id, state.build_summary()))
@@ -169,7 +191,7 @@ class StreamLeader:
             self._start_generation(now)
         self._subscriptions.remove_expired(read_at)
         self._update_journaling(now)
-        self.handoff.check_leases(read_at, now)
+        self.handoff.check_timeouts(read_at, now)
         is_unread = self.max_tokens and not self.is_journaling
         if self._is_receipt_unknown and now - self._unread_since > _FIRST_READER_TIMEOUT_SECONDS:
             self.end_stream("cancelled")
@@ -201,10 +223,10 @@ class StreamLeader:
         else:
             self._update_journaling(now)
 
-    def end_stream(self, reason: DoneReason | InterruptionReason) -> None:
+    def end_stream(self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0) -> None:
         if not self.is_ending:
             self.is_ending = True
-            self._segment.append_record(End(self._stream_index, reason))
+            self._segment.append_record(End(self._stream_index, reason, prompt_token_count))
             self._update_journaling(self._context.clock.monotonic())
 
     # Money.
@@ -296,15 +318,14 @@ class StreamLeader:
         self._unread_since = now
         if is_journaling:
             self.last_token_at = now if self.next_offset else None
-            self._assigner.send_assignment(now)
-        self.handoff.decide(now)
+        self.handoff.set_needs_tokens(is_journaling, now)
 
     # Tokens.
 
-    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str) -> None:
+    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str, decodes_since: float) -> None:
         self.epoch += 1
         self._writer_id = worker_id
-        self._output_check = OutputCheck(self._get_model(), self._context.clock.monotonic())
+        self._output_check = OutputCheck(self._get_model(), decodes_since)
         unix_time = self._context.clock.time()
         self._segment.append_record(
             Assign(self._stream_index, self.epoch, worker_id, prompt_token_count, cause, unix_time)
@@ -317,7 +338,7 @@ class StreamLeader:
         token_ids, offset = run.token_ids, self.next_offset
         if run.offset != offset:
             if run.offset > offset:
-                self._assigner.request_resend(now)
+                self.handoff.handle_token_gap(now)
             if not 0 < offset - run.offset <= len(token_ids):
                 return
             token_ids = token_ids[offset - run.offset :]
@@ -326,7 +347,7 @@ class StreamLeader:
             fields = {"receipt": self.receipt, "worker_id": worker_id, "reason": violation}
             logger.warning("invalid worker output", extra=fields)
             self._writer_id = None
-            self.handoff.reject_primary(now)
+            self.handoff.handle_invalid_output(violation, now)
             return
         if token_ids:
             stop_matcher = self._stop_matcher

@@ -43,9 +43,6 @@ class OutputCheck:
         """Return the violation, if any, of finishing an answer that has fewer tokens than its limit."""
         if reason == "length":
             return None if state.prompt_token_count + token_count >= self._model.context_tokens else "false_length"
-        if reason == "invalid_prompt":
-            return "late_invalid_prompt" if token_count else None
         if _decode_end_options(state.opening.request.generation_request).ignore_eos:
             return "false_stop"
-        # An empty answer fails the request, which takes the word of two workers.
-        return "empty_answer" if not token_count and state.epoch == 1 else None
+        return None if token_count else "empty_answer"

@@ -57,6 +57,8 @@ class End(StreamRecord, tag=6):
     """Fixes the charge and the payee."""
 
     reason: DoneReason | InterruptionReason
+    prompt_token_count: int = 0
+    """As counted by the workers that refused the prompt; otherwise 0, and that of the last ASSIGN applies."""
 
 
 class Settled(StreamRecord, tag=7):

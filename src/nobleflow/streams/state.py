@@ -106,6 +106,7 @@ class StreamState:
                     Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
                 )
             case End():
+                self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
                 self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
 
 

@@ -13,6 +13,7 @@ from nobleflow.protocol.worker import (
     Accepted,
     Assign,
     ClaimResult,
+    Extend,
     Hello,
     Notice,
     Ping,
@@ -71,7 +72,7 @@ class WorkerAgent:
 
     @property
     def used_slot_count(self) -> int:
-        return sum(job.finish_reason is None for job in self.jobs.values())
+        return sum(job.holds_slot for job in self.jobs.values())
 
     def start(self) -> None:
         self._generator.start(self)
@@ -120,6 +121,7 @@ class WorkerAgent:
             profile.prefill_chunk_tokens,
             connection_number,
             [job.get_status() for job in self.jobs.values()],
+            profile.standby_slot_count,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
@@ -143,6 +145,8 @@ class WorkerAgent:
             self._reporter.handle_ping(frame)
         elif isinstance(frame, Prepare):
             self._prepare_job(frame)
+        elif isinstance(frame, Extend):
+            self._extend_job(frame)
         elif isinstance(frame, Assign):
             self._assign_job(frame)
         elif isinstance(frame, Stop) and frame.receipt in self.jobs:
@@ -155,19 +159,38 @@ class WorkerAgent:
             self._remove_job(self.jobs[frame.receipt])
         if self.is_departing:
             self._link.send(Refused(frame.receipt, "departing"))
-        elif self._link.is_superseded or self.used_slot_count >= self._generator.profile.slot_count:
+        elif self._link.is_superseded or not self._has_free_slot(is_standby=frame.is_standby):
             self._link.send(Refused(frame.receipt, "full"))
         elif (request := _parse_request(frame)) is None:
             self._link.send(Refused(frame.receipt, "invalid_request"))
         else:
             if len(self.jobs) == MAX_JOBS:
-                self.handle_job_failed(next(old for old in self.jobs.values() if old.finish_reason), "unknown_job")
+                self.handle_job_failed(next(old for old in self.jobs.values() if not old.holds_slot), "unknown_job")
             used_handles = {job.handle for job in self.jobs.values()}
             handle = next(handle for handle in range(MAX_JOBS) if handle not in used_handles)
             job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
+            job.max_chunk_seconds, job.cache_scope = frame.max_chunk_seconds, frame.cache_scope
+            job.is_standby = job.may_use_standby_slot = frame.is_standby
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)
             self._reporter.advance_heartbeat()
+
+    def _has_free_slot(self, *, is_standby: bool) -> bool:
+        profile = self._generator.profile
+        standby_count = is_standby + sum(job.holds_slot and job.may_use_standby_slot for job in self.jobs.values())
+        return self.used_slot_count < profile.slot_count + min(standby_count, profile.standby_slot_count)
+
+    def _extend_job(self, frame: Extend) -> None:
+        job = self.jobs.get(frame.receipt)
+        if job is None or job.epoch:
+            return
+        if (prefix_token_ids := _build_prefix(job, frame)) is None:
+            self.handle_job_failed(job, "unknown_job")
+            return
+        job.replace_prefix(prefix_token_ids)
+        job.decodes = job.is_attached = frame.decodes
+        job.is_standby = job.is_standby and not frame.decodes
+        self._generator.update_job(job)
 
     def _assign_job(self, frame: Assign) -> None:
         job = self.jobs.get(frame.receipt)
@@ -181,10 +204,12 @@ class WorkerAgent:
             job.attach(frame.next_offset)
             self._reporter.send_report()
         else:
-            job.epoch = frame.epoch
+            job.epoch, job.decodes, job.is_standby = frame.epoch, True, False
             job.replace_prefix(job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids)
             job.attach(frame.next_offset)
-            self._generator.assign_job(job)
+            self._generator.update_job(job)
+            if job.token_ids or job.finish_reason:
+                self._reporter.send_report()
 
     def _remove_job(self, job: Job) -> None:
         del self.jobs[job.receipt]
@@ -215,13 +240,19 @@ def _parse_request(frame: Prepare) -> GenerationRequest | None:
     return request
 
 
+def _build_prefix(job: Job, frame: Extend | Assign) -> list[int] | None:
+    """Return None if the frame's tokens leave a gap or exceed the job's limit."""
+    prefix_token_ids = job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids
+    is_valid = 0 <= frame.prefix_offset <= len(job.prefix_token_ids) and len(prefix_token_ids) <= job.max_tokens
+    return prefix_token_ids if is_valid else None
+
+
 def _is_valid_assignment(job: Job, frame: Assign) -> bool:
     """Return whether `job` has every token before `frame.next_offset` and can supply those after it."""
     if job.epoch:
         return frame.epoch == job.epoch and 0 <= frame.next_offset - len(job.prefix_token_ids) <= len(job.token_ids)
-    start_offset = frame.prefix_offset + len(frame.prefix_token_ids)
-    return (
-        frame.epoch > 0
-        and 0 <= frame.prefix_offset <= len(job.prefix_token_ids)
-        and frame.next_offset == start_offset <= job.max_tokens
-    )
+    prefix_token_ids = _build_prefix(job, frame)
+    if frame.epoch <= 0 or prefix_token_ids is None:
+        return False
+    early_token_count = len(job.token_ids) if prefix_token_ids == job.prefix_token_ids else 0
+    return 0 <= frame.next_offset - len(prefix_token_ids) <= early_token_count

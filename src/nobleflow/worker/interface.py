@@ -58,6 +58,7 @@ class GeneratorProfile(Struct, frozen=True):
     prefill_tokens_per_second: float
     decode_tokens_per_second: float
     prefill_chunk_tokens: int
+    standby_slot_count: int = 0
 
 
 class GeneratorListener(Protocol):
@@ -86,8 +87,11 @@ class Generator(Protocol):
     def prepare_job(self, job: Job) -> None:
         """Accept or fail `job`, then prefill its prompt and prefix."""
 
-    def assign_job(self, job: Job) -> None:
-        """Generate: the prefix of `job` is now complete."""
+    def update_job(self, job: Job) -> None:
+        """The prefix, `decodes` or the epoch of `job` changed. Prefill what is missing, and generate if it decodes.
+
+        A changed prefix is a new list, and the job's tokens were discarded. The job may not be accepted yet.
+        """
 
     def remove_job(self, job: Job) -> None: ...
 

@@ -14,6 +14,14 @@ class Job:
     max_tokens: int
     prefix_token_ids: list[int]
     epoch: int = 0
+    max_chunk_seconds: float = 0.0
+    """The longest prefill chunk while other jobs decode; 0 is no limit."""
+    cache_scope: bytes = b""
+    is_standby: bool = False
+    """Its prefill yields to that of other jobs."""
+    may_use_standby_slot: bool = False
+    decodes: bool = False
+    """It has an epoch, or was told to generate early."""
 
     # Written by the generator.
     prompt_token_count: int = 0
@@ -24,7 +32,7 @@ class Job:
 
     # The state of the current connection.
     is_attached: bool = False
-    """Assign arrived on this connection, so tokens may be sent on it."""
+    """It was told on this connection to decode, so tokens may be sent on it."""
     sent_count: int = 0
     is_finish_sent: bool = False
     reported_prefill_position: int = 0
@@ -33,14 +41,22 @@ class Job:
     def context_token_count(self) -> int:
         return self.prompt_token_count + len(self.prefix_token_ids)
 
+    @property
+    def holds_slot(self) -> bool:
+        """An early finish is undone if the prefix changes."""
+        return self.finish_reason is None or not self.epoch
+
     def get_status(self) -> JobStatus:
-        is_finished = self.finish_reason is not None
+        is_finished = not self.holds_slot
         return JobStatus(
             self.receipt, self.handle, self.epoch, len(self.prefix_token_ids), self.prompt_token_count, is_finished
         )
 
     def replace_prefix(self, prefix_token_ids: list[int]) -> None:
-        """Set the final prefix. The prefill stays valid up to the first token that differs."""
+        """If it changes, early tokens are discarded. The prefill stays valid up to the first token that differs."""
+        if prefix_token_ids == self.prefix_token_ids:
+            return
+        self.token_ids, self.finish_reason, self.sent_count, self.is_finish_sent = [], None, 0, False
         common_count = min(len(prefix_token_ids), len(self.prefix_token_ids))
         if prefix_token_ids[:common_count] != self.prefix_token_ids[:common_count]:
             common_count = next(i for i in range(common_count) if prefix_token_ids[i] != self.prefix_token_ids[i])
@@ -62,4 +78,7 @@ class Job:
             return None
         self.is_finish_sent = finish_reason is not None
         offset = len(self.prefix_token_ids) + start
-        return JobRun(self.handle, self.epoch, offset, self.token_ids[start:end], finish_reason)
+        early_prefix_token_count = None if self.epoch else len(self.prefix_token_ids)
+        return JobRun(
+            self.handle, self.epoch, offset, self.token_ids[start:end], finish_reason, early_prefix_token_count
+        )

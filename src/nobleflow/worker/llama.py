@@ -61,7 +61,7 @@ class LlamaGenerator:
         self._jobs[job] = _SlotJob(job, min(set(range(self.profile.slot_count)) - used_indexes))
         self._new_jobs.put_nowait(self._jobs[job])
 
-    def assign_job(self, job: Job) -> None:
+    def update_job(self, job: Job) -> None:
         if job.finish_reason:
             self._report_empty_step()
         else:
@@ -89,10 +89,11 @@ class LlamaGenerator:
         if job not in self._jobs:
             return
         state.prompt_token_ids, job.prompt_token_count = prompt_token_ids, len(prompt_token_ids)
-        self._listener.handle_job_accepted(job)
         if not 0 < job.prompt_token_count < self._context_tokens:
-            self._finish_without_tokens(job, "invalid_prompt")
-        elif job.context_token_count >= self._context_tokens:
+            self._listener.handle_job_failed(job, "invalid_prompt")
+            return
+        self._listener.handle_job_accepted(job)
+        if job.context_token_count >= self._context_tokens:
             self._finish_without_tokens(job, "length")
         else:
             self._has_work.set()
@@ -167,7 +168,7 @@ class LlamaGenerator:
             elif job.prefix_token_ids or job.token_ids:
                 self._listener.handle_job_failed(job, "invalid_request")
             else:
-                self._finish_without_tokens(job, "invalid_prompt")
+                self._listener.handle_job_failed(job, "invalid_prompt")
 
     async def _generate_tokens(self, state: _SlotJob, token_count: int) -> None:
         job = state.job

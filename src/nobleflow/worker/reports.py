@@ -118,7 +118,7 @@ class Reporter:
     def _get_heartbeat_time(self) -> float:
         for job in self._jobs.values():
             # The router counts a job as unfinished until it has the last run.
-            if not job.is_finish_sent:
+            if not job.is_finish_sent or not job.epoch:
                 return self._reported_at + REPORT_INTERVAL_SECONDS
         return self._reported_at + self._idle_interval_seconds
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work
+from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work, count_prefill_tokens
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
@@ -34,6 +34,9 @@ class SimulatedJob:
     """This job's equal share of the decoding time of its steps."""
     remaining_token_ids: list[int] = field(default_factory=list)
     """In reverse order."""
+    chunk_count: int = 0
+    chunked_token_count: int = 0
+    """The tokens of the current prefill so far, and the chunks that they would need without a time limit."""
 
 
 class SimulatedGenerator:
@@ -79,15 +82,26 @@ class SimulatedGenerator:
         self._listener.handle_job_accepted(job)
         self._queue_prefill(self._jobs[job])
 
-    def assign_job(self, job: Job) -> None:
+    def update_job(self, job: Job) -> None:
         state = self._jobs[job]
-        state.assigned_at = self._clock.monotonic()
-        answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
-        token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
-        state.remaining_token_ids = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)[::-1]
-        # The first token needs the logits of the last context token, which an earlier prefill did not keep.
-        job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
-        if state not in self._prefilling:
+        if job.epoch and state.assigned_at is None:
+            state.assigned_at = self._clock.monotonic()
+        if state in self._decoding and not (job.decodes and job.token_ids):
+            self._decoding.remove(state)
+        if job.token_ids or job.finish_reason:
+            if job.decodes and not job.finish_reason and state not in self._decoding:
+                self._decoding.append(state)
+                self._start_if_idle()
+            return
+        del state.emit_times[:]
+        if job.decodes:
+            answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
+            token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
+            token_ids = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)
+            state.remaining_token_ids = token_ids[::-1]
+            # The first token needs the logits of the last context token, which an earlier prefill did not keep.
+            job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
+        if job.prefill_position < job.context_token_count:
             self._queue_prefill(state)
 
     def remove_job(self, job: Job) -> None:
@@ -124,12 +138,14 @@ class SimulatedGenerator:
             self._timer = None
 
     def _queue_prefill(self, state: SimulatedJob) -> None:
-        self._prefilling.append(state)
-        self._prefilling.sort(key=lambda queued: queued.prepared_at)
+        if state not in self._prefilling:
+            self._prefilling.append(state)
+            state.chunk_count = state.chunked_token_count = 0
+        self._prefilling.sort(key=lambda queued: (queued.job.is_standby, queued.prepared_at))
         self._start_if_idle()
 
     def _start_if_idle(self) -> None:
-        if self._due_time is None and self._prefilling and not self._is_suspended:
+        if self._due_time is None and (self._prefilling or self._decoding) and not self._is_suspended:
             now = self._clock.monotonic()
             self._start_step(now, now)
             self._listener.handle_step(False, True)
@@ -147,11 +163,20 @@ class SimulatedGenerator:
         self._timer = self._timers.call_later(max(0.0, self._due_time - now), self._complete_step)
 
     def _start_chunk(self, state: SimulatedJob) -> float:
-        """Return the duration of the next chunk of `state`."""
-        start = state.job.prefill_position
-        end = min(start + self.profile.prefill_chunk_tokens, state.job.context_token_count)
-        speed = self.profile.prefill_tokens_per_second
+        """Return the duration of the next chunk of `state`. Each chunk that a time limit adds costs a decode step."""
+        job, profile = state.job, self.profile
+        speed, overhead_seconds = profile.prefill_tokens_per_second, 1 / profile.decode_tokens_per_second
+        start = job.prefill_position
+        end = min(start + profile.prefill_chunk_tokens, job.context_token_count)
+        if job.max_chunk_seconds and self._decoding:
+            seconds = max(job.max_chunk_seconds - overhead_seconds, job.max_chunk_seconds / 2)
+            end = min(end, start + count_prefill_tokens(start, seconds * speed))
         chunk_seconds = get_prefill_seconds(end, speed) - get_prefill_seconds(start, speed)
+        state.chunked_token_count += end - start
+        if state.chunk_count * profile.prefill_chunk_tokens < state.chunked_token_count:
+            state.chunk_count += 1
+        else:
+            chunk_seconds += overhead_seconds
         self._chunk_job, self._chunk_token_count = state, end - start
         state.prefill_seconds += chunk_seconds * self.slowdown_factor
         return chunk_seconds
@@ -190,5 +215,5 @@ class SimulatedGenerator:
         job.prefill_position = min(job.prefill_position + self._chunk_token_count, job.context_token_count)
         if job.prefill_position == job.context_token_count:
             self._prefilling.remove(state)
-            if job.epoch:
+            if job.decodes:
                 self._decoding.append(state)

@@ -177,11 +177,9 @@ async def test_sampling_parameters_reach_the_server_and_the_seed_varies_by_posit
 
 
 @pytest.mark.parametrize("prompt_token_ids", [[1, 99_999], [1] * 200])
-async def test_invalid_prompt_ends_its_answer_and_costs_only_its_job(router, prompt_token_ids):
+async def test_invalid_prompt_is_refused_and_costs_only_its_job(router, prompt_token_ids):
     router.prepare("a", request=GenerationRequest(prompt_token_ids=prompt_token_ids))
-    await wait_for_acceptance(router, "a", len(prompt_token_ids))
-    router.deliver(Assign("a", 1, 0, [], 0))
-    assert await wait_for_answer(router, "a") == ([], "invalid_prompt")
+    await wait_until(lambda: Refused("a", "invalid_prompt", len(prompt_token_ids)) in router.list_frames(Refused))
     assert await generate_answer(router, "b") == (ANSWER_IDS, "stop")
 
 

@@ -23,9 +23,9 @@ class MergingGenerator(SimulatedGenerator):
         self.split_steps()
         super().prepare_job(job)
 
-    def assign_job(self, job: Job) -> None:
+    def update_job(self, job: Job) -> None:
         self.split_steps()
-        super().assign_job(job)
+        super().update_job(job)
 
     def remove_job(self, job: Job) -> None:
         self.split_steps()

@@ -1,0 +1,86 @@
+"""The states of a stream's handoff, and what its leader does in each. The primary is the job with the last epoch.
+
+    From                    Event                                                  To
+    any                     The stream gains or loses its last consumer            PAUSED, or by the other rows
+    any with a fence rule   An accepted candidate meets the rule; ASSIGN proposed  COMMITTING
+    COMMITTING              ASSIGN commits                                         STARTING
+    STARTING                The primary's first token                              SERVING
+    any with a primary      Its registry reports a condition                       STATE_BY_CONDITION
+    STARTING ... DEPARTING  The progress deadline passes                           BLOCKED
+    SUSPECTED, DETACHED     The progress deadline passes                           FAILED
+    DETACHED                No report for REATTACHMENT_TIMEOUT_SECONDS             FAILED
+    BLOCKED                 The primary has reconnected, or its grace period ends  FAILED
+    BLOCKED, FAILED         A token                                                STATE_BY_CONDITION
+    any that is timed       No candidate accepts for REPLACEMENT_TIMEOUT_SECONDS   END proposed, then PAUSED
+
+Only a token moves the progress deadline, so no worker can keep a stream out of BLOCKED and FAILED without serving it.
+"""
+
+from enum import Enum, auto
+from typing import NamedTuple
+
+from nobleflow.scheduling.messages import Condition, Priority
+
+
+class State(Enum):
+    PAUSED = auto()
+    UNASSIGNED = auto()
+    COMMITTING = auto()
+    STARTING = auto()
+    SERVING = auto()
+    SLOW = auto()
+    DEPARTING = auto()
+    BLOCKED = auto()
+    SUSPECTED = auto()
+    DETACHED = auto()
+    FAILED = auto()
+
+
+class Fence(Enum):
+    """When an accepted candidate gets the next epoch. A primary that may still deliver keeps its pay until then."""
+
+    NEVER = auto()
+    AT_ONCE = auto()
+    WHEN_READY = auto()
+    """Its prefill is about to end."""
+    AFTER_DELAY = auto()
+    """It is ready, and the stream has stalled for `fence_delay_seconds`."""
+    WHEN_AHEAD = auto()
+    """It has early tokens while the primary is still far from its first."""
+
+
+class Rule(NamedTuple):
+    priority: Priority | None
+    """Of the search for candidates."""
+    fence: Fence
+    is_timed: bool = False
+    """The time without an accepted candidate counts toward an interruption."""
+    decodes_early: bool = False
+    """The prefix is not expected to grow, so candidates may generate before they have an epoch."""
+
+
+RULES = {
+    State.PAUSED: Rule(None, Fence.NEVER),
+    State.UNASSIGNED: Rule(Priority.FIRST_WORKER, Fence.AT_ONCE, is_timed=True),
+    State.COMMITTING: Rule(None, Fence.NEVER),
+    State.STARTING: Rule(Priority.HANDOFF, Fence.WHEN_AHEAD, decodes_early=True),
+    State.SERVING: Rule(None, Fence.NEVER),
+    State.SLOW: Rule(Priority.OPTIONAL, Fence.WHEN_READY),
+    State.DEPARTING: Rule(Priority.HANDOFF, Fence.WHEN_READY),
+    State.BLOCKED: Rule(Priority.HANDOFF, Fence.WHEN_READY, decodes_early=True),
+    State.SUSPECTED: Rule(Priority.HANDOFF, Fence.AFTER_DELAY, is_timed=True, decodes_early=True),
+    State.DETACHED: Rule(None, Fence.NEVER),
+    State.FAILED: Rule(Priority.HANDOFF, Fence.AT_ONCE, is_timed=True, decodes_early=True),
+}
+
+STATE_BY_CONDITION: dict[Condition, State] = {
+    "healthy": State.SERVING,
+    "slow": State.SLOW,
+    "notice": State.DEPARTING,
+    "silent": State.SUSPECTED,
+    "overdue": State.SUSPECTED,
+    "detached": State.DETACHED,
+    "stalled": State.FAILED,
+    "lost": State.FAILED,
+    "invalid": State.FAILED,
+}

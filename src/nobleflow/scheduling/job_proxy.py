@@ -1,0 +1,240 @@
+"""One job as its stream's leader sees it: what its registry reported, its deadlines, and the commands for it.
+
+The deadlines are set once, on the leader's clock. Nothing that the worker does moves them later.
+"""
+
+from collections.abc import Sequence
+from math import inf
+from typing import Protocol
+
+from nobleflow.cluster.outbox import Outbox, RelayMessage
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
+from nobleflow.scheduling.messages import (
+    AssignJob,
+    Condition,
+    ExtendJob,
+    JobRefusal,
+    JobReport,
+    PrepareJob,
+    ReleaseJob,
+    RenewJob,
+    StopJob,
+)
+
+_ACCEPT_SECONDS = 0.5
+"""Other workers are tried beside one that has not answered `Prepare` within this time, plus its transfer time."""
+_PREPARE_BYTES_PER_SECOND = 1e6
+_PREDICTION_TOLERANCE = 3
+_DEADLINE_MARGIN_SECONDS = 3.0
+_RESEND_INTERVAL_SECONDS = 0.15
+_TEMPLATE_TOKEN_ALLOWANCE = 4096
+
+
+class ManagedStream(Protocol):
+    """All that the scheduler needs from a stream's token path and journal."""
+
+    receipt: str
+    max_tokens: int
+
+    @property
+    def request(self) -> NewStream: ...
+
+    @property
+    def next_offset(self) -> int:
+        """The number of tokens that are committed or proposed."""
+
+    @property
+    def last_token_at(self) -> float | None: ...
+
+    # The committed state.
+
+    @property
+    def is_accepted(self) -> bool:
+        """The first search starts before ACCEPT commits, but the client's wait starts only then."""
+
+    @property
+    def assignments(self) -> Sequence[Assignment]: ...
+
+    @property
+    def context_token_count(self) -> int: ...
+
+    def read_token_ids(self, start_offset: int) -> list[int]: ...
+
+    # Proposals.
+
+    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str, decodes_since: float) -> None:
+        """Fence the writer, make `worker_id` the next one, and propose ASSIGN at `next_offset`."""
+
+    def end_stream(self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0) -> None: ...
+
+
+class JobProxy:
+    __slots__ = (
+        "_accept_deadline",
+        "_assigned_at",
+        "_assigned_connection_number",
+        "_outbox",
+        "_stream",
+        "condition",
+        "condition_since",
+        "deadline",
+        "decodes",
+        "decodes_since",
+        "detached_at",
+        "heard_at",
+        "is_failure_recorded",
+        "predicted_at",
+        "prepare_at",
+        "ready_at",
+        "registry_id",
+        "report",
+        "start_offset",
+        "worker_id",
+    )
+
+    def __init__(
+        self, outbox: Outbox, stream: ManagedStream, worker_id: str, registry_id: ProcessId | None, now: float
+    ) -> None:
+        """`registry_id` is None for the job that a new leader inherits, until that job reports."""
+        self._outbox = outbox
+        self._stream = stream
+        self.worker_id = worker_id
+        self.registry_id = registry_id
+        self.report: JobReport | None = None
+        self.condition: Condition = "detached" if registry_id is None else "healthy"
+        self.condition_since = self.heard_at = now
+        self.detached_at = now if registry_id is None else -inf
+        """When the job last left its connection or its leader."""
+        self.prepare_at: float | None = None
+        """Set while the slot is only held."""
+        self.predicted_at = now
+        """When the first token was predicted, at the offer and again at acceptance."""
+        self.ready_at = inf
+        """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
+        self.deadline = self._accept_deadline = inf
+        """For acceptance, and then for the first token."""
+        self.decodes = self.is_failure_recorded = False
+        self.decodes_since: float | None = None
+        """When it was first told to generate early."""
+        self.start_offset = 0
+        """Of its epoch, once it has one."""
+        self._assigned_at = -inf
+        self._assigned_connection_number: int | None = None
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.report is not None and self.report.is_accepted
+
+    @property
+    def refusal(self) -> JobRefusal | None:
+        return self.report.refusal if self.report else None
+
+    @property
+    def has_early_tokens(self) -> bool:
+        return self.report is not None and self.report.has_early_tokens
+
+    @property
+    def has_written(self) -> bool:
+        return self._stream.next_offset > self.start_offset
+
+    def is_unanswered(self, now: float) -> bool:
+        return not self.is_accepted and now > self._accept_deadline
+
+    def has_missed_deadline(self, now: float) -> bool:
+        """For a job without an epoch. It has met the deadline if it only waits for the leader."""
+        is_waiting = self.has_early_tokens if self.decodes else now >= self.ready_at
+        return now > self.deadline and not is_waiting
+
+    def postpone_deadlines(self, now: float) -> None:
+        """The job had to wait for the leader until `now`."""
+        self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
+        self._accept_deadline = max(self._accept_deadline, now + _ACCEPT_SECONDS)
+
+    def set_condition(self, condition: Condition, now: float) -> None:
+        if condition == "detached":
+            self.detached_at = now
+        if condition != self.condition and self.condition != "invalid":
+            self.condition = condition
+            self.condition_since = now
+
+    def apply_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        previous = self.report
+        if previous and (registry_id, report.connection_number) != (self.registry_id, previous.connection_number):
+            self.detached_at = now
+        if report.is_accepted:
+            self.ready_at = now + report.assign_in_seconds
+            if not self.is_accepted:
+                self.predicted_at = max(now, self.ready_at)
+                self.deadline = now + _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
+        if report.is_accepted or report.refusal or not self.is_accepted:  # Otherwise a later report overtook it.
+            self.report = report
+        self.registry_id = registry_id
+        self.heard_at = now
+        is_valid = report.condition in ("lost", "detached") or self._is_context_possible(report)
+        self.set_condition(report.condition if is_valid else "invalid", now)
+
+    def _is_context_possible(self, report: JobReport) -> bool:
+        """A worker's deadline grows with the context that it reports, and a prompt token takes at least one byte."""
+        stream = self._stream
+        max_prompt_token_count = len(stream.request.generation_request) + _TEMPLATE_TOKEN_ALLOWANCE
+        return report.prompt_token_count <= max_prompt_token_count and report.prefix_token_count <= stream.max_tokens
+
+    # Commands. They carry only committed tokens, which every later prefix extends.
+
+    def send_prepare(self, now: float) -> None:
+        stream = self._stream
+        request = stream.request.generation_request
+        transfer_seconds = len(request) / _PREPARE_BYTES_PER_SECOND
+        self.prepare_at = None
+        self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
+        self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS
+        self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, stream.read_token_ids(0)))
+
+    def send_extend(self, now: float, *, decodes: bool) -> None:
+        """Bring the job's prefix up to date, and start or pause its early tokens."""
+        self.decodes = decodes
+        if decodes and self.decodes_since is None:
+            self.decodes_since = now
+        prefix_offset = self.report.prefix_token_count if self.report else 0
+        token_ids = self._stream.read_token_ids(prefix_offset)
+        self._send(ExtendJob(self._stream.receipt, self.worker_id, prefix_offset, token_ids, decodes))
+
+    def send_assign(self, now: float) -> None:
+        """Grant the last committed epoch, or ask again for the tokens from `next_offset` on."""
+        stream = self._stream
+        if self.report is None:
+            return
+        self._assigned_at, self._assigned_connection_number = now, self.report.connection_number
+        epoch = stream.assignments[-1].epoch
+        prefix_offset = min(self.report.prefix_token_count, self.start_offset)
+        token_ids = []
+        if prefix_offset < self.start_offset:
+            token_ids = stream.read_token_ids(prefix_offset)[: self.start_offset - prefix_offset]
+        self._send(AssignJob(stream.receipt, self.worker_id, epoch, prefix_offset, token_ids, stream.next_offset))
+
+    def request_resend(self, now: float) -> None:
+        if now - self._assigned_at > _RESEND_INTERVAL_SECONDS:
+            self.send_assign(now)
+
+    def synchronize_offset(self, report: JobReport, now: float, *, needs_tokens: bool) -> None:
+        """Assign the job on a new connection, or ask for the tokens that its registry saw and that did not arrive."""
+        is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
+        if report.awaits_assign and report.connection_number != self._assigned_connection_number:
+            self.send_assign(now)
+        elif is_behind and needs_tokens:
+            self.request_resend(now)
+
+    def renew_lease(self) -> None:
+        self._send(RenewJob(self._stream.receipt, self.worker_id))
+
+    def send_stop(self) -> None:
+        self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments)))
+
+    def send_release(self) -> None:
+        self._send(ReleaseJob(self._stream.receipt, self.worker_id))
+
+    def _send(self, command: RelayMessage) -> None:
+        """A refused job no longer exists, and a command would reach the worker's next job for this stream."""
+        if self.registry_id is not None and self.refusal is None:
+            self._outbox.send(self.registry_id, command)
