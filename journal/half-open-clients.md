@@ -41,6 +41,26 @@ what they had received, which is 4.2 to 4.9 s. Those tokens stay readable when t
 A reader that vanishes while its window is zero is detected only after two more probes, which Linux spaces up to 120 s
 apart. `TCP_RTO_MAX_MS` would cap that, but needs Linux 6.15.
 
+## Behind HAProxy
+The proxy holds the client's socket, so it must make the same distinction, and it cannot poll `TCP_INFO`.
+
+| Setting | Half-open, streaming | Half-open, not streaming | Slow reader |
+|---|---|---|---|
+| `tcp-ut 5s` | Detected | Never detected | Disconnected |
+| `tcp-ut 5s`, `clitcpka` | Detected | Detected | Disconnected |
+| `clitcpka` alone | Not within 15 s: no probes are sent while data is unacknowledged | Detected | Connected |
+| **`clitcpka`, `net.ipv4.tcp_retries2=4`** | Detected | Detected | Connected |
+
+`tcp_retries2` counts only unanswered transmissions, but it is a setting of the machine, and `tcp-ut` overrides it. So
+`haproxy.cfg` drops `tcp-ut` only when the systemd drop-in that sets it is installed. A forgotten file then disconnects
+a slow reader, which can resume, instead of billing a vanished one.
+
+## A killed router behind nginx
+With only `proxy_pass`, nginx speaks HTTP/1.0, where the close of the connection ends the body. The kernel closes a
+killed process's sockets with a FIN, so both SDKs returned a fragment without an error. Chunked encoding is forbidden
+in an answer to HTTP/1.0, and no unfinished event makes the SDKs raise. Such a response therefore sets `SO_LINGER` to
+zero until its last byte has reached the kernel. A kill then sends a reset, and nginx aborts its own response.
+
 ## Test
 A socket filter that drops every incoming packet makes a loopback client half-open without privileges
 (`tests/unit/api/test_connections.py`). The same test keeps a stalled reader connected through two such detections.

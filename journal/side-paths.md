@@ -26,6 +26,29 @@ backlog of every reader ran inside one callback.
 The cost: a busy process flushes every 10 ms, so by calculation it replays at most 6.5 MB/s, and a lone reader of 32,000
 tokens needs about 0.4 s there. A waiting reader renews its lease as paused, or each renewal would fetch a part.
 
+## Free requests stalled paid streams
+Four parts per flush bounded only the later parts of a backlog. The first came with the subscription, a receipt could
+have any number of readers, and bodies had only a limit each. The table gives the longest gap of five streams at 40
+tokens/s while one wallet sends each burst to one of three routers. Each cell is one run on a shared 32-core machine
+with a load average of 4 to 9; the idle gap was 0.05 s. Worker protocol 2 arrived between the second and third column.
+
+| Burst | Before | Reader limit, time budget | Also 64 accepts per poll | Also no long first part |
+|---|---|---|---|---|
+| 3,000 readers of one open stream | 2.38 s | 0.60 s | 0.18, 0.26 s | 0.15 s |
+| 20 Responses re-reads of 20,000 tokens, four stop strings | 0.35 s | 0.10 s | 0.08 s | 0.07 s |
+| 480 such re-reads of 500 tokens | 1.87 s | 0.37 s | 0.36-0.56 s | 0.11 s |
+| 2,000 incomplete bodies of 2 MiB | 1.23 s, 3,746 MB | 0.29 s, 385 MB | 0.35 s, 356 MB | 0.32 s, 355 MB |
+
+- **Replay is budgeted by measured time,** because a token's cost depends on the encoding and the stop strings. The
+  price is that long re-reads take four times as long. A backlog of up to 128 tokens, as after a reconnect, is exempt.
+- **Wrong guess:** discarding a long first part at the edge would be cheap enough. The source had already rendered it.
+  Now a subscription gets a long part only when the replay queue has granted it.
+- **Refusing is not free:** 3,000 refusals in one poll took 0.6 s, so listeners accept in batches.
+- **Bodies use the dynamic threshold of shared switch buffers:** a wallet may hold as much as remains free. A fixed
+  share fails once enough wallets use theirs. Evicting the largest holder's uploads would let one wallet use the whole
+  limit, but needs cancellation of other requests, for memory that no honest wallet needs. The remaining peak probably
+  consists of the first read of each refused connection; it was not investigated.
+
 ## A cancelled TLS dial aborted the process
 The first reconnect storm with TLS killed a load process with SIGABRT and no message. `strace` showed a descriptor that
 was closed without being removed from epoll, reused, and then an abort in libuv's batch of `epoll_ctl` calls.

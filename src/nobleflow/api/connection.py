@@ -18,6 +18,7 @@ MAX_HEAD_BYTES = 64 << 10
 _READ_BUFFER_BYTES = 4096
 """aiohttp's parser also pauses at one unread body chunk for each 16 of these bytes, which bounds the time of a read."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_GRACEFUL_CLOSE = struct.pack("ii", 0, 0)
 
 
 class ConnectionObserver(Protocol):
@@ -31,6 +32,7 @@ class ConnectionObserver(Protocol):
 class ClientConnection(web.RequestHandler):
     __slots__ = (
         "_head_bytes",
+        "_is_close_delimited",
         "_open_connections",
         "has_request",
         "is_busy",
@@ -61,6 +63,7 @@ class ClientConnection(web.RequestHandler):
         self.is_draining = False
         self._open_connections = open_connections
         self._head_bytes = 0
+        self._is_close_delimited = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -93,6 +96,9 @@ class ClientConnection(web.RequestHandler):
     def connection_lost(self, exc: BaseException | None) -> None:
         self._open_connections.discard(self)
         self._report_disconnect()
+        if self._is_close_delimited and exc is None:
+            # The transport has flushed its buffer, and closes the socket after this call.
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _GRACEFUL_CLOSE)
         super().connection_lost(exc)
 
     def start_drain(self) -> None:
@@ -101,8 +107,14 @@ class ClientConnection(web.RequestHandler):
         if self.has_request and not self.is_busy:
             self.force_close()
 
+    def start_close_delimited_body(self) -> None:
+        """Make the kernel reset the connection if this process dies. A FIN would mark the body as complete."""
+        self._is_close_delimited = True
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
     def reset(self) -> None:
         """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""
+        self._is_close_delimited = False
         self._report_disconnect()
         if self.transport is not None and not self.transport.is_closing():
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
-from nobleflow.api.decode_limiter import DecodeLimiter
+from nobleflow.api.body_limiter import BodyLimiter
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.ledger.client import LedgerClient
 from nobleflow.protocol.credentials import Secrets
@@ -31,7 +31,10 @@ class ApiContext:
     idle_timeout_seconds: float = 75.0
     """The time for which a connection is kept between requests."""
     max_connections: int = 20_000
-    decode_limiter: DecodeLimiter = field(default_factory=DecodeLimiter)
+    body_limiter: BodyLimiter = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.body_limiter = BodyLimiter(self.max_request_bytes)
 
 
 CONTEXT_KEY = web.AppKey("context", ApiContext)

@@ -101,7 +101,7 @@ class EventSourceEncoder(NativeEncoder):
 async def create_stream(request: web.Request) -> web.StreamResponse:
     context = request.app[CONTEXT_KEY]
     api_key = authorize_api_key(request)
-    body = await read_json_body(request, _BODY_DECODER)
+    body = await read_json_body(request, api_key.wallet_id, _BODY_DECODER)
     new_stream = build_new_stream(
         context,
         api_key,
@@ -133,7 +133,7 @@ async def resume_stream(request: web.Request) -> web.StreamResponse:
         stream_service = request.app[CONTEXT_KEY].stream_service
         return await sink.send_response(partial(stream_service.read_stream, receipt, wallet_id, last_offset + 1))
     except RequestError as error:
-        if has_resume_token and error.code in ("unavailable", "overloaded"):
+        if has_resume_token and error.code in ("unavailable", "overloaded", "concurrency_limit"):
             return sink.send_error_response(RequestError("unavailable", error.message))
         raise
 

@@ -18,7 +18,7 @@ from nobleflow.client import models
 routes = web.RouteTableDef()
 
 _CREATION_ERRORS = (400, 401, 402, 408, 409, 410, 413, 429, 503)
-_READ_ERRORS = (401, 404, 410, 503)
+_READ_ERRORS = (401, 404, 410, 429, 503)
 _STREAM_SECURITY = ("apiKey", "resumeToken")
 _NATIVE_EVENTS = (
     "Events: `accepted` (Accepted; only when creating), `tokens` (Tokens; the id is the last token's offset), then "
@@ -37,6 +37,7 @@ _PARAMETERS = {
     "Last-Event-ID": ("header", {"type": "string"}, "Overrides `after`. The value `end` is answered with 204."),
     "Idempotency-Key": ("header", {"type": "string", "maxLength": 255}, "A repeat reads the first request's stream."),
     "stream": ("query", {"type": "boolean"}, "Answer with events instead of the response object."),
+    "include_usage": ("query", {"type": "boolean"}, "End with a chunk that holds the usage."),
     "starting_after": ("query", _OFFSET, "The sequence number of the last event received."),
 }
 
@@ -80,6 +81,11 @@ _OPERATIONS = (
     _Operation(
         "post", "/v1/chat/completions", "createChatCompletion", "OpenAI Chat Completions", (*_CREATION_ERRORS, 502),
         body_type=ChatCompletionBody, json_type=dict, events="Chat completion chunks.", parameters=("Idempotency-Key",),
+    ),
+    _Operation(
+        "get", "/v1/chat/completions/{receipt}", "resumeChatCompletion", "Resume a streamed chat completion",
+        (400, *_READ_ERRORS), events="Chat completion chunks.",
+        parameters=("stream", "starting_after", "include_usage"),
     ),
     _Operation(
         "post", "/v1/responses", "createResponse", "OpenAI Responses", (*_CREATION_ERRORS, 502),

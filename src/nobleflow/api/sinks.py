@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from aiohttp import HttpVersion11, web
@@ -17,7 +18,9 @@ from nobleflow.streams.interface import ReaderControl, StreamSink
 ReaderOpener = Callable[[StreamSink], ReaderControl]
 
 _EVENT_STREAM_HEADERS = (
-    "Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-store\r\nX-Accel-Buffering: no\r\n"
+    "Content-Type: text/event-stream; charset=utf-8\r\n"
+    # Compression middleware buffers a response unless it is marked no-transform.
+    "Cache-Control: no-store, no-transform\r\nX-Accel-Buffering: no\r\n"
 )
 _LAST_CHUNK = b"0\r\n\r\n"
 
@@ -150,6 +153,8 @@ class EventStreamSink(RequestSink):
 
     def start(self, info: StreamInfo) -> None:
         self._is_started = True
+        if not self._is_chunked:
+            self._connection.start_close_delimited_body()
         events = self._encoder.encode_start(info) or self._encoder.keepalive
         self._write(self._build_head({"X-Request-Id": info.receipt}) + self._frame_events(events))
 
@@ -212,6 +217,11 @@ def _escape_unicode_line_breaks(events: bytes) -> bytes:
         .replace(b"\xe2\x80\xa8", rb"\u2028")
         .replace(b"\xe2\x80\xa9", rb"\u2029")
     )
+
+
+def build_reader_opener(request: web.Request, receipt: str, wallet_id: str) -> ReaderOpener:
+    """Return the call that reads an existing stream from offset 0."""
+    return partial(request.app[CONTEXT_KEY].stream_service.read_stream, receipt, wallet_id, 0)
 
 
 async def query_stream(

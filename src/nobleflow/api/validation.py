@@ -32,8 +32,6 @@ _TEMPLATE_TOKENS_PER_MESSAGE = 4
 _IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
 
-_BODY_KEY = web.RequestKey("body", bytes)
-
 _encode_msgpack = msgspec.msgpack.Encoder().encode
 
 
@@ -51,21 +49,21 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     stop: StopStrings | None = None
 
 
-async def read_json_body(request: web.Request, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
-    body = request[_BODY_KEY] = await _read_body(request)
-    if body.startswith(codecs.BOM_UTF8):
-        raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
-    try:
-        return await request.app[CONTEXT_KEY].decode_limiter.decode_body(decoder.decode, body)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise RequestError("invalid", f"invalid request body: {error}") from None
-    except RecursionError:
-        raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
-
-
-def get_body_bytes(request: web.Request) -> bytes:
-    """Return the body that `read_json_body` has read."""
-    return request[_BODY_KEY]
+async def read_json_body(request: web.Request, wallet_id: str, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
+    context = request.app[CONTEXT_KEY]
+    body_bytes = context.max_request_bytes if request.content_length is None else request.content_length
+    if body_bytes > context.max_request_bytes:
+        raise _build_body_size_error(context)
+    with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
+        body = await _read_body(request)
+        if body.startswith(codecs.BOM_UTF8):
+            raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
+        try:
+            return await context.body_limiter.decode_body(wallet_id, decoder.decode, body)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise RequestError("invalid", f"invalid request body: {error}") from None
+        except RecursionError:
+            raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
 
 
 def parse_offset(name: str, value: str) -> int:
@@ -141,12 +139,11 @@ def build_new_stream(
 
 async def _read_body(request: web.Request) -> bytes:
     context = request.app[CONTEXT_KEY]
-    if (request.content_length or 0) > context.max_request_bytes:
-        raise _build_body_size_error(context)
     if request.headers.get("Content-Encoding", "identity") != "identity":
         raise RequestError("invalid", "the body must not have a Content-Encoding")
     try:
-        read_body = request.read() if request.content_length is not None else _read_chunks(request)
+        # `request.read` would keep the body for as long as the stream lasts.
+        read_body = request.content.read() if request.content_length is not None else _read_chunks(request)
         if request.content.is_eof():
             return await read_body
         async with asyncio.timeout(context.request_timeout_seconds):

@@ -10,13 +10,21 @@ from nobleflow.network.errors import ConfigError
 PUBLIC_RESERVED_DESCRIPTORS = 512
 """What clients and workers leave for links between nodes, and for files."""
 LINK_RESERVED_DESCRIPTORS = 128
+MAX_ACCEPTS_PER_POLL = 64
+"""The requests of a larger batch would delay tokens and heartbeats. The others wait in the kernel's backlog."""
 
 
 class _Listener(socket.socket):
     descriptor_limit: int
+    _batch_size = 0
 
     def accept(self) -> tuple[socket.socket, Any]:
+        """The event loop calls it until it raises, and again after the next poll if connections remain."""
+        batch_size, self._batch_size = self._batch_size, 0
+        if batch_size == MAX_ACCEPTS_PER_POLL:
+            raise BlockingIOError
         connection, address = super().accept()
+        self._batch_size = batch_size + 1
         # The kernel assigns the lowest free descriptor, so its number shows how full the table is.
         if connection.fileno() >= self.descriptor_limit:
             connection.close()

@@ -7,6 +7,12 @@ from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.errors import ErrorCode
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
 
+SHORT_BACKLOG_TOKENS = 128
+"""A backlog up to this length, as after a reconnect, costs about as much as its request and is never queued."""
+MAX_READERS_PER_RECEIPT = 32
+"""In each process, and at an open stream's leader. A reader costs as much as a stream, and is not paid for."""
+READER_LIMIT_MESSAGE = f"the stream has reached its limit of {MAX_READERS_PER_RECEIPT} readers"
+
 
 class Subscribe(RelayMessage, tag="r_subscribe"):
     """Attaches a reader, renews its lease and asks for the next part of its backlog."""
@@ -17,6 +23,8 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     next_offset: int
     needs_info: bool
     is_paused: bool
+    is_replay_granted: bool = False
+    """Otherwise the answer carries only a backlog of up to SHORT_BACKLOG_TOKENS."""
 
 
 class Unsubscribe(RelayMessage, tag="r_unsubscribe"):

@@ -1,5 +1,6 @@
 """One client response. It passes each offset to the sink exactly once, whatever the sources repeat."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from nobleflow.cluster.lease import SourceLease
@@ -9,7 +10,15 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import TokenRun
 from nobleflow.streams.interface import StreamSink
-from nobleflow.streams.messages import ReaderUpdate, Subscribe, Unsubscribe
+from nobleflow.streams.messages import (
+    MAX_READERS_PER_RECEIPT,
+    READER_LIMIT_MESSAGE,
+    SHORT_BACKLOG_TOKENS,
+    ReaderUpdate,
+    Subscribe,
+    Unsubscribe,
+)
+from nobleflow.streams.replay_queue import ReplayQueue
 
 KEEPALIVE_CHECK_SECONDS = 0.25
 """The longest silence is two of these, which leaves half of the promised second for a stall of this process."""
@@ -26,8 +35,9 @@ class ReaderContext:
     readers: dict[int, "Reader"]
     leased_readers: dict["Reader", None]
     """The readers whose source is remote or unknown."""
-    backlog_token_counts: dict["Reader", int]
-    """The readers that wait for the reader registry to request the next part of their backlog."""
+    replay_queue: ReplayQueue["Reader"]
+    reader_counts: Counter[str]
+    """By receipt."""
 
 
 class Reader:
@@ -37,7 +47,9 @@ class Reader:
         "_created_at",
         "_idle_check_count",
         "_is_paused",
+        "_is_replay_granted",
         "_next_offset",
+        "_owner_wallet_id",
         "_receipt",
         "_wallet_id",
         "is_closed",
@@ -55,16 +67,20 @@ class Reader:
         self._wallet_id = wallet_id
         self._next_offset = self._checked_offset = next_offset
         self.sink = sink
-        self._receipt = ""
+        self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
         self._created_at = context.clock.monotonic()
         self._idle_check_count = 0
-        self.is_started = self.is_closed = self._is_paused = False
+        self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
         context.readers[reader_id] = self
 
     def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
-        """Name the stream, and return the request that attaches the reader."""
+        """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
         self._receipt = receipt
+        self._context.reader_counts[receipt] += 1
+        if self._context.reader_counts[receipt] > MAX_READERS_PER_RECEIPT:
+            self.fail(RequestError("concurrency_limit", READER_LIMIT_MESSAGE))
+            return self._build_request()
         self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
         if not self.lease.is_local:
             self._context.leased_readers[self] = None
@@ -75,6 +91,10 @@ class Reader:
             request = self._build_request()
             for process_id in self.lease.start_renewal(now):
                 self._context.outbox.send(process_id, request)
+
+    def request_backlog_part(self, now: float) -> None:
+        self._is_replay_granted = True
+        self.subscribe(now)
 
     # The sink's controls.
 
@@ -119,10 +139,11 @@ class Reader:
             if update.info is None or update.info.receipt != self._receipt:
                 return
             self.is_started = True
+            self._owner_wallet_id = update.info.wallet_id
             self.sink.start(update.info)
         previous_offset = self._next_offset
         if update.run:
-            self.receive_run(update.run)
+            self._replay_run(update.run)
         if self.is_closed:
             return
         if update.end and self._next_offset == update.end.token_count:
@@ -131,14 +152,23 @@ class Reader:
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
         elif update.run and self._next_offset == previous_offset:
             return
-        elif not self._is_paused and self not in self._context.backlog_token_counts:
+        elif not self._is_paused and self not in self._context.replay_queue:
             self._request_remainder(update, now)
 
+    def _replay_run(self, run: TokenRun) -> None:
+        clock = self._context.clock
+        started_at = clock.monotonic()
+        self.receive_run(run)
+        if self._is_replay_granted:
+            self._is_replay_granted = False
+            self._context.replay_queue.budget.charge_work(clock.monotonic() - started_at, clock.monotonic())
+
     def _request_remainder(self, update: ReaderUpdate, now: float) -> None:
-        if update.run and self._next_offset < update.token_count:
-            self._context.backlog_token_counts[self] = update.token_count - self._next_offset
+        backlog_token_count = update.token_count - self._next_offset
+        if backlog_token_count > SHORT_BACKLOG_TOKENS:
+            self._context.replay_queue.add_reader(self, self._owner_wallet_id, backlog_token_count)
             self._context.outbox.request_flush()
-        elif self._next_offset < update.token_count or update.end:
+        elif backlog_token_count > 0 or update.end:
             self.subscribe(now)
 
     def fail(self, error: RequestError) -> None:
@@ -180,13 +210,23 @@ class Reader:
                 self.sink.send_keepalive()
 
     def _build_request(self) -> Subscribe:
-        is_paused = self._is_paused or self in self._context.backlog_token_counts
+        is_paused = self._is_paused or self in self._context.replay_queue
         return Subscribe(
-            self._receipt, self.reader_id, self._wallet_id, self._next_offset, not self.is_started, is_paused
+            self._receipt,
+            self.reader_id,
+            self._wallet_id,
+            self._next_offset,
+            not self.is_started,
+            is_paused,
+            self._is_replay_granted,
         )
 
     def _unregister(self) -> None:
+        if self._receipt and not self.is_closed:
+            self._context.reader_counts[self._receipt] -= 1
+            if self._context.reader_counts[self._receipt] == 0:
+                del self._context.reader_counts[self._receipt]
         self.is_closed = True
         self._context.readers.pop(self.reader_id, None)
-        self._context.backlog_token_counts.pop(self, None)
+        self._context.replay_queue.remove_reader(self)
         self._context.leased_readers.pop(self, None)

@@ -1,6 +1,6 @@
 """The readers and queries of the clients that are connected to this process."""
 
-import heapq
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
@@ -14,11 +14,11 @@ from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import LiveTokens, Query, QueryResult, ReaderMessage, ReaderUpdate, Refusal
 from nobleflow.streams.reader import KEEPALIVE_CHECK_SECONDS, SEARCH_TIMEOUT_SECONDS, Reader, ReaderContext
+from nobleflow.streams.replay_queue import ReplayQueue
 
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
 _QUERY_RETRY_SECONDS = 0.15
-_BACKLOG_PARTS_PER_FLUSH = 4
 
 
 @dataclass(slots=True)
@@ -34,7 +34,7 @@ class ReaderRegistry:
         self._clock = clock
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
-        self._context = ReaderContext(clock, outbox, self.readers, {}, {})
+        self._context = ReaderContext(clock, outbox, self.readers, {}, ReplayQueue(), Counter())
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another reader.
         self._request_ids = count(random.getrandbits(62))
@@ -74,14 +74,10 @@ class ReaderRegistry:
                 reader.search_source(now)
 
     def request_backlogs(self) -> None:
-        """Call it once per flush, so that long backlogs cannot occupy the event loop. See journal/side-paths.md.
-
-        The shortest go first: a reconnected reader is not delayed, and the source's cache holds the streams in use.
-        """
-        if backlogs := self._context.backlog_token_counts:
-            for reader in heapq.nsmallest(_BACKLOG_PARTS_PER_FLUSH, backlogs, key=backlogs.__getitem__):
-                del backlogs[reader]
-                reader.subscribe(self._clock.monotonic())
+        """Call it once per flush."""
+        now = self._clock.monotonic()
+        for reader in self._context.replay_queue.take_due_readers(now):
+            reader.request_backlog_part(now)
             self._outbox.request_flush()
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
@@ -90,6 +86,8 @@ class ReaderRegistry:
                 reader.search_source(now)
 
     def check_timeouts(self, now: float) -> None:
+        if self._context.replay_queue.is_due(now):
+            self._outbox.request_flush()
         for reader in list(self._context.leased_readers):
             reader.renew_lease(now)
         if now >= self._next_silence_check_at:

@@ -9,7 +9,16 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
 from nobleflow.protocol.vocabulary import Vocabulary
-from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Refusal, ReleaseReader, Subscribe
+from nobleflow.streams.messages import (
+    MAX_READERS_PER_RECEIPT,
+    READER_LIMIT_MESSAGE,
+    SHORT_BACKLOG_TOKENS,
+    LiveTokens,
+    ReaderUpdate,
+    Refusal,
+    ReleaseReader,
+    Subscribe,
+)
 from nobleflow.streams.token_log import TokenLog
 
 _BACKLOG_TOKENS = 512
@@ -25,7 +34,8 @@ def build_update(
         message = f"after={request.next_offset - 1} must be less than the stream's {offset_limit} tokens"
         return Refusal(request.reader_id, "invalid", message)
     token_count = len(token_log.token_ids)
-    has_backlog = request.next_offset < token_count and not request.is_paused
+    max_backlog_tokens = inf if request.is_replay_granted else SHORT_BACKLOG_TOKENS
+    has_backlog = 0 < token_count - request.next_offset <= max_backlog_tokens and not request.is_paused
     run = token_log.read_run(vocabulary, request.next_offset, _BACKLOG_TOKENS) if has_backlog else None
     return ReaderUpdate(request.reader_id, info if request.needs_info else None, run, token_count, end)
 
@@ -65,6 +75,9 @@ class Subscriptions:
 
     def renew(self, process_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
         """Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
+        if len(self._subscriptions) >= MAX_READERS_PER_RECEIPT and reader_id not in self._subscriptions:
+            self._outbox.send(process_id, Refusal(reader_id, "concurrency_limit", READER_LIMIT_MESSAGE))
+            return
         if process_id == self._outbox.local_id:
             expires_at, reader = inf, self._local_readers.get(reader_id)
         else:

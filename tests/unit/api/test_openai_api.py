@@ -1,6 +1,7 @@
 """The OpenAI encodings, read with the official Python SDK, which validates every document against its types."""
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -196,6 +197,28 @@ async def test_response_events_do_not_depend_on_batching_or_the_cursor(
         api.stream_service.max_run_length = cursor % 3 + 1
         resumed_events = await sdk.responses.retrieve(events[0].response.id, stream=True, starting_after=cursor)
         assert [event async for event in resumed_events] == events[cursor + 1 :]
+
+
+async def test_chat_stream_resumes_at_every_cursor_whatever_the_batching(api: Api) -> None:
+    async def read_chunks(cursor: int, run_length: int) -> list[dict]:
+        api.stream_service.max_run_length = run_length
+        query = {"stream": "true", "include_usage": "true", "starting_after": cursor}
+        response = await api.send_request("GET", f"/v1/chat/completions/{stream.info.receipt}", params=query)
+        *chunks, marker = [event["data"] for event in parse_events(await response.text())]
+        assert marker == "[DONE]"
+        return chunks
+
+    api.stream_service.set_answer("a E", "N", "O", "", "b", "E", "N", end_reason="length")
+    stream = await api.create_stream(stop="END")
+    for first_run_length, second_run_length in itertools.product(range(1, 4), repeat=2):
+        chunks = await read_chunks(-1, first_run_length)
+        for count, last_chunk in enumerate(chunks, 1):
+            joined_chunks = chunks[:count] + await read_chunks(last_chunk["sequence_number"], second_run_length)
+            choices = [choice for chunk in joined_chunks for choice in chunk["choices"]]
+            assert "".join(choice["delta"].get("content", "") for choice in choices) == "a ENObEN"
+            assert sum("role" in choice["delta"] for choice in choices) == 1
+            assert [choice["finish_reason"] for choice in choices if choice["finish_reason"]] == ["length"]
+            assert [chunk["usage"]["completion_tokens"] for chunk in joined_chunks if "usage" in chunk] == [7]
 
 
 async def test_lost_quorum_event_carries_a_valid_cursor(api: Api) -> None:

@@ -1,6 +1,7 @@
 """Requests that are cheap to send must not be expensive to receive."""
 
 import asyncio
+import contextlib
 import json
 import time
 from pathlib import Path
@@ -8,14 +9,14 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from nobleflow.api.body_limiter import MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
 from nobleflow.api.connection import MAX_HEAD_BYTES
-from nobleflow.api.decode_limiter import MAX_WAITING_BODIES, SMALL_BODY_BYTES, DecodeLimiter
 from nobleflow.api.validation import MAX_BODY_CHUNKS
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.errors import RequestError
 from tests.certificates import create_certificates
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, REQUEST, Api, serve_api
+from tests.unit.api.fakes import API_KEY, OTHER_API_KEY, REQUEST, Api, serve_api
 
 LARGE_BODY = bytes(SMALL_BODY_BYTES + 1)
 
@@ -79,23 +80,61 @@ async def test_large_bodies_share_one_tls_connection(tmp_path: Path) -> None:
         assert api.server.connection_count == 1
 
 
-async def test_large_bodies_yield_to_other_work_and_their_queue_is_bounded() -> None:
-    limiter = DecodeLimiter()
-    decoded_sizes: list[int] = []
+async def test_large_bodies_yield_to_other_work_and_to_other_wallets() -> None:
+    limiter = BodyLimiter(len(LARGE_BODY))
+    decoded_wallet_ids: list[str] = []
 
-    def decode_slowly(body: bytes) -> None:
-        decoded_sizes.append(len(body))
-        end_cpu_seconds = time.thread_time() + 0.15
-        while time.thread_time() < end_cpu_seconds:
-            pass
+    async def decode_slowly(wallet_id: str) -> None:
+        def decode(body: bytes) -> None:
+            decoded_wallet_ids.append(wallet_id)
+            end_cpu_seconds = time.thread_time() + 0.05
+            while time.thread_time() < end_cpu_seconds:
+                pass
 
-    tasks = [asyncio.create_task(limiter.decode_body(decode_slowly, LARGE_BODY)) for _ in range(MAX_WAITING_BODIES + 3)]
+        with limiter.reserve_bytes(wallet_id, len(LARGE_BODY)):
+            await limiter.decode_body(wallet_id, decode, LARGE_BODY)
+
+    tasks = [asyncio.create_task(decode_slowly(wallet_id)) for wallet_id in ["alice"] * 20 + ["bob"]]
     await asyncio.sleep(0)
-    assert await limiter.decode_body(len, b"{}") == 2
-    assert len(decoded_sizes) == 1
-    error = tasks[-1].exception()
-    assert isinstance(error, RequestError) and error.code == "overloaded"
+    assert await limiter.decode_body("alice", len, b"{}") == 2
+    assert decoded_wallet_ids == ["alice"]
+    await tasks[-1]
+    assert decoded_wallet_ids == ["alice", "alice", "bob"]
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
-    assert await limiter.decode_body(len, LARGE_BODY) == len(LARGE_BODY)
+    await decode_slowly("alice")
+
+
+def test_bodies_of_many_wallets_stay_within_the_total_limit() -> None:
+    limiter = BodyLimiter(1000)
+    for _ in range(2):
+        reserved_bytes = 0
+        with contextlib.ExitStack() as reservations:
+            for index in range(1000):
+                with contextlib.suppress(RequestError):
+                    reservations.enter_context(limiter.reserve_bytes(f"wallet-{index % 200}", 1000))
+                    reserved_bytes += 1000
+        assert reserved_bytes == MAX_LARGEST_BODIES * 1000
+
+
+@pytest.mark.parametrize("framing", ["Content-Length: 1000", "Transfer-Encoding: chunked"])
+async def test_incomplete_bodies_of_one_wallet_are_refused_and_leave_room_for_another(framing: str) -> None:
+    async with serve_api(max_request_bytes=1000, request_timeout_seconds=600) as api:
+        api.stream_service.set_answer("a")
+        head = f"POST /v1/streams HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {API_KEY}\r\n{framing}\r\n\r\n"
+        connections = [await asyncio.open_connection("127.0.0.1", api.port) for _ in range(MAX_LARGEST_BODIES)]
+        for _, writer in connections:
+            writer.write(head.encode())
+        status_lines = [asyncio.create_task(reader.readline()) for reader, _ in connections]
+        await wait_until(lambda: sum(task.done() for task in status_lines) == MAX_LARGEST_BODIES // 2)
+        assert {task.result().split()[1] for task in status_lines if task.done()} == {b"429"}
+
+        async def send_largest_body(api_key: str) -> int:
+            return (await api.send_request("POST", "/v1/streams", api_key, data=json.dumps(REQUEST).rjust(1000))).status
+
+        assert [await send_largest_body(API_KEY), await send_largest_body(OTHER_API_KEY)] == [429, 200]
+        for _, writer in connections:
+            writer.close()
+        await wait_until(lambda: api.server.connection_count <= 2)
+        assert await send_largest_body(API_KEY) == 200

@@ -8,44 +8,55 @@ from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
 
 
 class ChatEncoder:
-    """One chunk for each run of tokens. Chunks have no numbers, so their boundaries may depend on batching."""
+    """One chunk for each run of tokens. Its `sequence_number` is the count of tokens so far, and a resume cursor.
+
+    It must be given the stream from offset 0, because earlier tokens may begin a stop string. It omits the chunks up
+    to `starting_after`.
+    """
 
     keepalive = KEEPALIVE
-    is_resumable = False
 
-    def __init__(self, *, includes_usage: bool) -> None:
+    def __init__(self, *, includes_usage: bool, is_resumable: bool, starting_after: int = -1) -> None:
+        self.is_resumable = is_resumable
+        self._starting_after = starting_after
         self._includes_usage = includes_usage
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
         self._stop_filter = StopFilter(info.stop)
         self._chunk_prefix = b"data: " + encode_json(_build_envelope(info, "chat.completion.chunk"))[:-1]
-        return self._encode_chunk(b'{"role":"assistant","content":""}', b"null")
+        return self._encode_delta(0, b'{"role":"assistant","content":""}')
 
     def encode_tokens(self, run: TokenRun) -> bytes:
-        return self._encode_content(self._stop_filter.filter_text("".join(run.texts)))
+        texts = run.texts
+        if (omitted_count := self._starting_after - run.offset) > 0:
+            self._stop_filter.filter_text("".join(texts[:omitted_count]))
+            texts = texts[omitted_count:]
+        return self._encode_content(run.offset + len(run.texts), self._stop_filter.filter_text("".join(texts)))
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        events = self._encode_content(self._stop_filter.release_text())
+        events = self._encode_content(end.token_count + 1, self._stop_filter.release_text())
         if not has_finish_reason(end):
             return events + _encode_error(end.reason, describe_early_end(self._info, end))
-        events += self._encode_chunk(b"{}", encode_json(end.reason))
+        events += self._encode_delta(end.token_count + 2, b"{}", encode_json(end.reason))
         if self._includes_usage:
-            events += b'%b,"choices":[],"usage":%b}\n\n' % (self._chunk_prefix, encode_json(_build_usage(end)))
+            events += self._encode_chunk(end.token_count + 3, b'"choices":[],"usage":' + encode_json(_build_usage(end)))
         return events + b"data: [DONE]\n\n"
 
     def encode_error(self, error: RequestError) -> bytes:
         return _encode_error(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
 
-    def _encode_content(self, text: str) -> bytes:
-        return self._encode_chunk(b'{"content":%b}' % encode_json(text), b"null") if text else b""
+    def _encode_content(self, sequence_number: int, text: str) -> bytes:
+        return self._encode_delta(sequence_number, b'{"content":%b}' % encode_json(text)) if text else b""
 
-    def _encode_chunk(self, delta: bytes, finish_reason: bytes) -> bytes:
-        return b'%b,"choices":[{"index":0,"delta":%b,"finish_reason":%b}]}\n\n' % (
-            self._chunk_prefix,
-            delta,
-            finish_reason,
-        )
+    def _encode_delta(self, sequence_number: int, delta: bytes, finish_reason: bytes = b"null") -> bytes:
+        choices = b'"choices":[{"index":0,"delta":%b,"finish_reason":%b}]' % (delta, finish_reason)
+        return self._encode_chunk(sequence_number, choices)
+
+    def _encode_chunk(self, sequence_number: int, fields: bytes) -> bytes:
+        if sequence_number <= self._starting_after:
+            return b""
+        return b'%b,"sequence_number":%d,%b}\n\n' % (self._chunk_prefix, sequence_number, fields)
 
 
 def has_finish_reason(end: StreamEnd) -> bool:

@@ -35,9 +35,9 @@ class ResponseEncoder:
     """
 
     keepalive = KEEPALIVE
-    is_resumable = False
 
-    def __init__(self, starting_after: int = -1) -> None:
+    def __init__(self, *, is_resumable: bool, starting_after: int = -1) -> None:
+        self.is_resumable = is_resumable
         self._starting_after = starting_after
         self._sequence_number = -1
         self._texts: list[str] = []

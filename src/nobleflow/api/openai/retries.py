@@ -1,6 +1,6 @@
 """Makes the official SDKs' automatic retries idempotent, although they send no idempotency key.
 
-The key is derived from the request's bytes. A first attempt always starts a stream and takes the key over, so a
+The key is derived from the request's body. A first attempt always starts a stream and takes the key over, so a
 deliberate repeat gets a new answer. A retry attaches to the stream that holds the key.
 """
 
@@ -11,8 +11,8 @@ import msgspec
 from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
-from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
-from nobleflow.api.validation import get_body_bytes, get_idempotency_key
+from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, build_reader_opener, query_stream
+from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
@@ -20,12 +20,12 @@ from nobleflow.protocol.streams import NewStream
 _RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
 
 
-def choose_idempotency_key(request: web.Request, api_key: ApiKey) -> str | None:
+def choose_idempotency_key(request: web.Request, api_key: ApiKey, body: msgspec.Struct) -> str | None:
     """Return the client's own key, else a derived one for an official SDK, else None."""
     if not _uses_derived_key(request):
         return get_idempotency_key(request)
     digest = hashlib.sha256(f"{api_key.key_id} {request.path} ".encode())
-    digest.update(get_body_bytes(request))
+    digest.update(msgspec.json.encode(body))
     return f"sdk-{digest.hexdigest()[:32]}"
 
 
@@ -35,7 +35,7 @@ async def choose_reader_opener(request: web.Request, new_stream: NewStream) -> R
     if not _uses_derived_key(request):
         return partial(stream_service.create_stream, new_stream)
     if request.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
-        return partial(stream_service.read_stream, receipt, new_stream.wallet_id, 0)
+        return build_reader_opener(request, receipt, new_stream.wallet_id)
     return partial(stream_service.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
 
 

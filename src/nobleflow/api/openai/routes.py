@@ -1,7 +1,5 @@
 """The handlers of the OpenAI-compatible routes."""
 
-from functools import partial
-
 import msgspec
 from aiohttp import web
 
@@ -18,7 +16,7 @@ from nobleflow.api.openai.response_encoding import (
 )
 from nobleflow.api.openai.retries import choose_idempotency_key, choose_reader_opener
 from nobleflow.api.responses import build_json_response
-from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, query_stream
+from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, build_reader_opener, query_stream
 from nobleflow.api.validation import build_new_stream, parse_offset, read_json_body
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
@@ -33,7 +31,7 @@ routes = web.RouteTableDef()
 @routes.post("/v1/chat/completions")
 async def create_chat_completion(request: web.Request) -> web.StreamResponse:
     api_key = authorize_api_key(request)
-    body = await read_json_body(request, _CHAT_DECODER)
+    body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
     body.validate_features()
     new_stream = build_new_stream(
         request.app[CONTEXT_KEY],
@@ -41,11 +39,12 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
         body,
         messages=body.list_messages(),
         max_tokens=body.max_completion_tokens or body.max_tokens,
-        idempotency_key=choose_idempotency_key(request, api_key),
+        idempotency_key=choose_idempotency_key(request, api_key, body),
     )
     open_reader = await choose_reader_opener(request, new_stream)
     if body.stream:
-        encoder = ChatEncoder(includes_usage=bool(body.stream_options and body.stream_options.include_usage))
+        includes_usage = bool(body.stream_options and body.stream_options.include_usage)
+        encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
         return await EventStreamSink(request, encoder).send_response(open_reader)
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
@@ -54,10 +53,23 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
     return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
 
 
+@routes.get("/v1/chat/completions/{receipt}", allow_head=False)
+async def resume_chat_completion(request: web.Request) -> web.StreamResponse:
+    receipt, wallet_id = authorize_receipt(request)
+    if not _parse_flag(request, "stream"):
+        raise RequestError("invalid", "stream must be true; GET /v1/responses/{id} returns the whole answer")
+    encoder = ChatEncoder(
+        includes_usage=_parse_flag(request, "include_usage"),
+        is_resumable=_is_resumable(request),
+        starting_after=_parse_cursor(request),
+    )
+    return await EventStreamSink(request, encoder).send_response(build_reader_opener(request, receipt, wallet_id))
+
+
 @routes.post("/v1/responses")
 async def create_response(request: web.Request) -> web.StreamResponse:
     api_key = authorize_api_key(request)
-    body = await read_json_body(request, _RESPONSE_DECODER)
+    body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
     body.validate_features()
     new_stream = build_new_stream(
         request.app[CONTEXT_KEY],
@@ -66,12 +78,13 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         messages=body.list_messages(),
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
-        idempotency_key=choose_idempotency_key(request, api_key),
+        idempotency_key=choose_idempotency_key(request, api_key, body),
         attributes=msgspec.msgpack.encode(ResponseAttributes(body.temperature, body.top_p, body.metadata)),
     )
     open_reader = await choose_reader_opener(request, new_stream)
     if body.stream:
-        return await EventStreamSink(request, ResponseEncoder()).send_response(open_reader)
+        encoder = ResponseEncoder(is_resumable=_is_resumable(request))
+        return await EventStreamSink(request, encoder).send_response(open_reader)
     if body.background:
         acceptance = AcceptanceSink(request)
         await acceptance.run_reader(open_reader)
@@ -86,15 +99,11 @@ async def create_response(request: web.Request) -> web.StreamResponse:
 @routes.get("/v1/responses/{receipt}", allow_head=False)
 async def get_response(request: web.Request) -> web.StreamResponse:
     receipt, wallet_id = authorize_receipt(request)
-    stream = request.query.get("stream", "false")
-    if stream not in ("true", "false"):
-        raise RequestError("invalid", f"stream={stream[:40]!r} must be true or false")
-    if stream == "false":
+    if not _parse_flag(request, "stream"):
         summary, _ = await query_stream(request, receipt, wallet_id)
         return await _describe_response(request, summary)
-    encoder = ResponseEncoder(parse_offset("starting_after", request.query.get("starting_after", "-1")))
-    open_reader = partial(request.app[CONTEXT_KEY].stream_service.read_stream, receipt, wallet_id, 0)
-    return await EventStreamSink(request, encoder).send_response(open_reader)
+    encoder = ResponseEncoder(is_resumable=_is_resumable(request), starting_after=_parse_cursor(request))
+    return await EventStreamSink(request, encoder).send_response(build_reader_opener(request, receipt, wallet_id))
 
 
 @routes.post("/v1/responses/{receipt}/cancel")
@@ -119,14 +128,28 @@ async def get_model(request: web.Request) -> web.Response:
     raise RequestError("not_found", f"model={name[:80]!r} does not exist")
 
 
+def _is_resumable(request: web.Request) -> bool:
+    """Return whether the client declares that it resumes on another router, so that a drain need not wait for it."""
+    return request.headers.get("Nobleflow-Resumable") == "true"
+
+
+def _parse_cursor(request: web.Request) -> int:
+    return parse_offset("starting_after", request.query.get("starting_after", "-1"))
+
+
+def _parse_flag(request: web.Request, name: str) -> bool:
+    value = request.query.get(name, "false")
+    if value not in ("true", "false"):
+        raise RequestError("invalid", f"{name}={value[:40]!r} must be true or false")
+    return value == "true"
+
+
 async def _describe_response(request: web.Request, summary: StreamSummary) -> web.Response:
     info = summary.info
     if summary.end is None:
         return build_json_response(build_response(info, "in_progress" if summary.assignments else "queued"))
     answer = AnswerSink(request)
-    await answer.run_reader(
-        partial(request.app[CONTEXT_KEY].stream_service.read_stream, info.receipt, info.wallet_id, 0)
-    )
+    await answer.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
     return build_json_response(build_ended_response(info, answer.get_text(), summary.end))
 
 

@@ -1,0 +1,115 @@
+"""Real proxies in front of a router: nginx with its defaults, and HAProxy with the files of deploy/."""
+
+import asyncio
+import contextlib
+import ctypes
+import os
+import re
+import socket
+import subprocess
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from nobleflow.localcluster.system import require_privileges
+from nobleflow.network.event_loop import run_event_loop
+from tests.integration.probe import ProbeFactory
+from tests.integration.test_deployment import DEPLOY_DIRECTORY
+from tests.integration.test_openai_sdks import LANGUAGES, Answer
+from tests.support import wait_until
+from tests.unit.api.fakes import parse_events, serve_api
+from tests.unit.api.test_connections import (
+    build_request,
+    connect_socket,
+    drop_incoming_packets,
+    read_until_closed,
+    wait_for_reader,
+)
+
+CLONE_NEWNET = 0x40000000
+NGINX_CONFIG = """
+daemon off; master_process off; pid nginx.pid; error_log stderr;
+events {{}}
+http {{
+    access_log off;
+    client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+    server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {router_url}; }} }}
+}}
+"""
+
+
+@contextlib.asynccontextmanager
+async def run_proxy(port: int, *command: object, **environment: str) -> AsyncIterator[None]:
+    def is_listening() -> bool:
+        with socket.socket() as client_socket:
+            return client_socket.connect_ex(("127.0.0.1", port)) == 0
+
+    with subprocess.Popen(list(map(str, command)), env=os.environ | environment) as process:
+        try:
+            await wait_until(is_listening)
+            yield
+        finally:
+            process.kill()
+
+
+async def test_stream_behind_nginx_raises_in_both_sdks_when_its_router_is_killed(
+    start_probe: ProbeFactory, tmp_path: Path, allocate_port: Callable[..., int]
+) -> None:
+    """nginx speaks HTTP/1.0 to the router, so the end of the connection is the end of the body."""
+    probe, port = await start_probe(worker_count=4), allocate_port()
+    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG.format(port=port, router_url=probe.cluster.router_urls[0]))
+    urls = [f"http://127.0.0.1:{port}"]
+    async with run_proxy(port, "/usr/sbin/nginx", "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"):
+        await Answer(probe, "python", "chat", urls).verify_text_and_charge()
+        answers = [Answer(probe, language, reader, urls) for language in LANGUAGES for reader in ("chat", "responses")]
+        await asyncio.gather(*(answer.wait_for_more_text() for answer in answers))
+        await probe.cluster.kill([probe.cluster.routers[0]])
+        await asyncio.gather(*(answer.task for answer in answers))
+    assert ["error" in answer.records[-1] for answer in answers] == [True] * len(answers)
+
+
+@pytest.mark.parametrize("has_override", [True, False])
+def test_haproxy_detaches_vanished_clients_and_keeps_a_stalled_one(tmp_path: Path, has_override: bool) -> None:
+    require_privileges("network namespaces", ["ip", "sysctl"])
+
+    def run_in_new_network_namespace() -> None:
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        run_event_loop(verify_haproxy_clients(tmp_path / "haproxy.cfg", has_override))
+
+    # Only the executor's thread and its child processes enter the namespace, which has its own kernel settings.
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_in_new_network_namespace).result()
+
+
+async def verify_haproxy_clients(config_file: Path, has_override: bool) -> None:
+    environment = {}
+    if has_override:
+        override = (DEPLOY_DIRECTORY / "haproxy-override.conf").read_text()
+        subprocess.run(re.findall(r"ExecStartPre=\+(.*)", override)[0].split(), check=True)
+        environment = dict(re.findall(r"Environment=(.*)=(.*)", override))
+    async with serve_api() as api:
+        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
+        config = re.sub(r"(?m)^ *(default-server|server router-[23]) .*", "", config)
+        config = re.sub(r"server router-1 .*", f"server router-1 127.0.0.1:{api.port}", config)
+        config_file.write_text(re.sub(r":443 ssl crt \S+ alpn \S+", "127.0.0.1:443", config))
+        api.port = 443
+        async with run_proxy(api.port, "/usr/sbin/haproxy", "-db", "-f", config_file, **environment):
+            stalled_socket = await connect_socket(api, build_request(version="1.0"), receive_buffer_bytes=4096)
+            stalled_stream = await wait_for_reader(api)
+            stalled_stream.append_tokens(*["token"] * 5000)
+            for index, path in enumerate(["/v1/streams", "/v1/chat/completions"], 1):
+                with await connect_socket(api, build_request(path)) as vanished_socket:
+                    stream = await wait_for_reader(api, index)
+                    drop_incoming_packets(vanished_socket)
+                    if path == "/v1/streams":
+                        stream.append_tokens("unacknowledged")
+                    await wait_until(lambda stream=stream: not stream.readers)
+
+            # The window has now been zero for twice the time that detached each of the others.
+            with stalled_socket:
+                if has_override:
+                    stalled_stream.finish()
+                    assert parse_events((await read_until_closed(stalled_socket)).decode())[-1]["event"] == "done"

@@ -1,0 +1,103 @@
+"""Readers and re-reads are free, so what they may cost a process is limited."""
+
+from random import Random
+from types import SimpleNamespace
+
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.protocol.identifiers import build_receipt
+from nobleflow.protocol.simulated_model import get_simulated_vocabulary
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
+from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.subscriptions import Subscriptions, build_update
+from nobleflow.streams.token_log import TokenLog
+from tests.unit.api.fakes import PROCESSES, SEGMENT_ID
+
+PROCESS_ID = PROCESSES[0].process_id
+VOCABULARY = get_simulated_vocabulary()
+PART_TOKENS = 512
+SECONDS_PER_TOKEN = 20e-6
+TICK_SECONDS = 0.01
+
+
+class Process:
+    """A reader registry with a local source of ended streams. Its clock advances while a sink encodes tokens."""
+
+    def __init__(self) -> None:
+        self.now = self.encoding_seconds = 0.0
+        self._outbox = Outbox(PROCESS_ID, lambda: None)
+        self._registry = ReaderRegistry(SimpleNamespace(monotonic=lambda: self.now), self._outbox, Random(0))
+        self._streams: dict[str, StreamInfo] = {}
+
+    def open_reader(self, wallet_id: str, stream_index: int, token_count: int) -> SimpleNamespace:
+        def send_tokens(run: TokenRun) -> None:
+            sink.token_ids += run.token_ids
+            self.now += SECONDS_PER_TOKEN * len(run.token_ids)
+            self.encoding_seconds += SECONDS_PER_TOKEN * len(run.token_ids)
+
+        receipt = build_receipt(SEGMENT_ID, stream_index, wallet_id)
+        self._streams[receipt] = StreamInfo(receipt, wallet_id, "model", 0, token_count, False, (), b"")
+        sink = SimpleNamespace(token_ids=[], outcomes=[], start=lambda info: None, send_tokens=send_tokens)
+        sink.end = sink.fail = sink.outcomes.append
+        sink.reader = self._registry.create_reader(wallet_id, 0, sink)
+        sink.reader.bind_stream(receipt, PROCESS_ID, self.now)
+        sink.reader.subscribe(self.now)
+        return sink
+
+    def run_tick(self) -> float:
+        """Return the time for which the tick blocked the event loop."""
+        self.now += TICK_SECONDS
+        started_at = self.now
+        self._registry.request_backlogs()
+        while messages := self._outbox.take_local_messages():
+            for message in messages:
+                if isinstance(message, Subscribe):
+                    self._registry.receive_message(PROCESS_ID, self._build_update(message), self.now)
+        return self.now - started_at
+
+    def _build_update(self, request: Subscribe) -> ReaderUpdate:
+        info, token_log = self._streams[request.receipt], TokenLog(VOCABULARY.digest)
+        token_log.token_ids.extend(range(info.max_tokens))
+        return build_update(request, info, token_log, VOCABULARY, StreamEnd("length", info.max_tokens, 1))
+
+
+def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> None:
+    process = Process()
+    sinks = [process.open_reader("alice", 0, 10) for _ in range(MAX_READERS_PER_RECEIPT + 2)]
+    assert [error.code for sink in sinks for error in sink.outcomes] == ["concurrency_limit"] * 2
+    assert process.open_reader("alice", 1, 10).outcomes == []
+    sinks[0].reader.close()
+    assert [len(process.open_reader("alice", 0, 10).outcomes) for _ in range(2)] == [0, 1]
+
+
+def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
+    outbox = Outbox(PROCESS_ID, lambda: None)
+    subscriptions = Subscriptions(outbox, {})
+    for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
+        subscriptions.renew(PROCESSES[1 + reader_id % 2].process_id, reader_id, 0.0, is_live=True)
+    [[refusal]] = outbox.take_batches().values()
+    assert (refusal.request_id, refusal.code) == (MAX_READERS_PER_RECEIPT, "concurrency_limit")
+    assert len(subscriptions.list_live_readers()) == MAX_READERS_PER_RECEIPT
+
+
+def test_replay_takes_a_quarter_of_the_time_in_short_ticks_and_completes() -> None:
+    process = Process()
+    sinks = [process.open_reader("alice", index, 1200) for index in range(200)]
+    while not all(sink.outcomes for sink in sinks):
+        assert process.run_tick() <= 4 * PART_TOKENS * SECONDS_PER_TOKEN + 1e-9
+        assert process.now < 60
+    assert all(sink.token_ids == list(range(1200)) for sink in sinks)
+    assert 0.2 < process.encoding_seconds / process.now < 0.35
+
+
+def test_reconnected_reader_and_other_wallet_do_not_wait_for_a_flood_of_rereads() -> None:
+    process = Process()
+    flood_sinks = [process.open_reader("alice", index, 200) for index in range(2000)]
+    process.run_tick()
+    reconnected_sink = process.open_reader("alice", 2000, SHORT_BACKLOG_TOKENS)
+    other_sink = process.open_reader("bob", 2001, 4 * PART_TOKENS)
+    process.run_tick()
+    assert reconnected_sink.outcomes
+    while not other_sink.outcomes:
+        process.run_tick()
+    assert sum(bool(sink.outcomes) for sink in flood_sinks) < 30
