@@ -9,7 +9,7 @@ from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, Tok
 
 SHORT_BACKLOG_TOKENS = 128
 """A backlog up to this length, as after a reconnect, costs about as much as its request and is never queued."""
-MAX_READERS_PER_RECEIPT = 32
+MAX_READERS_PER_RECEIPT = 64
 """In each process, and at an open stream's leader. A reader costs as much as a stream, and is not paid for."""
 READER_LIMIT_MESSAGE = f"the stream has reached its limit of {MAX_READERS_PER_RECEIPT} readers"
 
