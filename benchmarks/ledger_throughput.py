@@ -48,13 +48,15 @@ WARM_UP_SECONDS = MAX_STREAM_SECONDS
 SEGMENT_SECONDS = 30
 PEAK_RECEIPTS_PER_SECOND = 4000
 LOAD_PROCESS_COUNT = 4
+MODEL, KEY_ID = "llama-3.1-8b-instruct", "key-0123456789abcdef"
+HANDOFF_SHARE = 0.05
 
 PRELOAD_RECEIPTS = f"""
     INSERT INTO receipts
     SELECT int4send(($3 + number / {PEAK_RECEIPTS_PER_SECOND})::int4) || int8send(number) || substr(digest, 1, 23),
            'wallet-' || CASE WHEN random() < {HOT_WALLET_SHARE} THEN 0 ELSE floor(random() * $4::int8)::int8 END,
            'settled', {MAX_TOKENS}, {CHARGED_TOKENS}, 'worker-' || number % {WORKER_COUNT}, {CHARGED_TOKENS},
-           NULL, substr(digest, 17), substr(digest, 1, 16), 0
+           NULL, substr(digest, 17), substr(digest, 1, 16), 0, $3, '{MODEL}', '{KEY_ID}', 'stop'
     FROM generate_series($1::int8, $2::int8 - 1) AS number, sha256(int8send(number)) AS digest"""
 APPLY_PRELOADED_RECEIPTS = """
     UPDATE wallets SET balance = balance - charged
@@ -125,16 +127,18 @@ async def offer_load(step: Step) -> StepResult:
                     segments[client_index] = now, build_segment_id((1, 2, 3), time.time(), random)
                 wallet_id = f"wallet-{0 if random.random() < HOT_WALLET_SHARE else random.randrange(step.wallet_count)}"
                 receipt = build_receipt(segments[client_index][1], stream_index, wallet_id)
-                reserve = Reserve(receipt, wallet_id, "key", MAX_TOKENS, False, receipt, random.randbytes(16), False)
+                reserve = Reserve(receipt, wallet_id, KEY_ID, MAX_TOKENS, False, receipt, random.randbytes(16), False)
+                reserve.model, reserve.created_at = MODEL, int(time.time())
                 clients[client_index].reserve(reserve, partial(handle_reserve, arrival_time, reserve, client_index))
                 arrival_time += random.expovariate(step.operations_per_second / 2)
                 stream_index += 1
                 open_count += 1
             while due_settlements and due_settlements[0][0] <= now:
                 due_time, receipt, wallet_id, client_index = heapq.heappop(due_settlements)
-                settle = Settle(
-                    receipt, CHARGED_TOKENS, f"worker-{random.randrange(WORKER_COUNT)}", CHARGED_TOKENS, wallet_id
-                )
+                worker_id = f"worker-{random.randrange(WORKER_COUNT)}"
+                settle = Settle(receipt, CHARGED_TOKENS, worker_id, CHARGED_TOKENS, wallet_id, "stop")
+                if random.random() < HANDOFF_SHARE:
+                    settle.replaced_worker_ids = (f"worker-{random.randrange(WORKER_COUNT)}",)
                 clients[client_index].settle(settle, partial(handle_settle, due_time))
             await asyncio.sleep(0.002)
     return result

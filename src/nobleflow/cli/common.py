@@ -6,9 +6,10 @@ A connection option that is neither given nor in the environment comes from the 
 import re
 import sys
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
 from enum import IntEnum
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import typer
@@ -21,6 +22,8 @@ from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import Secrets
 
 DEFAULT_DATA_DIR = Path("nobleflow-data")
+
+RecordT = TypeVar("RecordT", bound=msgspec.Struct)
 
 _CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029\u202a-\u202e\u2066-\u2069]")
 
@@ -147,11 +150,29 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
 
 def print_record(record: msgspec.Struct | Mapping[str, object], *, as_json: bool) -> None:
     """Print one object: as JSON, or as one line for each field."""
+    fields = msgspec.structs.asdict(record) if isinstance(record, msgspec.Struct) else record
     if as_json:
-        print_json(record)
+        print_json(fields)
     else:
-        fields = msgspec.structs.asdict(record) if isinstance(record, msgspec.Struct) else record
-        _print_columns(list(fields.items()))
+        _print_columns([(name, _format_field(name, value)) for name, value in fields.items()])
+
+
+def print_records(record_type: type[RecordT], records: Iterable[RecordT], *, as_json: bool) -> None:
+    """Print a JSON array of objects, or a table with a column for each field."""
+    rows = list(map(msgspec.structs.asdict, records))
+    if as_json:
+        print_json(rows)
+    else:
+        print_table(record_type.__struct_fields__, ([_format_field(*item) for item in row.items()] for row in rows))
+
+
+def format_time(unix_time: float) -> str:
+    precision = "seconds" if isinstance(unix_time, int) else "milliseconds"
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec=precision)
+
+
+def _format_field(name: str, value: object) -> object:
+    return format_time(value) if name.endswith("_at") and isinstance(value, int | float) else value
 
 
 def _print_columns(rows: Sequence[Sequence[object]]) -> None:

@@ -37,7 +37,7 @@ from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
 from nobleflow.protocol.identifiers import parse_receipt
-from nobleflow.protocol.ledger import Audit, GetWallets, ReleaseSegment
+from nobleflow.protocol.ledger import Audit, ReleaseSegment
 
 app = typer.Typer()
 ledger_app = typer.Typer(no_args_is_help=True, help="Run and audit the ledger.")
@@ -112,9 +112,8 @@ def run_audit(
     timeout_seconds: Annotated[float, typer.Option(min=1, help="The audit reads every stored receipt.")] = 3600,
     as_json: JsonOption = False,
 ) -> None:
-    """Recompute every balance from deposits and receipts. Exit code 4 means that the ledger does not balance."""
-    ledger.execute(GetWallets([]))  # An unreachable ledger fails here, after the short timeout.
-    report = ledger.execute(Audit(), timeout_seconds)
+    """Recompute every balance from transfers and receipts. Exit code 4 means that the ledger does not balance."""
+    report = ledger.execute_long_scan(Audit(), timeout_seconds)
     fields = msgspec.structs.asdict(report) | {"is_balanced": not report.violations}
     print_record(fields if as_json else fields | {"violations": len(report.violations)}, as_json=as_json)
     for violation in report.violations:

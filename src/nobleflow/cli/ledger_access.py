@@ -19,7 +19,7 @@ from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets
-from nobleflow.protocol.ledger import Operation, ResultT
+from nobleflow.protocol.ledger import GetWallets, Operation, ResultT
 
 COMMAND_TIMEOUT_SECONDS = 10.0
 """Longer than a failover."""
@@ -36,6 +36,10 @@ class LedgerAccess:
 
     def read_secrets(self) -> Secrets:
         return resolve_secrets(self.secrets_file, self.data_dir)
+
+    def execute_long_scan(self, operation: Operation[ResultT], timeout_seconds: float) -> ResultT:
+        self.execute(GetWallets([]))  # An unreachable ledger fails here, after the short timeout.
+        return self.execute(operation, timeout_seconds)
 
     def execute(self, operation: Operation[ResultT], timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> ResultT:
         addresses = resolve_ledger_addresses(self.ledger_addresses, self.data_dir)

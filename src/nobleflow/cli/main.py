@@ -16,7 +16,9 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "operations": ("cli", ("status", "drain", "segment")),
     "secrets": ("cli", ("secrets",)),
     "ledger_node": ("router", ("ledger",)),  # Adds its commands to the group of cli/ledger.py.
-    "accounts": ("router", ("wallet", "key", "volunteer", "receipt")),
+    "accounts": ("router", ("wallet", "key", "transfer")),
+    "volunteers": ("router", ("volunteer",)),
+    "receipts": ("router", ("receipt",)),
     "bench": ("bench", ("bench", "bench-host", "bench-describe", "bench-pool")),
     "check": ("router", ("check",)),
 }

@@ -9,9 +9,9 @@ from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage
 from nobleflow.ledger.transactions import LocalWriter
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.protocol.ledger import (
-    GetEarnings,
     GetReceipts,
     GetWallets,
+    GetWorkerAccounts,
     ReservationOperation,
     Result,
     Settle,
@@ -92,6 +92,6 @@ def _select_shard(operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
     if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
-    if isinstance(operation, (GetWallets, GetReceipts, GetEarnings)):
+    if isinstance(operation, (GetWallets, GetReceipts, GetWorkerAccounts)):
         return 0  # Every transaction loads from a snapshot of the whole ledger, so any shard can read.
     return None

@@ -13,9 +13,9 @@ from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     CreateWallets,
-    GetEarnings,
     GetReceipts,
     GetWallets,
+    GetWorkerAccounts,
     LedgerRequest,
     LedgerResponse,
     ListRevocations,
@@ -32,6 +32,7 @@ from nobleflow.protocol.ledger import (
     SettleResult,
     WalletInfo,
     WalletList,
+    WorkerAccount,
 )
 
 LEDGER_SERVICE = "ledger/1"
@@ -142,9 +143,13 @@ class LedgerClient:
         pages = [await self.execute(GetReceipts(chunk), BULK_TIMEOUT_SECONDS) for chunk in _split_items(receipts)]
         return [receipt for page in pages for receipt in page.receipts]
 
+    async def get_worker_accounts(self, worker_ids: Sequence[str]) -> list[WorkerAccount]:
+        operations = map(GetWorkerAccounts, _split_items(worker_ids))
+        pages = [await self.execute(operation, BULK_TIMEOUT_SECONDS) for operation in operations]
+        return [account for page in pages for account in page.accounts]
+
     async def get_earnings(self, worker_ids: Sequence[str]) -> list[int]:
-        pages = [await self.execute(GetEarnings(chunk), BULK_TIMEOUT_SECONDS) for chunk in _split_items(worker_ids)]
-        return [earned for page in pages for earned in page.earnings]
+        return [account.earnings for account in await self.get_worker_accounts(worker_ids)]
 
     def handle_probe_success(self, endpoint: "_Endpoint") -> None:
         if self._active_endpoint is None or self.get_outage_seconds():

@@ -30,7 +30,8 @@ from nobleflow.protocol.identifiers import get_segment_time
 
 CONNECT_TIMEOUT_SECONDS = 2.0
 TRANSACTION_TIMEOUT_SECONDS = 5.0
-MAX_SCAN_CONNECTIONS = 4
+MAX_SCAN_CONNECTIONS = 5
+"""Three for reports, one for retention and one for revocations."""
 _MIGRATION_LOCK_ID = int.from_bytes(b"nobleflo")
 
 _SESSION_SETTINGS = {

@@ -15,11 +15,22 @@ from nobleflow.ledger.state import (
     StateKeys,
     Totals,
     Wallet,
+    Withdrawals,
     get_partition_time,
     get_segment_range,
     get_time_bound,
 )
-from nobleflow.ledger.storage import RECEIPT_COLUMNS, UPDATE_RECEIPT, UPDATE_WALLET, WALLET_COLUMNS, Query, Row
+from nobleflow.ledger.storage import (
+    ADD_EARNINGS,
+    RECEIPT_COLUMNS,
+    TRANSFERS_TARGET,
+    UPDATE_RECEIPT,
+    UPDATE_WALLET,
+    UPDATE_WITHDRAWALS,
+    WALLET_COLUMNS,
+    Query,
+    Row,
+)
 from nobleflow.protocol.identifiers import get_segment_time
 
 
@@ -90,14 +101,17 @@ def build_load_query(keys: StateKeys) -> Query:
                 ORDER BY wallet_sequence DESC LIMIT 1
             ) AS found"""
     if keys.worker_ids:
+        is_requested = f"worker_id = ANY({parameters.add_value(list(keys.worker_ids), 'text[]')})"
         selections["earnings"] = f"""
-            SELECT ROW(worker_id, sum(earned)::int8) FROM earnings
-            WHERE worker_id = ANY({parameters.add_value(list(keys.worker_ids), "text[]")}) GROUP BY worker_id"""
-    if keys.deposit_ids:
-        selections["deposits"] = f"""
-            SELECT ROW(key.wallet_id, key.deposit_id, amount)
-            FROM {parameters.add_rows(keys.deposit_ids, ("text", "text"))} AS key (wallet_id, deposit_id), LATERAL (
-                SELECT amount FROM deposits WHERE wallet_id = key.wallet_id AND deposit_id = key.deposit_id LIMIT 1
+            SELECT ROW(worker_id, sum(earned)::int8, sum(handoff_count)::int8) FROM earnings
+            WHERE {is_requested} GROUP BY worker_id"""
+        selections["withdrawals"] = f"SELECT ROW(withdrawals.*) FROM withdrawals WHERE {is_requested}"
+    if keys.transfers:
+        selections["transfers"] = f"""
+            SELECT ROW(key.*, amount)
+            FROM {parameters.add_rows(keys.transfers, ["text"] * 3)} AS key (account_id, kind, transfer_id), LATERAL (
+                SELECT amount FROM transfers
+                WHERE account_id = key.account_id AND kind = key.kind AND transfer_id = key.transfer_id LIMIT 1
             ) AS found"""
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
@@ -114,8 +128,10 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         wallets={row[0]: Wallet(*row) for row in arrays["wallets"]},
         receipts={row[0]: ReceiptRecord(*row) for row in arrays.get("receipts", ())},
         key_bindings={row[:2]: row[2:] for row in arrays.get("key_bindings", ())},
-        earnings=dict(arrays.get("earnings", ())),
-        deposits={row[:2]: row[2] for row in arrays.get("deposits", ())},
+        earnings={row[0]: row[1] for row in arrays.get("earnings", ())},
+        handoff_counts={row[0]: row[2] for row in arrays.get("earnings", ())},
+        withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
+        transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
         revocation_subjects=set(arrays.get("revocations", ())),
     )
     return Snapshot(state, totals, list(versions), arrays.get("partitions", []))
@@ -139,14 +155,14 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     add_insertion("receipts", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
     add_insertion(
         "earnings",
-        # Sorted, so that two services cannot deadlock.
-        [(worker_id, writer_index, changes.payments[worker_id]) for worker_id in sorted(changes.payments)],
-        "ON CONFLICT (worker_id, writer_index) DO UPDATE SET earned = earnings.earned + excluded.earned",
+        [(worker_id, writer_index, paid, count) for worker_id, paid, count in changes.list_worker_increments()],
+        f"ON CONFLICT (worker_id, writer_index) {ADD_EARNINGS}",
     )
+    add_insertion("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
     add_insertion("revocations", changes.revocations)
-    if changes.deposits:
-        deposits = parameters.add_rows(changes.deposits, ("text", "text", "int8"))
-        insertions.append(f"INSERT INTO deposits (wallet_id, deposit_id, amount) SELECT * FROM {deposits}")
+    if changes.transfers:
+        transfers = parameters.add_rows(changes.transfers, ("text", "text", "text", "int8"))
+        insertions.append(f"INSERT INTO {TRANSFERS_TARGET} SELECT * FROM {transfers}")
 
     prefix = "WITH " * bool(insertions) + ", ".join(f"rows_{index} AS ({sql})" for index, sql in enumerate(insertions))
     is_first_shard = f"(shard = {parameters.add_value(shards[0], 'int4')})::int4"

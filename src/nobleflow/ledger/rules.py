@@ -7,40 +7,56 @@ import hashlib
 from collections.abc import Iterable
 from typing import assert_never
 
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Wallet
-from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, decode_receipt, encode_receipt, get_segment_time
+from nobleflow.ledger.revocation_rules import (
+    format_key_subject,
+    format_reissue_subject,
+    format_segment_subject,
+    format_worker_subject,
+    reissue_credential,
+    revoke_subject,
+)
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys
+from nobleflow.ledger.transfer_rules import (
+    create_wallets,
+    deposit_credits,
+    describe_wallet,
+    describe_worker,
+    get_transfer_key,
+    refund_credits,
+    refund_receipt,
+    withdraw_earnings,
+)
+from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     IDEMPOTENCY_KEY_LIFETIME_SECONDS,
-    MAX_CREDITS,
     CountResult,
     CreateWallets,
     Deposit,
-    EarningsList,
     FindIdempotencyKey,
-    GetEarnings,
     GetReceipts,
     GetWallets,
+    GetWorkerAccounts,
     OperationError,
     ReceiptInfo,
     ReceiptList,
+    Refund,
+    RefundReceipt,
+    ReissueCredential,
     ReleaseSegment,
     Reserve,
     ReserveResult,
     Result,
-    Revocations,
     RevokeKey,
     RevokeWorker,
     SetConcurrencyLimit,
     Settle,
     SettleResult,
     TransactionOperation,
-    WalletInfo,
     WalletList,
+    WithdrawEarnings,
     WithdrawReservation,
+    WorkerAccountList,
 )
-
-INITIAL_DEPOSIT_ID = "(initial)"
-"""Not a valid identifier, so no `Deposit` can use it."""
 
 _KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + 120
 """A receipt carries the time of its segment, which opened somewhat before the request."""
@@ -58,8 +74,8 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                 receipt = decode_receipt(operation.receipt)
                 keys.receipts.add(receipt)
                 keys.wallet_ids.add(operation.wallet_id)
-                keys.revocation_subjects.add(_format_key_subject(operation.wallet_id, operation.key_id))
-                keys.revocation_subjects.add(_format_segment_subject(receipt))
+                keys.revocation_subjects.add(format_key_subject(operation.wallet_id, operation.key_id))
+                keys.revocation_subjects.add(format_segment_subject(receipt))
                 if operation.idempotency_key is not None and not operation.replaces_idempotency_key:
                     keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
                     # A reservation that an outage delayed is judged at the time of its request.
@@ -73,21 +89,29 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                 keys.wallet_ids.update(operation.wallet_ids)
             case GetReceipts():
                 keys.receipts.update(map(decode_receipt, operation.receipts))
-            case GetEarnings():
+            case GetWorkerAccounts():
                 keys.worker_ids.update(operation.worker_ids)
-            case Deposit():
+            case Deposit() | Refund() | RefundReceipt():
                 keys.wallet_ids.add(operation.wallet_id)
-                keys.deposit_ids.add((operation.wallet_id, operation.deposit_id))
+                keys.transfers.add(get_transfer_key(operation))
+                if isinstance(operation, RefundReceipt):
+                    keys.receipts.add(decode_receipt(operation.receipt))
+            case WithdrawEarnings():
+                keys.worker_ids.add(operation.worker_id)
+                keys.transfers.add(get_transfer_key(operation))
             case SetConcurrencyLimit():
                 keys.wallet_ids.add(operation.wallet_id)
             case RevokeKey():
                 keys.wallet_ids.add(operation.wallet_id)
-                keys.revocation_subjects.add(_format_key_subject(operation.wallet_id, operation.key_id))
+                keys.revocation_subjects.add(format_key_subject(operation.wallet_id, operation.key_id))
             case RevokeWorker():
-                keys.revocation_subjects.add(_format_worker_subject(operation.worker_id))
+                keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
+            case ReissueCredential():
+                keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
+                keys.revocation_subjects.add(format_reissue_subject(operation))
             case ReleaseSegment():
                 keys.segment_ids.add(operation.segment_id)
-                keys.revocation_subjects.add(_format_segment_subject(operation.segment_id))
+                keys.revocation_subjects.add(format_segment_subject(operation.segment_id))
             case _:
                 assert_never(operation)
     return keys
@@ -107,26 +131,36 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return _find_key(state, operation, key_digest) or ReserveResult("unknown_key")
         case GetWallets():
             wallets = map(state.wallets.get, operation.wallet_ids)
-            return WalletList([_describe_wallet(wallet) if wallet else None for wallet in wallets])
+            return WalletList([describe_wallet(wallet) if wallet else None for wallet in wallets])
         case GetReceipts():
             records = (state.receipts.get(decode_receipt(receipt)) for receipt in operation.receipts)
             return ReceiptList([describe_receipt(row) if row and row.is_accepted else None for row in records])
-        case GetEarnings():
-            return EarningsList([state.earnings.get(worker_id, 0) for worker_id in operation.worker_ids])
+        case GetWorkerAccounts():
+            return WorkerAccountList([describe_worker(state, worker_id) for worker_id in operation.worker_ids])
         case CreateWallets():
-            return _create_wallets(state, operation)
-        case Deposit() | SetConcurrencyLimit() | RevokeKey() if operation.wallet_id not in state.wallets:
+            return create_wallets(state, operation)
+        case Deposit() | Refund() | RefundReceipt() | SetConcurrencyLimit() | RevokeKey() if (
+            operation.wallet_id not in state.wallets
+        ):
             return OperationError("not_found", f"wallet_id={operation.wallet_id!r} does not exist")
         case Deposit():
-            return _deposit_credits(state, operation)
+            return deposit_credits(state, operation)
+        case Refund():
+            return refund_credits(state, operation)
+        case RefundReceipt():
+            return refund_receipt(state, operation)
+        case WithdrawEarnings():
+            return withdraw_earnings(state, operation)
         case SetConcurrencyLimit():
             wallet = state.changes.wallets[operation.wallet_id] = state.wallets[operation.wallet_id]
             wallet.concurrency_limit = operation.concurrency_limit
-            return _describe_wallet(wallet)
+            return describe_wallet(wallet)
         case RevokeKey():
-            return _revoke_subject(state, _format_key_subject(operation.wallet_id, operation.key_id))
+            return revoke_subject(state, format_key_subject(operation.wallet_id, operation.key_id))
         case RevokeWorker():
-            return _revoke_subject(state, _format_worker_subject(operation.worker_id))
+            return revoke_subject(state, format_worker_subject(operation.worker_id))
+        case ReissueCredential():
+            return reissue_credential(state, operation)
         case ReleaseSegment():
             return _release_segment(state, operation.segment_id)
         case _:
@@ -142,18 +176,11 @@ def describe_receipt(record: ReceiptRecord) -> ReceiptInfo:
         record.charged,
         record.worker_id,
         record.paid,
+        record.created_at or get_segment_time(record.receipt),
+        record.model,
+        record.key_id,
+        record.end_reason,
     )
-
-
-def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocations:
-    revocations = Revocations(last_sequence, [], [])
-    for subject in subjects:
-        match subject.split(":"):
-            case "key", wallet_id, key_id:
-                revocations.keys.append((wallet_id, key_id))
-            case "worker", worker_id:
-                revocations.worker_ids.append(worker_id)
-    return revocations
 
 
 def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
@@ -163,7 +190,7 @@ def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
     if record is None:
         if (
             get_segment_time(receipt) < state.totals.expired_before
-            or _format_segment_subject(receipt) in state.revocation_subjects
+            or format_segment_subject(receipt) in state.revocation_subjects
         ):
             return ReserveResult("too_old")  # Both conditions are permanent, so this answer needs no row.
         record = _decide_reservation(state, operation, receipt)
@@ -180,7 +207,7 @@ def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
 def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) -> ReceiptRecord:
     wallet_id = operation.wallet_id
     wallet = state.wallets.get(wallet_id)
-    if wallet is None or _format_key_subject(wallet_id, operation.key_id) in state.revocation_subjects:
+    if wallet is None or format_key_subject(wallet_id, operation.key_id) in state.revocation_subjects:
         return ReceiptRecord(receipt, wallet_id, "unauthorized")
 
     key_digest = None if operation.idempotency_key is None else _compute_key_digest(operation.idempotency_key)
@@ -201,6 +228,7 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) 
     wallet.reservation_count += 1
     state.changes.wallets[wallet_id] = wallet
     record = ReceiptRecord(receipt, wallet_id, "reserved", amount, wallet_sequence=wallet.reservation_count)
+    record.created_at, record.model, record.key_id = operation.created_at, operation.model, operation.key_id
     if key_digest:
         record.key_digest, record.request_hash = key_digest, operation.request_hash
         state.key_bindings[wallet_id, key_digest] = receipt, operation.request_hash
@@ -247,6 +275,10 @@ def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     if not paid <= charged <= record.reserved or (paid and worker_id is None):
         return SettleResult("conflict")
     _close_reservation(state, record, charged, worker_id, paid)
+    record.end_reason = operation.end_reason
+    for replaced_id in operation.replaced_worker_ids:
+        for counts in (state.handoff_counts, state.changes.handoff_counts):
+            counts[replaced_id] = counts.get(replaced_id, 0) + 1
     return SettleResult("settled")
 
 
@@ -268,86 +300,14 @@ def _close_reservation(
 
 def _release_segment(state: LedgerState, segment_id: bytes) -> CountResult:
     # Without the revocation, a delayed `Reserve` would hold credits that no journal is left to settle.
-    _revoke_subject(state, _format_segment_subject(segment_id))
+    revoke_subject(state, format_segment_subject(segment_id))
     records = [row for row in state.receipts.values() if row.state == "reserved" and row.receipt.startswith(segment_id)]
     for record in records:
         _close_reservation(state, record, 0, None, 0)
+        record.end_reason = "released"
     return CountResult(len(records))
-
-
-def _create_wallets(state: LedgerState, operation: CreateWallets) -> CountResult | OperationError:
-    wallet_ids = [wallet_id for wallet_id in dict.fromkeys(operation.wallet_ids) if wallet_id not in state.wallets]
-    if error := _check_deposit_total(state, operation.initial_balance * len(wallet_ids)):
-        return error
-    for wallet_id in wallet_ids:
-        wallet = state.wallets[wallet_id] = state.changes.wallets[wallet_id] = Wallet(wallet_id)
-        if operation.initial_balance:
-            _add_deposit(state, wallet, INITIAL_DEPOSIT_ID, operation.initial_balance)
-    return CountResult(len(wallet_ids))
-
-
-def _deposit_credits(state: LedgerState, operation: Deposit) -> WalletInfo | OperationError:
-    wallet = state.wallets[operation.wallet_id]
-    earlier_amount = state.deposits.get((operation.wallet_id, operation.deposit_id))
-    if earlier_amount is None:
-        if error := _check_deposit_total(state, operation.amount):
-            return error
-        _add_deposit(state, wallet, operation.deposit_id, operation.amount)
-    elif earlier_amount != operation.amount:
-        return OperationError(
-            "conflict", f"deposit_id={operation.deposit_id!r} has amount={earlier_amount}, not {operation.amount}"
-        )
-    return _describe_wallet(wallet)
-
-
-def _check_deposit_total(state: LedgerState, amount: int) -> OperationError | None:
-    if state.totals.deposits + amount > MAX_CREDITS:
-        return OperationError("invalid", f"{amount=} would raise the sum of all deposits above {MAX_CREDITS}")
-    return None
-
-
-def _add_deposit(state: LedgerState, wallet: Wallet, deposit_id: str, amount: int) -> None:
-    wallet.deposited += amount
-    wallet.balance += amount
-    state.totals.deposits += amount
-    state.deposits[wallet.wallet_id, deposit_id] = amount
-    state.changes.wallets[wallet.wallet_id] = wallet
-    state.changes.deposits.append((wallet.wallet_id, deposit_id, amount))
-
-
-def _revoke_subject(state: LedgerState, subject: str) -> CountResult:
-    if subject in state.revocation_subjects:
-        return CountResult(0)
-    state.revocation_subjects.add(subject)
-    state.totals.revocation_count += 1
-    state.changes.revocations.append((state.totals.revocation_count, subject))
-    return CountResult(1)
-
-
-def _describe_wallet(wallet: Wallet) -> WalletInfo:
-    return WalletInfo(
-        wallet.wallet_id,
-        wallet.balance,
-        wallet.reserved,
-        wallet.balance - wallet.reserved,
-        wallet.deposited,
-        wallet.open_count,
-        wallet.concurrency_limit,
-    )
 
 
 def _compute_key_digest(idempotency_key: str) -> bytes:
     """Return a fixed-size stand-in for the key, so that no text of a user reaches the database."""
     return hashlib.blake2s(idempotency_key.encode(), digest_size=16).digest()
-
-
-def _format_key_subject(wallet_id: str, key_id: str) -> str:
-    return f"key:{wallet_id}:{key_id}"
-
-
-def _format_worker_subject(worker_id: str) -> str:
-    return f"worker:{worker_id}"
-
-
-def _format_segment_subject(segment_id_or_receipt: bytes) -> str:
-    return f"segment:{segment_id_or_receipt[:SEGMENT_ID_BYTES].hex()}"

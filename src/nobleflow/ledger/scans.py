@@ -1,42 +1,100 @@
 """Reads that run beside the writer."""
 
+import asyncio
+
 from nobleflow.ledger.audit import audit_ledger
-from nobleflow.ledger.rules import describe_receipt, describe_revocations
+from nobleflow.ledger.revocation_rules import describe_revocations
+from nobleflow.ledger.rules import describe_receipt
+from nobleflow.ledger.self_dealing import list_self_dealing
 from nobleflow.ledger.state import ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query
+from nobleflow.ledger.transfer_rules import build_worker_account
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     Audit,
     ListReceipts,
     ListRevocations,
+    ListSelfDealing,
+    ListTransfers,
+    ListWorkerAccounts,
+    OperationError,
     ReceiptPage,
     Result,
     Revocations,
     ScanOperation,
+    Transfer,
+    TransferPage,
+    WorkerAccountList,
 )
 
+MAX_CONCURRENT_REPORTS = 3
+"""Less than a storage's scan connections, so that slow reports never delay a revocation."""
 
-async def run_scan(storage: LedgerStorage, operation: ScanOperation) -> Result:
-    match operation:
-        case ListReceipts():
-            return await _list_receipts(storage, operation)
-        case ListRevocations():
-            return await _list_revocations(storage, operation.after_sequence)
-        case Audit():
-            return await audit_ledger(storage)
+
+class Scanner:
+    def __init__(self, storage: LedgerStorage) -> None:
+        self._storage = storage
+        self._report_slots = asyncio.Semaphore(MAX_CONCURRENT_REPORTS)
+
+    async def run_scan(self, operation: ScanOperation) -> Result:
+        if isinstance(operation, ListRevocations):
+            return await _list_revocations(self._storage, operation.after_sequence)
+        timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
+        try:
+            async with asyncio.timeout(timeout_seconds), self._report_slots:
+                match operation:
+                    case ListReceipts():
+                        return await _list_receipts(self._storage, operation)
+                    case ListTransfers():
+                        return await _list_transfers(self._storage, operation)
+                    case ListWorkerAccounts():
+                        return await _list_worker_accounts(self._storage, operation)
+                    case ListSelfDealing():
+                        return await list_self_dealing(self._storage, operation)
+                    case Audit():
+                        return await audit_ledger(self._storage)
+        except TimeoutError:
+            return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
+
+
+def _build_page_query(selection: str, filters: dict[str, object], order: str, limit: int) -> Query:
+    """`selection` ends in a condition. Each of `filters` adds one, such as `id =`, unless its value is None."""
+    values = {condition: value for condition, value in filters.items() if value is not None}
+    conditions = "".join(f" AND {condition} ${number}" for number, condition in enumerate(values, 1))
+    return Query(f"{selection}{conditions} ORDER BY {order} LIMIT {limit:d}", tuple(values.values()))
 
 
 async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:
-    before = decode_receipt(operation.before) if operation.before else get_time_bound(2**32)
-    condition = "state = 'reserved'" if operation.only_open else "state IN ('reserved', 'settled')"
-    parameters: tuple[object, ...] = (before, operation.limit)
-    if operation.wallet_id is not None:
-        condition += " AND wallet_id = $3"
-        parameters += (operation.wallet_id,)
-    sql = f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt < $1 AND {condition} ORDER BY receipt DESC LIMIT $2"
-    (rows,) = await storage.read_snapshot(Query(sql, parameters))
+    states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
+    filters: dict[str, object] = {
+        "receipt <": operation.before and decode_receipt(operation.before),
+        "receipt >=": get_time_bound(operation.since),
+        "wallet_id =": operation.wallet_id,
+        "worker_id =": operation.worker_id,
+    }
+    selection = f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE state IN ({states})"
+    (rows,) = await storage.read_snapshot(_build_page_query(selection, filters, "receipt DESC", operation.limit))
     return ReceiptPage([describe_receipt(ReceiptRecord(*row)) for row in rows])
+
+
+async def _list_transfers(storage: LedgerStorage, operation: ListTransfers) -> TransferPage:
+    selection = f"SELECT {', '.join(Transfer.__struct_fields__)} FROM transfers WHERE true"
+    filters: dict[str, object] = {
+        "sequence <": operation.before,
+        "account_id =": operation.account_id,
+        "kind =": operation.kind,
+    }
+    (rows,) = await storage.read_snapshot(_build_page_query(selection, filters, "sequence DESC", operation.limit))
+    return TransferPage([Transfer(*row) for row in rows])
+
+
+async def _list_worker_accounts(storage: LedgerStorage, operation: ListWorkerAccounts) -> WorkerAccountList:
+    sql = """SELECT worker_id, sum(earned), max(paid_out), max(clawed_back), sum(handoff_count)
+             FROM earnings LEFT JOIN withdrawals USING (worker_id)
+             WHERE worker_id > $1 GROUP BY worker_id ORDER BY worker_id LIMIT $2"""
+    (rows,) = await storage.read_snapshot(Query(sql, (operation.after or "", operation.limit)))
+    return WorkerAccountList([build_worker_account(row[0], *(int(value or 0) for value in row[1:])) for row in rows])
 
 
 async def _list_revocations(storage: LedgerStorage, after_sequence: int) -> Revocations:

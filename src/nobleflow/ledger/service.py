@@ -14,7 +14,7 @@ import msgspec
 
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.retention import RetentionPolicy, enforce_retention
-from nobleflow.ledger.scans import run_scan
+from nobleflow.ledger.scans import Scanner
 from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
@@ -77,6 +77,7 @@ class _QueuedRequest(NamedTuple):
 class LedgerService:
     def __init__(self, storage: LedgerStorage, writer: BatchWriter, retention: RetentionPolicy | None) -> None:
         self._storage = storage
+        self._scanner = Scanner(storage)
         self._retention = retention
         self._sessions: set[_Session] = set()
         self._requests: deque[_QueuedRequest] = deque()
@@ -178,7 +179,7 @@ class LedgerService:
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:
-            session.send_response(request_id, [await run_scan(self._storage, operation)], self._writer.revocation_count)
+            session.send_response(request_id, [await self._scanner.run_scan(operation)], self._writer.revocation_count)
         except StorageUnavailableError as error:
             logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
             session.send_response(request_id, None)

@@ -14,17 +14,21 @@ from nobleflow.ledger.state import (
     StateKeys,
     Totals,
     Wallet,
+    Withdrawals,
     get_partition_range,
     get_partition_time,
     get_segment_range,
     get_time_bound,
 )
 from nobleflow.ledger.storage import (
+    ADD_EARNINGS,
     ALL_SHARDS,
     ARCHIVE_STATEMENTS,
     RECEIPT_COLUMNS,
+    TRANSFERS_TARGET,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
+    UPDATE_WITHDRAWALS,
     WALLET_COLUMNS,
     ConstraintError,
     OutcomeT,
@@ -39,6 +43,7 @@ DATABASE_FILE_NAME = "ledger.sqlite3"
 DELETE_CHUNK_ROWS = 500
 DELETE_INTERVAL_SECONDS = 0.02
 _CACHE_KIBIBYTES = 256 * 1024
+_CANCELLATION_CHECK_INSTRUCTIONS = 1_000_000
 _TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 
 
@@ -78,12 +83,18 @@ class SqliteStorage:
         return outcome
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
+        is_cancelled = False
+
         def run_queries() -> list[Sequence[Row]]:
             with _translate_errors(), closing(sqlite3.connect(self._path, isolation_level=None)) as connection:
+                connection.set_progress_handler(lambda: is_cancelled, _CANCELLATION_CHECK_INSTRUCTIONS)
                 connection.execute("BEGIN")
                 return [_execute_query(connection, *query).fetchall() for query in queries]
 
-        return await asyncio.to_thread(run_queries)
+        try:
+            return await asyncio.to_thread(run_queries)
+        finally:
+            is_cancelled = True
 
     async def delete_partition(self, partition_time: int) -> None:
         # SQLite has one writer, so the rows go in small transactions between those of the service.
@@ -155,12 +166,16 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         ((*binding, since) for binding in keys.key_bindings),
     ):
         state.key_bindings[wallet_id, key_digest] = receipt, request_hash
-    for worker_id, earned in find_rows("SELECT * FROM earnings WHERE worker_id = ?", zip(keys.worker_ids)):
-        state.earnings[worker_id] = earned
-    for wallet_id, deposit_id, amount in find_rows(
-        "SELECT wallet_id, deposit_id, amount FROM deposits WHERE wallet_id = ? AND deposit_id = ?", keys.deposit_ids
+    for worker_id, earned, count in find_rows("SELECT * FROM earnings WHERE worker_id = ?", zip(keys.worker_ids)):
+        state.earnings[worker_id], state.handoff_counts[worker_id] = earned, count
+    for row in find_rows("SELECT * FROM withdrawals WHERE worker_id = ?", zip(keys.worker_ids)):
+        state.withdrawals[row[0]] = Withdrawals(*row)
+    for account_id, kind, transfer_id, amount in find_rows(
+        """SELECT account_id, kind, transfer_id, amount FROM transfers
+           WHERE account_id = ? AND kind = ? AND transfer_id = ?""",
+        keys.transfers,
     ):
-        state.deposits[wallet_id, deposit_id] = amount
+        state.transfers[account_id, kind, transfer_id] = amount
     for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
         state.revocation_subjects.add(subject)
     return state
@@ -178,8 +193,7 @@ def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
     insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
     insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.new_receipts.values())))
     insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
-    insert_rows(
-        "earnings", list(changes.payments.items()), "ON CONFLICT DO UPDATE SET earned = earned + excluded.earned"
-    )
-    insert_rows("deposits (wallet_id, deposit_id, amount)", changes.deposits)
+    insert_rows("earnings", changes.list_worker_increments(), f"ON CONFLICT {ADD_EARNINGS}")
+    insert_rows("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
+    insert_rows(TRANSFERS_TARGET, changes.transfers)
     insert_rows("revocations", changes.revocations)

@@ -5,17 +5,20 @@ from typing import Literal
 
 from msgspec import Struct
 
-from nobleflow.protocol.ledger import ReserveStatus
+from nobleflow.protocol.ledger import ReserveStatus, TransferKind
 
 PARTITION_SECONDS = 3600
 
 KeyBinding = tuple[str, bytes]
 """A wallet id and the digest of an idempotency key."""
+TransferKey = tuple[str, TransferKind, str]
+"""An account id, a kind and a transfer id."""
 
 
 class Totals(Struct, gc=False):
     deposits: int = 0
     operator_revenue: int = 0
+    """What settlements charged and did not pay."""
     revocation_count: int = 0
     expired_before: int = 0
     """Unix seconds. Older segments get no new reservations, so their partitions can be exported."""
@@ -45,10 +48,20 @@ class ReceiptRecord(Struct, gc=False):
     request_hash: bytes | None = None
     wallet_sequence: int = 0
     """Orders a wallet's reservations. An idempotency key is bound to the last one that has its digest."""
+    created_at: int | None = None
+    model: str | None = None
+    key_id: str | None = None
+    end_reason: str | None = None
 
     @property
     def is_accepted(self) -> bool:
         return self.state == "reserved" or self.state == "settled"
+
+
+class Withdrawals(Struct, gc=False):
+    worker_id: str
+    paid_out: int = 0
+    clawed_back: int = 0
 
 
 @dataclass(slots=True)
@@ -63,7 +76,7 @@ class StateKeys:
     key_bindings_since: int = 2**32 - 1
     """Unix seconds; the bindings of older receipts are not needed."""
     worker_ids: set[str] = field(default_factory=set)
-    deposit_ids: set[tuple[str, str]] = field(default_factory=set)
+    transfers: set[TransferKey] = field(default_factory=set)
     revocation_subjects: set[str] = field(default_factory=set)
 
 
@@ -77,8 +90,18 @@ class StateChanges:
     """Without those in `new_receipts`."""
     payments: dict[str, int] = field(default_factory=dict)
     """Increments of workers' earnings, which a settlement does not load."""
-    deposits: list[tuple[str, str, int]] = field(default_factory=list)
+    handoff_counts: dict[str, int] = field(default_factory=dict)
+    """Increments too."""
+    withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
+    transfers: list[tuple[str, TransferKind, str, int]] = field(default_factory=list)
     revocations: list[tuple[int, str]] = field(default_factory=list)
+
+    def list_worker_increments(self) -> list[tuple[str, int, int]]:
+        """Return the worker id, the payment and the handoff count. They are sorted, so two services cannot deadlock."""
+        return [
+            (worker_id, self.payments.get(worker_id, 0), self.handoff_counts.get(worker_id, 0))
+            for worker_id in sorted(self.payments.keys() | self.handoff_counts.keys())
+        ]
 
 
 @dataclass(slots=True)
@@ -91,7 +114,9 @@ class LedgerState:
     key_bindings: dict[KeyBinding, tuple[bytes, bytes]] = field(default_factory=dict)
     """The bound receipt and its request hash."""
     earnings: dict[str, int] = field(default_factory=dict)
-    deposits: dict[tuple[str, str], int] = field(default_factory=dict)
+    handoff_counts: dict[str, int] = field(default_factory=dict)
+    withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
+    transfers: dict[TransferKey, int] = field(default_factory=dict)
     revocation_subjects: set[str] = field(default_factory=set)
     changes: StateChanges = field(default_factory=StateChanges)
 

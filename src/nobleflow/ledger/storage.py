@@ -20,8 +20,16 @@ UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
     f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:]
 )
 UPDATE_RECEIPT = "ON CONFLICT (receipt) DO UPDATE SET " + ", ".join(
-    f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid", "key_digest")
+    f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid", "key_digest", "end_reason")
 )
+UPDATE_WITHDRAWALS = (
+    "ON CONFLICT (worker_id) DO UPDATE SET paid_out = excluded.paid_out, clawed_back = excluded.clawed_back"
+)
+ADD_EARNINGS = (
+    "DO UPDATE SET earned = earnings.earned + excluded.earned,"
+    " handoff_count = earnings.handoff_count + excluded.handoff_count"
+)
+TRANSFERS_TARGET = "transfers (account_id, kind, transfer_id, amount)"
 ARCHIVE_STATEMENTS = (
     """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts
        WHERE receipt >= $1 AND receipt < $2 AND charged > 0 GROUP BY wallet_id

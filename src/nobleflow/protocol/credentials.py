@@ -38,6 +38,10 @@ class ApiKey(NamedTuple):
     key_id: str
 
 
+def generate_id(kind: str) -> str:
+    return f"{kind}-{secrets.token_hex(8)}"
+
+
 def generate_secret() -> str:
     return secrets.token_hex(32)
 

@@ -1,5 +1,6 @@
 """Operations that routers and operators send to the ledger, and their results. Every operation is idempotent."""
 
+import re
 from collections.abc import Callable
 from typing import Annotated, Generic, Literal, Protocol, TypeVar
 
@@ -21,6 +22,18 @@ Receipt = Annotated[str, Meta(pattern=r"\Anf_[0-9a-v]{56}\Z")]
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_TOKEN_COUNT)]
 RequestHash = Annotated[bytes, Meta(max_length=64)]
 ConcurrencyLimit = Annotated[int, Meta(ge=0, le=2**31 - 1)]
+Amount = Annotated[int, Meta(ge=1, le=MAX_CREDITS)]
+UnixSeconds = Annotated[int, Meta(ge=0, lt=2**32)]
+PageSize = Annotated[int, Meta(ge=1, le=MAX_BULK_ITEMS)]
+Sequence = Annotated[int, Meta(ge=0, le=2**62)]
+Label = Annotated[str, Meta(pattern=r"\A[^\x00]{1,128}\Z")]
+"""PostgreSQL cannot store a NUL character."""
+
+TRANSFER_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:-]{0,254}")
+"""Wide enough for the ids of payment providers."""
+TransferId = Annotated[str, Meta(pattern=rf"\A{TRANSFER_ID_PATTERN.pattern}\Z")]
+TransferKind = Literal["deposit", "refund", "receipt_refund", "payout", "clawback"]
+"""The account of the first three is a wallet, and that of the others a worker."""
 
 ResultT = TypeVar("ResultT", covariant=True)
 
@@ -34,7 +47,7 @@ class Operation(LedgerMessage, Generic[ResultT]):
 
 
 class OperationError(LedgerMessage, tag="error"):
-    code: Literal["invalid", "not_found", "conflict"]
+    code: Literal["invalid", "not_found", "conflict", "insufficient_balance"]
     message: str
 
 
@@ -73,6 +86,8 @@ class Reserve(Operation[ReserveResult], tag="reserve"):
     request_hash: RequestHash
     replaces_idempotency_key: bool
     """Reserve even if the key is known, and on success bind the key to `receipt`."""
+    model: Label | None = None
+    created_at: UnixSeconds | None = None
 
 
 class FindIdempotencyKey(Operation[ReserveResult], tag="find_idempotency_key"):
@@ -104,6 +119,9 @@ class Settle(Operation[SettleResult], tag="settle"):
     worker_token_count: TokenCount
     wallet_id: Identifier | None = None
     """The receipt's wallet. Without it, the settlement cannot run in parallel with those of other wallets."""
+    end_reason: Label | None = None
+    replaced_worker_ids: tuple[Identifier, ...] = ()
+    """One entry for each handoff."""
 
 
 class WalletInfo(LedgerMessage, tag="wallet"):
@@ -141,8 +159,23 @@ class Deposit(Operation[WalletInfo], tag="deposit"):
     """Add `amount` once per (`wallet_id`, `deposit_id`). A repeat with another amount is a `conflict`."""
 
     wallet_id: Identifier
-    deposit_id: Identifier
-    amount: Annotated[int, Meta(ge=1, le=MAX_CREDITS)]
+    deposit_id: TransferId
+    amount: Amount
+
+
+class Refund(Operation[WalletInfo], tag="refund"):
+    """Take `amount` available credits out of the wallet and the ledger, once per (`wallet_id`, `refund_id`)."""
+
+    wallet_id: Identifier
+    refund_id: TransferId
+    amount: Amount
+
+
+class RefundReceipt(Operation[WalletInfo], tag="refund_receipt"):
+    """Return a settled receipt's charge from the operator's revenue to its wallet, once."""
+
+    wallet_id: Identifier
+    receipt: Receipt
 
 
 class SetConcurrencyLimit(Operation[WalletInfo], tag="set_concurrency_limit"):
@@ -159,6 +192,11 @@ class ReceiptInfo(LedgerMessage):
     charged: int
     paid_worker_id: str | None
     paid_amount: int
+    created_at: int
+    model: str | None
+    key_id: str | None
+    end_reason: str | None
+    """The last three are None in a receipt that schema 1 stored."""
 
 
 class ReceiptList(LedgerMessage, tag="receipt_list"):
@@ -182,16 +220,103 @@ class ListReceipts(Operation[ReceiptPage], tag="list_receipts"):
     only_open: bool = False
     before: Receipt | None = None
     """The last receipt of the previous page."""
-    limit: Annotated[int, Meta(ge=1, le=MAX_BULK_ITEMS)] = 100
+    limit: PageSize = 100
+    worker_id: Identifier | None = None
+    """The payee. It has no index, which every settlement would have to update (journal/ledger-schema-2.md)."""
+    since: UnixSeconds = 0
+    """Only segments that were opened at this time or later are read."""
+    timeout_seconds: Annotated[float, Meta(gt=0)] | None = None
+    """The service gives up after this time, and answers `invalid`."""
 
 
-class EarningsList(LedgerMessage, tag="earnings_list"):
-    earnings: list[int]
-    """In the order of the ids; 0 for a worker that was never paid."""
+class WorkerAccount(Struct, gc=False):
+    worker_id: str
+    earnings: int = 0
+    """Over the worker's lifetime."""
+    paid_out: int = 0
+    clawed_back: int = 0
+    balance: int = 0
+    """What the worker is still owed."""
+    handoff_count: int = 0
+    """The times that it was replaced, in settled streams."""
 
 
-class GetEarnings(Operation[EarningsList], tag="get_earnings"):
+class WorkerAccountList(LedgerMessage, tag="worker_account_list"):
+    accounts: list[WorkerAccount]
+
+
+class GetWorkerAccounts(Operation[WorkerAccountList], tag="get_worker_accounts"):
+    """Answered in the order of the ids, with zeros for an unknown worker."""
+
     worker_ids: IdentifierList
+
+
+class ListWorkerAccounts(Operation[WorkerAccountList], tag="list_worker_accounts"):
+    """List the workers that were ever paid or replaced, in the order of their ids."""
+
+    after: Identifier | None = None
+    limit: PageSize = 100
+
+
+class WithdrawEarnings(Operation[WorkerAccountList], tag="withdraw_earnings"):
+    """Lower the worker's balance, once per (`kind`, `worker_id`, `transfer_id`), and answer with its account.
+
+    A payout leaves the ledger, and a clawback becomes the operator's revenue.
+    """
+
+    kind: Literal["payout", "clawback"]
+    worker_id: Identifier
+    transfer_id: TransferId
+    amount: Amount
+
+
+class Transfer(Struct, gc=False):
+    sequence: int
+    created_at: int
+    kind: TransferKind
+    account_id: str
+    transfer_id: str
+    amount: int
+
+
+class TransferPage(LedgerMessage, tag="transfer_page"):
+    transfers: list[Transfer]
+
+
+class ListTransfers(Operation[TransferPage], tag="list_transfers"):
+    """List transfers, the newest first."""
+
+    account_id: Identifier | None = None
+    kind: TransferKind | None = None
+    before: Sequence | None = None
+    """The last `sequence` of the previous page."""
+    limit: PageSize = 100
+
+
+class SelfDealingPair(Struct, gc=False):
+    """The `other_` fields cover the wallet's receipts that do not name this worker as the payee."""
+
+    wallet_id: str
+    worker_id: str
+    paid: int
+    receipt_count: int
+    cancelled_count: int
+    """Includes abandoned streams."""
+    other_charged: int
+    other_receipt_count: int
+    other_cancelled_count: int
+
+
+class SelfDealingReport(LedgerMessage, tag="self_dealing_report"):
+    pairs: list[SelfDealingPair]
+
+
+class ListSelfDealing(Operation[SelfDealingReport], tag="list_self_dealing"):
+    """List the wallets whose answers are far longer on one worker than on the others, the most credits first."""
+
+    since: UnixSeconds
+    min_paid: Amount
+    limit: PageSize = 100
 
 
 class RevokeKey(Operation[CountResult], tag="revoke_key"):
@@ -203,17 +328,26 @@ class RevokeWorker(Operation[CountResult], tag="revoke_worker"):
     worker_id: Identifier
 
 
+class ReissueCredential(Operation[CountResult], tag="reissue_credential"):
+    """Revoke the worker's earlier credentials in favour of `credential_id`. A revoked worker is a `conflict`."""
+
+    worker_id: Identifier
+    credential_id: Identifier
+
+
 class Revocations(LedgerMessage, tag="revocations"):
     last_sequence: int
     keys: list[tuple[str, str]]
     """Pairs of wallet id and key id."""
     worker_ids: list[str]
+    reissues: list[tuple[str, str]] = []
+    """Pairs of worker id and credential id, oldest first. Each revokes that worker's earlier credentials."""
 
 
 class ListRevocations(Operation[Revocations], tag="list_revocations"):
     """Answered with up to MAX_BULK_ITEMS revocations. A revocation is permanent."""
 
-    after_sequence: Annotated[int, Meta(ge=0, le=2**62)] = 0
+    after_sequence: Sequence = 0
 
 
 class ReleaseSegment(Operation[CountResult], tag="release_segment"):
@@ -227,17 +361,21 @@ class AuditReport(LedgerMessage, tag="audit_report"):
     balances: int
     reserved: int
     worker_earnings: int
+    """Without payouts and clawbacks."""
     operator_revenue: int
+    """With clawbacks, and less refunded receipts. It may be negative."""
     wallet_count: int
     open_receipt_count: int
     settled_receipt_count: int
     """Without the receipts that were exported and deleted."""
     violations: list[str]
     """Empty if the ledger balances."""
+    refunds: int
+    payouts: int
 
 
 class Audit(Operation[AuditReport], tag="audit"):
-    """Recompute every balance from deposits and receipts, in one snapshot."""
+    """Recompute every balance from transfers and receipts, in one snapshot."""
 
 
 TransactionOperation = (
@@ -250,12 +388,16 @@ TransactionOperation = (
     | Deposit
     | SetConcurrencyLimit
     | GetReceipts
-    | GetEarnings
+    | Refund
+    | RefundReceipt
+    | GetWorkerAccounts
+    | WithdrawEarnings
+    | ReissueCredential
     | RevokeKey
     | RevokeWorker
     | ReleaseSegment
 )
-ScanOperation = ListReceipts | ListRevocations | Audit
+ScanOperation = ListReceipts | ListTransfers | ListWorkerAccounts | ListSelfDealing | ListRevocations | Audit
 """Reads of unbounded duration. Each travels alone in its request and runs beside the writer."""
 
 Result = (
@@ -267,7 +409,9 @@ Result = (
     | CountResult
     | ReceiptList
     | ReceiptPage
-    | EarningsList
+    | WorkerAccountList
+    | TransferPage
+    | SelfDealingReport
     | Revocations
     | AuditReport
 )

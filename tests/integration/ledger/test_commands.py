@@ -70,6 +70,17 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
     assert [row["charged"] for row in await run_command("receipt list --wallet-id alice --json")] == [30]
     assert (await run_command("volunteer earnings laptop --json"))["earnings"] == 20
 
+    assert [row["receipt"] for row in await run_command("receipt list --worker-id laptop --hours 1 --json")] == [
+        reserve.receipt
+    ]
+    assert (await run_command("volunteer payout laptop 15 --payout-id wire:1 --json"))["balance"] == 5
+    assert "exceeds the balance=5" in await run_command("volunteer clawback laptop 6 --clawback-id case-1", 1)
+    assert (await run_command("volunteer clawback laptop 5 --clawback-id case-1 --json"))["clawed_back"] == 5
+    assert (await run_command(f"receipt refund {reserve.receipt} --json"))["balance"] == 150
+    assert (await run_command("wallet refund alice 50 --refund-id re_1 --json"))["balance"] == 100
+    transfers = await run_command("transfer list --account-id alice --kind deposit --json")
+    assert [(row["transfer_id"], row["amount"]) for row in transfers] == [("payment-1", 50), ("(initial)", 100)]
+
     await client.execute(reserve := build_reserve())
     assert (await run_command(f"ledger release {reserve.receipt} --force --json"))["released_count"] == 1
 
@@ -78,7 +89,7 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
     revocations = await client.execute(ListRevocations())
     assert (revocations.keys, revocations.worker_ids) == ([("alice", key["key_id"])], ["laptop"])
     report = await run_command("ledger audit --json")
-    assert (report["is_balanced"], report["operator_revenue"]) == (True, 10)
+    assert (report["is_balanced"], report["operator_revenue"]) == (True, 10 + 5 - 30)
 
 
 async def test_commands_report_errors_with_their_exit_codes(tls_ledger, tmp_path, allocate_port):

@@ -31,17 +31,17 @@ async def get_amounts(ledger, wallet_id="alice"):
 
 
 async def test_settlement_charges_releases_and_pays_exactly_once(ledger):
-    reserve = build_reserve(60)
+    reserve = build_reserve(60, model="model", created_at=1234)
     assert await ledger.execute(reserve) == ReserveResult("reserved", 60)
     assert await get_amounts(ledger) == (100, 60)
 
     for _ in range(2):
-        assert (await ledger.execute(Settle(reserve.receipt, 25, "worker", 15))).status == "settled"
+        assert (await ledger.execute(Settle(reserve.receipt, 25, "worker", 15, None, "stop"))).status == "settled"
         assert await ledger.execute(reserve) == ReserveResult("reserved", 60)
 
     assert await get_amounts(ledger) == (75, 0)
     assert await ledger.get_earnings(["worker", "other"]) == [15, 0]
-    expected = ReceiptInfo(reserve.receipt, "alice", "settled", 60, 25, "worker", 15)
+    expected = ReceiptInfo(reserve.receipt, "alice", "settled", 60, 25, "worker", 15, 1234, "model", "key", "stop")
     assert await ledger.get_receipts([reserve.receipt, build_reserve().receipt]) == [expected, None]
     report = await ledger.execute(Audit())
     assert (report.deposits, report.balances, report.worker_earnings, report.operator_revenue) == (100, 75, 15, 10)
@@ -256,7 +256,7 @@ async def test_bulk_calls_span_several_operations(ledger):
         ("UPDATE wallets SET reserved = 1", "wallet_id=alice: reserved differs by +1"),
         ("UPDATE earnings SET earned = 9", "worker_id=worker: earned differs by +6"),
         ("DELETE FROM receipts", "wallet_id=alice: balance differs by -5"),
-        ("DELETE FROM deposits", "wallet_id=alice: deposited differs by +100"),
+        ("DELETE FROM transfers", "wallet_id=alice: deposited differs by +100"),
         ("UPDATE totals SET operator_revenue = 0", "deposits=100 differs from balances=95 + earnings=3 + revenue=0"),
     ],
 )

@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import json
 import time
+from collections import Counter
 from random import Random
 
 import pytest
@@ -18,15 +19,19 @@ from nobleflow.protocol.ledger import (
     CreateWallets,
     Deposit,
     FindIdempotencyKey,
-    GetEarnings,
     GetReceipts,
     GetWallets,
+    GetWorkerAccounts,
     ListReceipts,
+    Refund,
+    RefundReceipt,
+    ReissueCredential,
     ReleaseSegment,
     RevokeKey,
     RevokeWorker,
     SetConcurrencyLimit,
     Settle,
+    WithdrawEarnings,
 )
 from tests.integration.ledger.support import build_reserve, create_segment_id, run_ledger
 from tests.support import wait_until
@@ -50,15 +55,26 @@ def generate_operations(random, operation_count):
             request_hash=random.choice([b"1", b"1", b"2"]),
             replaces_idempotency_key=random.random() < 0.5,
         )
+        earlier = random.choice(reserves)
         weighted_operations = [
             (60, reserve),
             (90, Settle(receipt, random.randint(0, 12), random.choice(worker_ids), random.randint(0, 3))),
             (30, random.choice(operations)),
             (10, FindIdempotencyKey(wallet_id, "k1", b"1")),
             (5, Deposit(wallet_id, f"payment-{random.randrange(30)}", random.randint(60, 61))),
+            (2, Refund(wallet_id, f"refund-{random.randrange(30)}", random.choice([20, 21, 900]))),
+            (5, RefundReceipt(earlier.wallet_id, earlier.receipt)),
+            (
+                5,
+                WithdrawEarnings(
+                    random.choice(["payout", "clawback"]), "x", str(random.randrange(30)), random.randint(4, 5)
+                ),
+            ),
+            (1, ReissueCredential(random.choice(worker_ids), f"credential-{random.randrange(5)}")),
+            (10, Settle(receipt, 2, "x", 1, None, "cancelled", ("y", "z", "y"))),
             (5, GetWallets(wallet_ids)),
             (5, GetReceipts([receipt])),
-            (5, GetEarnings(worker_ids)),
+            (5, GetWorkerAccounts([*worker_ids, "z"])),
             (2, SetConcurrencyLimit(wallet_id, random.choice([None, 5]))),
             (1, RevokeKey(wallet_id, reserve.key_id)),
             (1, RevokeWorker(random.choice(worker_ids))),
@@ -88,7 +104,16 @@ async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(dat
     async with run_ledger(adapter, allocate_port()) as ledger:
         report = await ledger.execute(Audit())
     assert report.violations == []
-    assert report.operator_revenue == complete_state.totals.operator_revenue > 0
+    transferred = Counter()
+    for (_, kind, _), amount in complete_state.transfers.items():
+        transferred[kind] += amount
+    assert len(transferred) == 5
+    revenue = complete_state.totals.operator_revenue + transferred["clawback"] - transferred["receipt_refund"]
+    assert (report.operator_revenue, report.refunds, report.payouts) == (
+        revenue,
+        transferred["refund"],
+        transferred["payout"],
+    )
 
 
 async def test_two_services_on_one_database_never_overdraw_or_charge_twice(ledger, database, allocate_port):

@@ -1,0 +1,117 @@
+"""`nobleflow volunteer`: credentials and earnings."""
+
+from typing import Annotated
+
+import typer
+
+from nobleflow.cli.account_options import (
+    AmountArgument,
+    IdArgument,
+    LimitOption,
+    NewIdArgument,
+    TransferIdOption,
+    compute_start_time,
+)
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    DataDirOption,
+    ForceOption,
+    JsonOption,
+    SecretsFileOption,
+    print_record,
+    print_records,
+    resolve_secrets,
+)
+from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.option_groups import expand_option_groups
+from nobleflow.protocol.credentials import generate_id, sign_worker_credential
+from nobleflow.protocol.ledger import (
+    GetWorkerAccounts,
+    ListSelfDealing,
+    RevokeWorker,
+    SelfDealingPair,
+    WithdrawEarnings,
+    WorkerAccountList,
+)
+
+app = typer.Typer()
+volunteer_app = typer.Typer(no_args_is_help=True, help="Enroll, list, pay and revoke volunteers.")
+app.add_typer(volunteer_app, name="volunteer")
+
+
+@volunteer_app.command("enroll")
+def enroll_volunteer(
+    worker_id: NewIdArgument = None,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    secrets_file: SecretsFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create the credential for one worker. A worker id that was revoked stays revoked."""
+    worker_id = worker_id or generate_id("worker")
+    credential = sign_worker_credential(resolve_secrets(secrets_file, data_dir), worker_id)
+    print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
+
+
+@volunteer_app.command("revoke")
+@expand_option_groups
+def revoke_volunteer(
+    ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
+) -> None:
+    """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
+    if not force:
+        typer.confirm(f"Revoke {worker_id=} permanently?", abort=True, err=True)
+    ledger.execute(RevokeWorker(worker_id))
+    print_record({"worker_id": worker_id, "is_revoked": True}, as_json=as_json)
+
+
+@volunteer_app.command("earnings")
+@expand_option_groups
+def show_earnings(ledger: LedgerAccess, worker_id: IdArgument, as_json: JsonOption = False) -> None:
+    """Show a worker's lifetime earnings, and the balance that it is still owed."""
+    _print_account(ledger.execute(GetWorkerAccounts([worker_id])), as_json=as_json)
+
+
+@volunteer_app.command("payout")
+@expand_option_groups
+def pay_out_earnings(
+    ledger: LedgerAccess,
+    worker_id: IdArgument,
+    amount: AmountArgument,
+    payout_id: TransferIdOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Take earnings out of the ledger, once for each payout id. Run it before you send the money."""
+    _print_account(ledger.execute(WithdrawEarnings("payout", worker_id, payout_id, amount)), as_json=as_json)
+
+
+@volunteer_app.command("clawback")
+@expand_option_groups
+def claw_back_earnings(
+    ledger: LedgerAccess,
+    worker_id: IdArgument,
+    amount: AmountArgument,
+    clawback_id: TransferIdOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Move unpaid earnings to the operator's revenue, once for each clawback id."""
+    _print_account(ledger.execute(WithdrawEarnings("clawback", worker_id, clawback_id, amount)), as_json=as_json)
+
+
+@volunteer_app.command("self-dealing")
+@expand_option_groups
+def list_self_dealing(
+    ledger: LedgerAccess,
+    hours: Annotated[float, typer.Option(min=0, help="The period, up to now. All its receipts are read.")] = 24,
+    min_paid: Annotated[int, typer.Option(min=1, help="Omit a wallet that paid the worker fewer credits.")] = 5000,
+    limit: LimitOption = 50,
+    timeout_seconds: Annotated[float, typer.Option(min=1)] = 3600,
+    as_json: JsonOption = False,
+) -> None:
+    """List wallets whose answers are far longer on one worker, as when a user cancels until its own is assigned."""
+    report = ledger.execute_long_scan(ListSelfDealing(compute_start_time(hours), min_paid, limit), timeout_seconds)
+    print_records(SelfDealingPair, report.pairs, as_json=as_json)
+
+
+def _print_account(result: WorkerAccountList, *, as_json: bool) -> None:
+    (account,) = result.accounts
+    print_record(account, as_json=as_json)

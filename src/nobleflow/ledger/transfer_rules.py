@@ -1,0 +1,145 @@
+"""The rules that move credits other than by a settlement. A transfer applies once for its account, kind and id."""
+
+from nobleflow.ledger.state import LedgerState, TransferKey, Wallet, Withdrawals
+from nobleflow.protocol.identifiers import decode_receipt
+from nobleflow.protocol.ledger import (
+    MAX_CREDITS,
+    CountResult,
+    CreateWallets,
+    Deposit,
+    OperationError,
+    Refund,
+    RefundReceipt,
+    WalletInfo,
+    WithdrawEarnings,
+    WorkerAccount,
+    WorkerAccountList,
+)
+
+INITIAL_DEPOSIT_ID = "(initial)"
+"""Not a valid transfer id, so no `Deposit` can use it."""
+
+
+def get_transfer_key(operation: Deposit | Refund | RefundReceipt | WithdrawEarnings) -> TransferKey:
+    match operation:
+        case Deposit():
+            return operation.wallet_id, "deposit", operation.deposit_id
+        case Refund():
+            return operation.wallet_id, "refund", operation.refund_id
+        case RefundReceipt():
+            return operation.wallet_id, "receipt_refund", operation.receipt
+        case WithdrawEarnings():
+            return operation.worker_id, operation.kind, operation.transfer_id
+
+
+def create_wallets(state: LedgerState, operation: CreateWallets) -> CountResult | OperationError:
+    wallet_ids = [wallet_id for wallet_id in dict.fromkeys(operation.wallet_ids) if wallet_id not in state.wallets]
+    if error := _check_deposit_total(state, operation.initial_balance * len(wallet_ids)):
+        return error
+    for wallet_id in wallet_ids:
+        state.wallets[wallet_id] = state.changes.wallets[wallet_id] = Wallet(wallet_id)
+        if operation.initial_balance:
+            _add_deposit(state, (wallet_id, "deposit", INITIAL_DEPOSIT_ID), operation.initial_balance)
+    return CountResult(len(wallet_ids))
+
+
+def deposit_credits(state: LedgerState, operation: Deposit) -> WalletInfo | OperationError:
+    key, amount = get_transfer_key(operation), operation.amount
+    if key not in state.transfers:
+        if error := _check_deposit_total(state, amount):
+            return error
+        _add_deposit(state, key, amount)
+    return _check_repeat(state, key, amount) or describe_wallet(state.wallets[operation.wallet_id])
+
+
+def refund_credits(state: LedgerState, operation: Refund) -> WalletInfo | OperationError:
+    key, amount, wallet = get_transfer_key(operation), operation.amount, state.wallets[operation.wallet_id]
+    if key not in state.transfers:
+        if amount > (available := wallet.balance - wallet.reserved):
+            return OperationError("insufficient_balance", f"{amount=} exceeds the wallet's {available=}")
+        _record_transfer(state, key, amount)
+        _change_balance(state, wallet, -amount)
+    return _check_repeat(state, key, amount) or describe_wallet(wallet)
+
+
+def refund_receipt(state: LedgerState, operation: RefundReceipt) -> WalletInfo | OperationError:
+    key, wallet = get_transfer_key(operation), state.wallets[operation.wallet_id]
+    if key not in state.transfers:
+        record = state.receipts.get(decode_receipt(operation.receipt))
+        if record is None or not record.is_accepted or record.wallet_id != wallet.wallet_id:
+            return OperationError("not_found", f"the wallet has no receipt={operation.receipt!r} within retention")
+        if record.state != "settled":
+            return OperationError("conflict", f"receipt={operation.receipt!r} is not settled yet")
+        if record.charged:
+            _record_transfer(state, key, record.charged)
+            _change_balance(state, wallet, record.charged)
+    return describe_wallet(wallet)
+
+
+def withdraw_earnings(state: LedgerState, operation: WithdrawEarnings) -> WorkerAccountList | OperationError:
+    key, amount, worker_id = get_transfer_key(operation), operation.amount, operation.worker_id
+    if key not in state.transfers:
+        if amount > (balance := describe_worker(state, worker_id).balance):
+            return OperationError("insufficient_balance", f"{amount=} exceeds the {balance=} of {worker_id=}")
+        _record_transfer(state, key, amount)
+        row = state.changes.withdrawals[worker_id] = state.withdrawals.setdefault(worker_id, Withdrawals(worker_id))
+        if operation.kind == "payout":
+            row.paid_out += amount
+        else:
+            row.clawed_back += amount
+    return _check_repeat(state, key, amount) or WorkerAccountList([describe_worker(state, worker_id)])
+
+
+def describe_wallet(wallet: Wallet) -> WalletInfo:
+    return WalletInfo(
+        wallet.wallet_id,
+        wallet.balance,
+        wallet.reserved,
+        wallet.balance - wallet.reserved,
+        wallet.deposited,
+        wallet.open_count,
+        wallet.concurrency_limit,
+    )
+
+
+def describe_worker(state: LedgerState, worker_id: str) -> WorkerAccount:
+    row = state.withdrawals.get(worker_id) or Withdrawals(worker_id)
+    earned, handoff_count = state.earnings.get(worker_id, 0), state.handoff_counts.get(worker_id, 0)
+    return build_worker_account(worker_id, earned, row.paid_out, row.clawed_back, handoff_count)
+
+
+def build_worker_account(
+    worker_id: str, earned: int, paid_out: int, clawed_back: int, handoff_count: int
+) -> WorkerAccount:
+    return WorkerAccount(worker_id, earned, paid_out, clawed_back, earned - paid_out - clawed_back, handoff_count)
+
+
+def _check_repeat(state: LedgerState, key: TransferKey, amount: int) -> OperationError | None:
+    _, kind, transfer_id = key
+    if state.transfers[key] != amount:
+        return OperationError("conflict", f"{kind}_id={transfer_id!r} has amount={state.transfers[key]}, not {amount}")
+    return None
+
+
+def _check_deposit_total(state: LedgerState, amount: int) -> OperationError | None:
+    if state.totals.deposits + amount > MAX_CREDITS:
+        return OperationError("invalid", f"{amount=} would raise the sum of all deposits above {MAX_CREDITS}")
+    return None
+
+
+def _add_deposit(state: LedgerState, key: TransferKey, amount: int) -> None:
+    wallet = state.wallets[key[0]]
+    wallet.deposited += amount
+    state.totals.deposits += amount
+    _record_transfer(state, key, amount)
+    _change_balance(state, wallet, amount)
+
+
+def _record_transfer(state: LedgerState, key: TransferKey, amount: int) -> None:
+    state.transfers[key] = amount
+    state.changes.transfers.append((*key, amount))
+
+
+def _change_balance(state: LedgerState, wallet: Wallet, difference: int) -> None:
+    wallet.balance += difference
+    state.changes.wallets[wallet.wallet_id] = wallet
