@@ -33,6 +33,12 @@ class ClusterTotals(Struct):
     pending_settlement_count: int
     ledger_outage_seconds: float
     """The longest time for which the ledger has failed to answer a process; 0 while it answers all."""
+    unavailable_segment_count: int
+    """Open segments that have no leader, so their streams wait."""
+    degraded_segment_count: int
+    """Segments with fewer than three live members."""
+    missing_copy_count: int
+    """Copies of ended streams that are damaged or not fetched yet."""
 
 
 class Percentiles(Struct):
@@ -48,6 +54,15 @@ class ClusterStatus(Struct):
     routers: list[RouterStatus]
     totals: ClusterTotals
     stall_seconds: Percentiles
+
+    def is_healthy(self) -> bool:
+        """Return whether all routers serve, the ledger answers and every stream has three reachable copies."""
+        totals = self.totals
+        has_storage_fault = (
+            totals.unavailable_segment_count or totals.degraded_segment_count or totals.missing_copy_count
+        )
+        are_all_serving = all(router.state == "serving" for router in self.routers)
+        return are_all_serving and not has_storage_fault and not totals.ledger_outage_seconds
 
 
 class DrainResult(Struct):

@@ -31,7 +31,10 @@ SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, 
 @app.command("status")
 @expand_option_groups
 def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
-    """Show every router and the cluster's totals. Exit with 4 unless all routers serve and the ledger answers."""
+    """Show every router and the cluster's totals.
+
+    Exit with 4 unless all routers serve, the ledger answers and every stream has three reachable copies.
+    """
     status = _get_status(AdminClient(admin))
     if as_json:
         print_json(status)
@@ -57,7 +60,7 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
         print()
         stalls = {"stall_p50_seconds": status.stall_seconds.p50, "stall_p99_seconds": status.stall_seconds.p99}
         print_record(asdict(status.totals) | stalls, as_json=False)
-    if status.totals.ledger_outage_seconds or any(router.state != "serving" for router in status.routers):
+    if not status.is_healthy():
         raise typer.Exit(ExitCode.UNHEALTHY)
 
 

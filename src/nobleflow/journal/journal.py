@@ -161,6 +161,9 @@ class Journal:
     def list_closed_segments(self) -> list[SegmentId]:
         return list(self._store.catalog.markers)
 
+    def list_peers(self, segment_id: SegmentId) -> list[ProcessId]:
+        return self._context.list_peers(segment_id)
+
     def count_serving_members(self, segment_id: SegmentId) -> int:
         """Return how many members of an open segment are caught up and healthy, or 0 while it has no leader."""
         return self._replicas[segment_id].count_serving_members()

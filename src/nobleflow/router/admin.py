@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -37,11 +38,11 @@ STATUS_CACHE_SECONDS = 0.1
 
 
 class AdminApi:
-    def __init__(self, context: ApiContext, caller: PeerCaller, process_count: int) -> None:
+    def __init__(self, context: ApiContext, caller: PeerCaller, list_process_indexes: Callable[[], list[int]]) -> None:
         self._context = context
         self._caller = caller
-        self._local_ids = [build_process_id(context.process.router_id, index) for index in range(process_count)]
-        self._local_statuses: asyncio.Task[list[ProcessStatus | None]] | None = None
+        self._list_process_indexes = list_process_indexes
+        self._local_statuses: asyncio.Task[dict[int, ProcessStatus | None]] | None = None
         self._local_statuses_time = 0.0
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -56,13 +57,13 @@ class AdminApi:
         ]
 
     async def _check_health(self, request: web.Request) -> web.Response:
-        statuses = await self._get_local_statuses()
+        statuses = (await self._get_local_statuses()).values()
         # The processes of a draining router exit one by one, which must not trigger a restart.
         is_draining = any(status and DRAIN_CHECK in status.failed_checks for status in statuses)
         return _build_check_response([PROCESSES_CHECK] if None in statuses and not is_draining else [])
 
     async def _check_readiness(self, request: web.Request) -> web.Response:
-        statuses = await self._get_local_statuses()
+        statuses = (await self._get_local_statuses()).values()
         checks = {check for status in statuses for check in (status.failed_checks if status else [PROCESSES_CHECK])}
         return _build_check_response(sorted(checks))
 
@@ -124,13 +125,18 @@ class AdminApi:
             raise RequestError("unavailable", str(error)) from error
         return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
 
-    async def _get_local_statuses(self) -> list[ProcessStatus | None]:
+    async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:
         """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""
         now = time.monotonic()
         if self._local_statuses is None or now - self._local_statuses_time > STATUS_CACHE_SECONDS:
-            self._local_statuses = asyncio.create_task(self._collect_statuses(self._local_ids))
+            self._local_statuses = asyncio.create_task(self._collect_local_statuses())
             self._local_statuses_time = now
         return await asyncio.shield(self._local_statuses)
+
+    async def _collect_local_statuses(self) -> dict[int, ProcessStatus | None]:
+        indexes = self._list_process_indexes()
+        process_ids = [build_process_id(self._context.process.router_id, index) for index in indexes]
+        return dict(zip(indexes, await self._collect_statuses(process_ids), strict=True))
 
     def _list_processes(self, *, only_alive: bool) -> list[ProcessInfo]:
         peers = self._context.membership.list_peers()

@@ -27,6 +27,9 @@ def build_cluster_status(answering_router_id: str, reports: Sequence[ProcessRepo
         handoff_count=sum(sum(status.streams.handoff_counts.values()) for status in statuses),
         pending_settlement_count=sum(status.streams.pending_settlement_count for status in statuses),
         ledger_outage_seconds=round(max(status.runtime.ledger_outage_seconds for status in statuses), 3),
+        unavailable_segment_count=len({key for status in statuses for key in status.segments.unavailable_ids}),
+        degraded_segment_count=len({key for status in statuses for key in status.segments.degraded_ids}),
+        missing_copy_count=sum(status.journal.missing_item_count for status in statuses),
     )
     counts = [sum(column) for column in zip(*(status.streams.stall.bucket_counts for status in statuses), strict=True)]
     stalls = Percentiles(sum(counts), estimate_quantile(counts, 0.5), estimate_quantile(counts, 0.99))

@@ -1,7 +1,6 @@
 """Drives the sans-I/O core and membership of one process with real timers and peer links."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -15,13 +14,14 @@ from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
-from nobleflow.network.files import replace_file
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
+from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
+from nobleflow.router.retirement import RetiringMembership
 from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
@@ -39,8 +39,6 @@ PeerFrame = CoreBatch | MembershipMessage | PeerCall | PeerReply
 encode_peer_frame = msgspec.msgpack.Encoder().encode
 decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
-logger = logging.getLogger(__name__)
-
 
 class Driver:
     """Implements CoreHost, MembershipHost and PeerObserver."""
@@ -50,6 +48,7 @@ class Driver:
         *,
         config: RouterConfig,
         info: ProcessInfo,
+        is_retiring: bool,
         security: Security,
         members_file: Path,
         storage: Storage,
@@ -68,7 +67,7 @@ class Driver:
         self.membership = Membership(
             info=info,
             seeds=config.seeds,
-            saved_members=_read_members(members_file),
+            saved_members=read_members(members_file),
             retention_seconds=config.member_retention_seconds,
             clock=time,
             random=random,
@@ -89,7 +88,7 @@ class Driver:
             random=random,
             storage=storage,
             vocabularies=VocabularyFiles(config.models, members_file.parent / "vocabularies"),
-            membership=self.membership,
+            membership=RetiringMembership(self.membership) if is_retiring else self.membership,
             ledger=ledger,
             host=self,
         )
@@ -125,7 +124,7 @@ class Driver:
         self.network.introduce_to(address)
 
     def save_members(self, members: list[ProcessInfo]) -> None:
-        self._member_writer.submit(_write_members, self._members_file, members)
+        self._member_writer.submit(write_members, self._members_file, members)
 
     def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
         frame = decode_frame(decode_peer_frame, payload)
@@ -161,18 +160,3 @@ class Driver:
 
     def _send_frame(self, process_id: ProcessId, frame: PeerFrame) -> None:
         self.network.send_frame(process_id, encode_peer_frame(frame))
-
-
-def _read_members(path: Path) -> list[ProcessInfo]:
-    """The file is only a hint that gossip replaces, so a missing or damaged one counts as empty."""
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=list[ProcessInfo])
-    except (OSError, ValueError):
-        return []
-
-
-def _write_members(path: Path, members: list[ProcessInfo]) -> None:
-    try:
-        replace_file(path, msgspec.json.encode(members))
-    except OSError as error:
-        logger.warning("members not saved", extra={"reason": str(error)})

@@ -114,6 +114,16 @@ METRIC_DEFINITIONS = (
         lambda status: status.journal.leaderless_segment_count,
     ),
     Definition(
+        "journal_degraded_segments",
+        "Segments with fewer than three live members.",
+        lambda status: len(status.segments.degraded_ids),
+    ),
+    Definition(
+        "journal_missing_items",
+        "Ended streams whose copy here is damaged or not fetched yet.",
+        lambda status: status.journal.missing_item_count,
+    ),
+    Definition(
         "journal_commit_duration_seconds",
         "Time from the proposal of a batch to its commit.",
         lambda status: status.journal.commit_durations,
@@ -155,16 +165,16 @@ METRIC_DEFINITIONS = (
 
 
 class _StatusCollector(Collector):
-    def __init__(self, statuses: Sequence[ProcessStatus | None]) -> None:
+    def __init__(self, statuses: Mapping[int, ProcessStatus | None]) -> None:
         self._statuses = statuses
 
     def collect(self) -> Iterator[Metric]:
         up = GaugeMetricFamily("nobleflow_process_up", "1 if the process answered this scrape.", labels=["process"])
-        for process_index, status in enumerate(self._statuses):
+        for process_index, status in self._statuses.items():
             up.add_metric([str(process_index)], status is not None)
         yield up
         for definition in METRIC_DEFINITIONS:
-            values = {str(index): definition.get_value(status) for index, status in enumerate(self._statuses) if status}
+            values = {str(index): definition.get_value(status) for index, status in self._statuses.items() if status}
             yield _build_family(definition, values)
 
 
@@ -188,6 +198,6 @@ def _build_family(definition: Definition, values_by_process: dict[str, Any]) -> 
     return family
 
 
-def format_metrics(statuses: Sequence[ProcessStatus | None]) -> bytes:
+def format_metrics(statuses: Mapping[int, ProcessStatus | None]) -> bytes:
     """`statuses` is indexed by process, with None for one that did not answer."""
     return generate_latest(_StatusCollector(statuses))

@@ -6,6 +6,7 @@ import os
 import secrets
 import signal
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from nobleflow.api.server import ApiServer, build_application
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.file_storage import FileStorage
+from nobleflow.journal.journal import ForeignDataError
 from nobleflow.journal.records import FormatVersionError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
@@ -27,6 +29,7 @@ from nobleflow.protocol.ledger import Revocations
 from nobleflow.router.admin import AdminApi
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS
+from nobleflow.router.data_directory import DataDirectory
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import GarbageCollector
 from nobleflow.router.huge_pages import maintain_huge_pages
@@ -35,9 +38,12 @@ from nobleflow.router.process_status import (
     DRAIN_CHECK,
     ProcessStatus,
     RuntimeMetrics,
+    build_segment_health,
     read_resident_bytes,
 )
+from nobleflow.router.retirement import wait_for_retirement
 from nobleflow.router.security import load_security
+from nobleflow.router.supervisor import EXIT_RETIRED
 
 FINAL_SEND_SECONDS = 0.1
 """The time for the last acknowledgements and responses to leave before a drained process exits."""
@@ -50,7 +56,7 @@ async def serve_process(config: RouterConfig, process_index: int, log_handler: B
     asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
     try:
         process = RouterProcess(config, process_index, log_handler)
-    except FormatVersionError as error:
+    except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
     return await process.serve()
 
@@ -77,6 +83,10 @@ class RouterProcess:
     def __init__(self, config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> None:
         self._config = config
         self._log_handler = log_handler
+        self._process_index = process_index
+        self._is_retiring = process_index >= config.processes
+        self._data_directory = DataDirectory(config.data_dir, config.router_id)
+        self._list_process_indexes = partial(self._data_directory.list_process_indexes, config.processes)
         self._peer_port = config.peer_port + process_index
         self._security = security = load_security(config)
         self._drain_requested = asyncio.Event()
@@ -90,7 +100,7 @@ class RouterProcess:
             client_url=config.get_client_url(),
             worker_url=config.get_worker_url(),
         )
-        directory = Path(config.data_dir) / f"process-{process_index}"
+        directory = self._data_directory.get_process_directory(process_index)
         self._storage = FileStorage(directory / "journal")
         self._ledger = LedgerClient(
             config.ledger_addresses,
@@ -100,6 +110,7 @@ class RouterProcess:
         self._driver = Driver(
             config=config,
             info=self._info,
+            is_retiring=self._is_retiring,
             security=security,
             members_file=directory / "members.json",
             storage=self._storage,
@@ -107,6 +118,7 @@ class RouterProcess:
             answer_request=self._answer_request,
         )
         self._core = self._driver.core
+        self._data_directory.record_owner()
         self._worker_endpoint = WorkerEndpoint(
             secrets=security.secrets,
             attach_worker=self._core.attach_worker,
@@ -126,7 +138,9 @@ class RouterProcess:
             max_connections=config.max_connections,
         )
         application = build_application(self._api_context)
-        application.add_routes(AdminApi(self._api_context, self._driver.caller, config.processes).list_routes())
+        application.add_routes(
+            AdminApi(self._api_context, self._driver.caller, self._list_process_indexes).list_routes()
+        )
         self._api_server = ApiServer(application)
 
     async def serve(self) -> int:
@@ -140,33 +154,53 @@ class RouterProcess:
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
-            tls_context = self._security.public_server_context
-            client_socket, worker_socket = (
-                create_listener(config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
-                for port in (config.port, config.worker_port)
-            )
-            worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
-            await self._api_server.start(client_socket, tls_context)
-            logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
-
-            await self._drain_requested.wait()
-            is_drained = await self._drain(worker_server)
-            self._api_server.stop_accepting()
-            await asyncio.sleep(FINAL_SEND_SECONDS)
-            await self._api_server.stop()
+            exit_code = await (self._serve_segments() if self._is_retiring else self._serve_clients())
         secrets_watcher.cancel()
         collector.cancel()
         huge_page_task.cancel()
         self._storage.stop_writers()
+        if exit_code == EXIT_RETIRED:
+            self._data_directory.remove_process_directory(self._process_index)
+            logger.info("router process retired")
+        return exit_code
+
+    async def _serve_clients(self) -> int:
+        tls_context = self._security.public_server_context
+        client_socket, worker_socket = (
+            create_listener(self._config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
+            for port in (self._config.port, self._config.worker_port)
+        )
+        worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
+        await self._api_server.start(client_socket, tls_context)
+        logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
+
+        await self._drain_requested.wait()
+        is_drained = await self._drain(worker_server)
+        self._api_server.stop_accepting()
+        await asyncio.sleep(FINAL_SEND_SECONDS)
+        await self._api_server.stop()
         return 0 if is_drained else 1
 
-    async def _drain(self, worker_server: asyncio.Server) -> bool:
+    async def _serve_segments(self) -> int:
+        logger.info("router process started to keep its segments", extra={"pid": os.getpid()})
+        retirement = asyncio.create_task(wait_for_retirement(self._core.journal, self._driver.membership))
+        drain_request = asyncio.create_task(self._drain_requested.wait())
+        await asyncio.wait([retirement, drain_request], return_when=asyncio.FIRST_COMPLETED)
+        if retirement.done():
+            retirement.result()
+            return EXIT_RETIRED
+        is_drained = await self._drain(None)
+        await asyncio.sleep(FINAL_SEND_SECONDS)
+        return 0 if is_drained else 1
+
+    async def _drain(self, worker_server: asyncio.Server | None) -> bool:
         """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
         logger.info("drain started")
         try:
             async with asyncio.timeout(self._config.drain_timeout_seconds):
                 await asyncio.sleep(self._config.drain_delay_seconds)
-                worker_server.close()
+                if worker_server:
+                    worker_server.close()
                 self._core.start_drain()
                 while not self._core.is_drained():
                     await asyncio.sleep(TIMER_INTERVAL_SECONDS)
@@ -200,11 +234,12 @@ class RouterProcess:
             failed_checks.append(DRAIN_CHECK)
         peers = self._driver.membership.list_peers()
         return ProcessStatus(
-            process_count=self._config.processes,
+            process_count=len(self._list_process_indexes()),
             failed_checks=failed_checks,
             load=self._core.get_load(),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),
+            segments=build_segment_health(self._core.journal, self._driver.membership),
             runtime=RuntimeMetrics(
                 cpu_utilization=self._driver.cpu_utilization,
                 cpu_seconds=time.process_time(),

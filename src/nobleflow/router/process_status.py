@@ -5,8 +5,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from nobleflow.cluster.interface import ProcessLoad
+from nobleflow.cluster.interface import MembershipView, ProcessLoad
+from nobleflow.journal.interface import REPLICA_COUNT
+from nobleflow.journal.journal import Journal
 from nobleflow.journal.statistics import JournalStatistics
+from nobleflow.protocol.identifiers import SegmentId
 from nobleflow.streams.metrics import StreamMetrics
 
 DRAIN_CHECK = "not_draining"
@@ -29,14 +32,35 @@ class RuntimeMetrics(Struct, kw_only=True):
     dropped_log_record_count: int
 
 
+class SegmentHealth(Struct):
+    unavailable_ids: list[SegmentId]
+    """Open segments without a leader."""
+    degraded_ids: list[SegmentId]
+    """Open or closed segments with fewer than three live members."""
+
+
 class ProcessStatus(Struct, kw_only=True, tag=True):
     process_count: int
-    """Of the whole router."""
+    """Of the whole router, with the processes that only keep their segments."""
     failed_checks: list[str]
     load: ProcessLoad
     streams: StreamMetrics
     journal: JournalStatistics
+    segments: SegmentHealth
     runtime: RuntimeMetrics
+
+
+def build_segment_health(journal: Journal, membership: MembershipView) -> SegmentHealth:
+    alive_ids = {peer.info.process_id for peer in membership.list_peers() if peer.is_alive}
+    open_ids = journal.list_open_segments()
+    return SegmentHealth(
+        [segment_id for segment_id in open_ids if not journal.count_serving_members(segment_id)],
+        [
+            segment_id
+            for segment_id in open_ids + journal.list_closed_segments()
+            if 1 + len(alive_ids.intersection(journal.list_peers(segment_id))) < REPLICA_COUNT
+        ],
+    )
 
 
 def read_resident_bytes() -> int:

@@ -1,0 +1,36 @@
+"""A process beyond `processes`, which runs only because its directory still holds segments."""
+
+import asyncio
+
+from nobleflow.cluster.interface import MembershipView, ProcessLoad
+from nobleflow.journal.journal import Journal
+
+CHECK_INTERVAL_SECONDS = 0.5
+QUIET_CHECK_COUNT = 10
+"""Spans two rounds of the markers with which peers tell an old or empty disk its segments."""
+
+
+class RetiringMembership:
+    """Implements MembershipView. It advertises nothing, so peers send no new segments, workers or clients."""
+
+    def __init__(self, membership: MembershipView) -> None:
+        self.list_peers = membership.list_peers
+        self.get_peer = membership.get_peer
+
+    def publish_load(self, load: ProcessLoad) -> None:
+        pass
+
+
+async def wait_for_retirement(journal: Journal, membership: MembershipView) -> None:
+    """Return once no segment needs this process.
+
+    While a router is down, the process stays: that router may return with a segment that only a tombstone here ends.
+    """
+    quiet_count = 0
+    while quiet_count < QUIET_CHECK_COUNT:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        peers = membership.list_peers()
+        alive_router_ids = {peer.info.router_id for peer in peers if peer.is_alive}
+        are_all_routers_alive = alive_router_ids == {peer.info.router_id for peer in peers}
+        has_segments = journal.list_open_segments() or journal.list_closed_segments()
+        quiet_count = quiet_count + 1 if are_all_routers_alive and not has_segments else 0
