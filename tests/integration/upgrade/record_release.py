@@ -1,0 +1,165 @@
+"""Fills a cluster of release 0.1.0 with streams in every state, crashes it, and packs its files.
+
+scripts/write-upgrade-fixtures runs this against that release's source, so every import below is the old code.
+"""
+
+import asyncio
+import contextlib
+import json
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+
+import aiohttp
+from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
+
+from nobleflow.ledger.node.binaries import find_postgres_directory
+from tests.integration.ledger.standalone_postgres import run_standalone_postgres
+from tests.integration.probe import Probe
+from tests.support import wait_until
+
+BALANCE = 100_000
+MESSAGES = [{"role": "user", "content": "Tell me about the tide."}]
+OPEN_MAX_TOKENS = 400
+
+
+class Recorder:
+    def __init__(self, probe):
+        self.probe = probe
+        self.streams = {}
+        self.cases = {}
+
+    async def start_native(self, name, max_tokens, **fields):
+        fields = {"messages": MESSAGES, "prompt_token_ids": None, **fields}
+        stream = self.streams[name] = self.probe.create_stream(max_tokens, idempotency_key=name, **fields)
+        self.cases[name] = {"path": "/v1/streams", "body": self.probe.build_body(max_tokens, **fields)}
+        await stream.wait_for_new_tokens(min(max_tokens, 10))
+        return stream
+
+    async def complete_openai(self, name, path, **fields):
+        body = {"model": self.probe.cluster.model, **fields}
+        options = {"headers": {"Idempotency-Key": name}, "timeout": aiohttp.ClientTimeout(total=60)}
+        response = await self.probe.send_request("POST", path, json=body, **options)
+        assert response.status == 200, response
+        self.cases[name] = {"path": path, "body": body, "document": response.document}
+        self.streams[name] = self.probe.resume_stream(response.document["id"])
+        await self.streams[name].wait_for_end()
+
+    async def start_chat(self, name, **fields):
+        path, body = "/v1/chat/completions", {"model": self.probe.cluster.model, "stream": True, **fields}
+        headers = {"Authorization": f"Bearer {self.probe.wallet.api_key}", "Idempotency-Key": name}
+        async with self.probe.session.post(
+            self.probe.cluster.router_urls[0] + path, json=body, headers=headers
+        ) as reply:
+            while not (line := await reply.content.readline()).startswith(b"data: "):
+                pass
+        self.cases[name] = {"path": path, "body": body}
+        self.streams[name] = self.probe.resume_stream(json.loads(line.removeprefix(b"data: "))["id"])
+        await self.streams[name].wait_for_new_tokens()
+
+    async def record_finished_streams(self, prefix):
+        chat = {"messages": MESSAGES, "max_tokens": 300}
+        native, *_ = await asyncio.gather(
+            self.start_native(f"{prefix}-native", 300),
+            self.start_native(f"{prefix}-one-token", 1),
+            self.complete_openai(f"{prefix}-stop", "/v1/chat/completions", **chat, stop=["e s", "r t", "s t"]),
+            self.complete_openai(f"{prefix}-response", "/v1/responses", input="Hello", max_output_tokens=60),
+        )
+        assert self.cases[f"{prefix}-stop"]["document"]["choices"][0]["finish_reason"] == "stop"
+        await self.probe.cancel_stream(await self.start_native(f"{prefix}-cancelled", 1000))
+        await native.wait_for_end()
+        assert "" in native.texts, "the answer has no two-token character; run the script again"
+
+    async def record_handoff(self):
+        stream = await self.start_native("closed-handoff", 100)
+        [(_, worker_id, _)] = await self.probe.list_assignments(stream)
+        await self.probe.cluster.restart(self.probe.cluster.get_node(worker_id))
+        await stream.wait_for_end()
+        assert len(await self.probe.list_assignments(stream)) == 2
+
+    async def record_abandoned_stream(self):
+        stream = await self.start_native("closed-abandoned", 1000)
+        await stream.disconnect()
+        await self.probe.wait_for_settlement(stream.receipt)
+        self.streams["closed-abandoned"] = self.probe.resume_stream(stream.receipt)
+        assert (await self.streams["closed-abandoned"].wait_for_end())["reason"] == "abandoned"
+
+    async def record_settlements(self):
+        for name, stream in self.streams.items():
+            self.cases[name]["settlement"] = await self.probe.wait_for_settlement(stream.receipt)
+            self.cases[name]["assignments"] = await self.probe.list_assignments(stream)
+
+    async def record_all_streams(self):
+        probe, cluster = self.probe, self.probe.cluster
+        await self.record_finished_streams("closed")
+        await self.record_handoff()
+        await self.record_abandoned_stream()
+        for stream in self.streams.values():
+            await probe.wait_for_segment_phase(stream, "closed")
+        await asyncio.sleep(3)
+        for router in cluster.routers:
+            router.command += ["--segment-duration-seconds", "60", "--resume-window-seconds", "300"]
+            await cluster.restart(router)
+        await cluster.wait_until_ready(cluster.routers)
+        await self.record_finished_streams("settled")
+        await self.record_settlements()
+
+        await (await self.start_native("open-without-reader", OPEN_MAX_TOKENS)).disconnect()
+        reading = await self.start_native("open-with-reader", OPEN_MAX_TOKENS)
+        await wait_until(lambda: "" in reading.texts or len(reading.texts) > 250)
+        await self.start_native("open-background", OPEN_MAX_TOKENS, background=True)
+        await self.start_chat("open-stop", messages=MESSAGES, max_tokens=150, stop=["never written"])
+        unsettled = await self.start_native("ended-unsettled", 40)
+        await cluster.kill(cluster.ledger_nodes)
+        await unsettled.wait_for_end()
+        await cluster.kill(cluster.routers)
+        assert reading.end is None and "" in reading.texts, "run the script again"
+
+    def build_document(self):
+        for name, stream in self.streams.items():
+            fields = ("receipt", "resume_token", "token_ids", "texts", "end")
+            self.cases[name] |= {field: getattr(stream, field) for field in fields}
+        return {"unix_time": time.time(), "wallet": self.probe.wallet, "balance": BALANCE, "cases": self.cases}
+
+
+async def record_cluster(directory, dsn):
+    config = ClusterConfig(
+        directory=directory,
+        processes_per_router=2,
+        worker_count=3,
+        router_options={"segment_duration_seconds": 2, "resume_window_seconds": 1},
+        ledger_options={"dsn": dsn, "data_dir": []} if dsn else {},
+    )
+    async with LocalCluster(config) as cluster:
+        recorder = Recorder(Probe(cluster, await cluster.create_wallet(BALANCE), BALANCE))
+        await recorder.record_all_streams()
+        await recorder.probe.close()
+    (directory / "expected.json").write_text(json.dumps(recorder.build_document()))
+
+
+def dump_database(dsn):
+    """Return plain SQL, without the meta-commands and settings that depend on the version of pg_dump."""
+    command = [find_postgres_directory() / "pg_dump", "--inserts", "--no-owner", "--no-privileges", dsn]
+    lines = subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines(keepends=True)
+    return "".join(line for line in lines if not line.startswith(("\\", "SET ")))
+
+
+def write_fixture(ledger, directory, output_file):
+    with contextlib.ExitStack() as resources:
+        dsn = None
+        if ledger == "postgres":
+            port = resources.enter_context(contextlib.closing(PortAllocator())).allocate_ports(1)
+            dsn = resources.enter_context(run_standalone_postgres(directory.with_name("server"), port))
+        asyncio.run(record_cluster(directory, dsn))
+        if dsn:
+            (directory / "ledger.sql").write_text(dump_database(dsn))
+    with tarfile.open(output_file, "w:xz") as archive:
+        for pattern in ("expected.json", "secrets.json", "ledger.sql", "nodes/*/disk/data"):
+            for path in sorted(directory.glob(pattern)):
+                archive.add(path, path.relative_to(directory))
+
+
+if __name__ == "__main__":
+    write_fixture(sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3]))

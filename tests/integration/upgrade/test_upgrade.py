@@ -1,0 +1,106 @@
+"""The data directories and ledgers that release 0.1.0 wrote open whole. See scripts/write-upgrade-fixtures."""
+
+import asyncio
+import contextlib
+import json
+import tarfile
+import time
+from pathlib import Path
+
+import asyncpg
+import pytest
+
+from nobleflow.localcluster import Wallet
+from tests.conftest import ClusterFactory
+from tests.integration.ledger.standalone_postgres import run_standalone_postgres
+from tests.integration.ledger.support import SMALL_SERVER
+from tests.integration.probe import Document, Probe, Stream
+
+CLOCK_MODULE = """
+import time
+get_real_time = time.time
+time.time = lambda: get_real_time() + {offset_seconds}
+"""
+
+
+def set_node_clocks(unix_time: float, directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Idempotency keys and receipts expire by the wall clock, so the nodes start when the old ones stopped."""
+    directory.mkdir()
+    (directory / "sitecustomize.py").write_text(CLOCK_MODULE.format(offset_seconds=unix_time - time.time()))
+    monkeypatch.setenv("PYTHONPATH", str(directory))
+
+
+async def repeat_request(probe: Probe, name: str, case: Document) -> None:
+    """The key, which is the case's name, still names the same stream and refuses another request."""
+    headers = {"Authorization": f"Bearer {probe.wallet.api_key}", "Idempotency-Key": name}
+    url = probe.cluster.router_urls[0] + case["path"]
+    async with probe.session.post(url, json=case["body"], headers=headers) as response:
+        text = await response.text()
+        assert response.status == 200 and case["receipt"] in text, name
+    if document := case.get("document"):
+        fields = ("choices", "output", "usage", "status", "created", "created_at")
+        assert [json.loads(text).get(field) for field in fields] == [document.get(field) for field in fields], name
+    other_body = case["body"] | {"max_output_tokens" if "input" in case["body"] else "max_tokens": 77}
+    conflict = await probe.send_request("POST", case["path"], json=other_body, headers={"Idempotency-Key": name})
+    assert conflict.status == 409, name
+
+
+async def verify_case(probe: Probe, name: str, case: Document) -> Stream:
+    stream = probe.resume_stream(case["receipt"])
+    end = await stream.wait_for_end()
+    token_count = len(case["token_ids"])
+    assert (stream.token_ids[:token_count], stream.texts[:token_count]) == (case["token_ids"], case["texts"]), name
+    if case["end"]:
+        assert end == case["end"], name
+    else:
+        assert end == {"event": "done", "reason": "length", "token_count": case["body"]["max_tokens"]}, name
+    if "settlement" in case:
+        assert (await probe.wait_for_settlement(stream.receipt)).items() >= case["settlement"].items(), name
+        assert list(map(list, await probe.list_assignments(stream))) == case["assignments"], name
+    if "" in case["texts"]:
+        await probe.verify_replay(stream, probe.cluster.routers, first_offset=case["texts"].index("") + 1)
+    if case["resume_token"]:
+        url = f"{probe.cluster.router_urls[1]}/v1/streams/{stream.receipt}"
+        async with probe.session.get(url, params={"resume_token": case["resume_token"]}) as response:
+            assert response.status == 200 and "event: done" in await response.text(), name
+    await repeat_request(probe, name, case)
+    return stream
+
+
+@pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
+async def test_data_of_the_first_release_opens_whole(
+    start_cluster: ClusterFactory, allocate_port, tmp_path: Path, monkeypatch, ledger: str, process_count: int
+) -> None:
+    """The old routers had two processes each, so one run also lowers that number."""
+    directory = tmp_path / "cluster"
+    with tarfile.open(Path(__file__).with_name(f"0.1.0-{ledger}.tar.xz")) as archive:
+        archive.extractall(directory, filter="tar")
+    expected = json.loads((directory / "expected.json").read_text())
+    set_node_clocks(expected["unix_time"], tmp_path / "clock", monkeypatch)
+    async with contextlib.AsyncExitStack() as resources:
+        ledger_options = {}
+        if ledger == "postgres":
+            dsn = resources.enter_context(run_standalone_postgres(tmp_path / "server", allocate_port(), SMALL_SERVER))
+            connection = await asyncpg.connect(dsn)
+            await connection.execute((directory / "ledger.sql").read_text())
+            await connection.close()
+            ledger_options = {"dsn": dsn, "data_dir": []}
+        cluster = await start_cluster(
+            directory=directory,
+            processes_per_router=2,
+            worker_count=2,
+            router_options={"processes": process_count},
+            ledger_options=ledger_options,
+        )
+        probe = Probe(cluster, Wallet(*expected["wallet"]), expected["balance"])
+        resources.push_async_callback(probe.close)
+
+        streams = await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
+        await probe.verify_streams(*streams)
+
+        # Streams that hold tokens of both formats survive another restart, and the loss of a disk.
+        await cluster.kill(cluster.routers)
+        for router, disk in zip(cluster.routers, ("intact", "intact", "empty"), strict=True):
+            await cluster.restart(router, disk=disk)
+        await cluster.wait_until_ready(cluster.routers)
+        await probe.verify_streams(*streams)
