@@ -60,7 +60,7 @@ class Deployment:
         (self.directory / "credential").write_text(json.loads(volunteer.stdout)["credential"])
         self.start_process(
             "worker",
-            *(*NOBLEFLOW, "worker", "--router", f"wss://{HOST}:{self.public_port}", "--json"),
+            *(*NOBLEFLOW, "worker", "--simulate", "--router", f"wss://{HOST}:{self.public_port}", "--json"),
             *("--credential-file", self.directory / "credential", "--tls-ca-file", self.certificates.ca_file),
         )
         await wait_until(lambda: '"connected"' in (self.directory / "worker.log").read_text(), 60)

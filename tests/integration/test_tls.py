@@ -124,7 +124,9 @@ async def test_streams_are_billed_across_a_ledger_failover_with_separate_authori
     credential_file.write_text(sign_worker_credential(secrets, "volunteer"))
     worker_url = f"wss://{PUBLIC_HOST}:{ports[0] + 1}"
     start_node(
-        "worker", "worker", {"router": worker_url, "credential_file": credential_file, "tls_ca_file": public.ca_file}
+        "worker",
+        "worker",
+        {"router": worker_url, "credential_file": credential_file, "tls_ca_file": public.ca_file, "simulate": True},
     )
 
     urls = [f"https://{PUBLIC_HOST}:{port}" for port in ports]

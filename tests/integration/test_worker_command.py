@@ -15,21 +15,23 @@ from nobleflow.localcluster import LocalCluster
 from nobleflow.network.tls import create_server_context
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.worker import WORKER_PATH, Welcome, encode_frame
+from nobleflow.worker.pause import PauseRequests
 from tests.certificates import create_certificates
 from tests.conftest import ClusterFactory
+from tests.integration.commands import NOBLEFLOW, run_command, run_program
 from tests.support import wait_until
 
 CREDENTIAL = "nfw.volunteer.0123"
 
 
 @pytest.fixture
-async def start_worker():
+async def start_worker(tmp_path):
     processes = []
 
-    async def start(*arguments, credential=CREDENTIAL):
+    async def start(*arguments, credential=CREDENTIAL, back_end=("--simulate",)):
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "nobleflow", "worker", *map(str, arguments)),
-            env=os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": credential},
+            *(sys.executable, "-m", "nobleflow", "worker", *back_end, *map(str, arguments)),
+            env=os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": credential, "NOBLEFLOW_PAUSE_DIR": str(tmp_path)},
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
@@ -64,6 +66,68 @@ async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: C
     worker.send_signal(signal.SIGINT)
     assert await worker.wait_for_exit() == 0
     assert list_events(worker, "status")[-1]["earned_credits"] == 12
+
+
+async def test_exit_during_an_answer_prints_its_pay(start_cluster: ClusterFactory) -> None:
+    cluster: LocalCluster = await start_cluster(worker_count=1)
+    [worker] = cluster.workers
+    async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
+        stream = client.create_stream(model=cluster.model, prompt_token_ids=[1, 2], max_tokens=48, ignore_eos=True)
+        await anext(stream)
+        worker.send_signal(signal.SIGINT)
+        await stream.read_text()
+    assert await worker.wait_for_exit() == 0
+    totals = list_events(worker, "status")[-1]
+    assert (totals["earned_credits"], totals["pending_job_count"]) == (48, 0)
+
+
+async def test_pause_hands_off_the_answer_and_resume_takes_new_ones(start_cluster: ClusterFactory, tmp_path) -> None:
+    cluster: LocalCluster = await start_cluster()
+    worker = await cluster.add_worker(options={"pause_dir": tmp_path / "pauses"})
+    request = {"model": cluster.model, "prompt_token_ids": [1], "ignore_eos": True}
+    async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
+        stream = client.create_stream(max_tokens=50_000, **request)
+        await anext(stream)
+        replacement = await cluster.add_worker()
+        await run_command("pause", "--pause-dir", tmp_path / "pauses")
+        await wait_until(lambda: list_events(worker, "paused"))
+        assignments = await client.get_assignments(stream.receipt)
+        assert [assignment.worker_id for assignment in assignments] == [worker.node_id, replacement.node_id]
+        await client.cancel_stream(stream.receipt)
+        await stream.aclose()
+        replacement.send_signal(signal.SIGINT)
+        await replacement.wait_for_exit()
+
+        await run_command("resume", "--pause-dir", tmp_path / "pauses")
+        await wait_until(lambda: len(list_events(worker, "connected")) == 2)
+        stream = client.create_stream(max_tokens=5, **request)
+        await stream.read_text()
+        assert (await client.wait_for_settlement(stream.receipt)).paid_worker_id == worker.node_id
+
+
+async def test_pause_lasts_until_the_last_program_ends(tmp_path) -> None:
+    requests = PauseRequests(tmp_path)
+    program = [sys.executable, "-c", "print(flush=True); input(); raise SystemExit(7)"]
+    pipes = {"stdin": asyncio.subprocess.PIPE, "stdout": asyncio.subprocess.PIPE}
+    first, second = [
+        await asyncio.create_subprocess_exec(*NOBLEFLOW, "pause", "--pause-dir", tmp_path, *program, **pipes)
+        for _ in range(2)
+    ]
+    await asyncio.gather(read_line(first), read_line(second))
+    await first.communicate(b"\n")
+    assert (first.returncode, requests.is_paused) == (7, True)
+    second.terminate()
+    assert (await second.wait(), requests.is_paused) == (128 + signal.SIGTERM, False)
+
+    result = await run_command("pause", "--pause-dir", tmp_path, tmp_path / "missing", expected_code=1)
+    assert "No such file" in result.stderr
+    assert not requests.is_paused
+
+
+async def test_worker_commands_need_no_unix_module() -> None:
+    modules = "nobleflow.cli.worker, nobleflow.cli.chat, nobleflow.cli.operations, nobleflow.worker.llama_startup"
+    blocker = "import sys; sys.modules.update(dict.fromkeys(['fcntl', 'pwd', 'resource', 'uvloop']))"
+    await run_program(sys.executable, "-c", f"{blocker}; import {modules}")
 
 
 async def test_second_signal_ends_the_notice_period(start_cluster: ClusterFactory) -> None:
@@ -131,16 +195,18 @@ async def test_tls_is_verified_and_router_text_cannot_control_the_terminal(tmp_p
 @pytest.mark.parametrize(
     ("arguments", "credential", "message"),
     [
-        ([], "", "NOBLEFLOW_WORKER_CREDENTIAL"),
-        ([], "nfw.a\r\nHost: b", "NOBLEFLOW_WORKER_CREDENTIAL"),
-        (["--router", "http://127.0.0.1:{port}"], CREDENTIAL, "expected ws://"),
+        (["--simulate"], "", "NOBLEFLOW_WORKER_CREDENTIAL"),
+        (["--simulate"], "nfw.a\r\nHost: b", "NOBLEFLOW_WORKER_CREDENTIAL"),
+        (["--simulate", "--router", "http://127.0.0.1:{port}"], CREDENTIAL, "expected ws://"),
         (["--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "needs --model"),
+        ([], CREDENTIAL, "either --llama-server"),
+        (["--simulate", "--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "either --llama-server"),
     ],
 )
 async def test_invalid_option_is_explained(arguments, credential, message, start_worker, allocate_port) -> None:
     port = allocate_port()
     arguments = [argument.format(port=port) for argument in ["--router", "ws://127.0.0.1:{port}", *arguments]]
-    worker = await start_worker(*arguments, credential=credential)
+    worker = await start_worker(*arguments, credential=credential, back_end=())
     _, error = await worker.communicate()
     assert worker.returncode == 2
     assert message in error.decode()

@@ -12,6 +12,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "dev": ("router", ("dev",)),
     "chat": ("cli", ("chat",)),
     "worker": ("worker", ("worker", "fingerprint")),
+    "pause": ("worker", ("pause", "resume")),
     "router": ("router", ("router", "config")),
     "operations": ("cli", ("status", "drain", "segment")),
     "secrets": ("cli", ("secrets",)),

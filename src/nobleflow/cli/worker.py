@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Iterator
 from contextlib import aclosing
 from functools import partial
 from pathlib import Path
@@ -24,13 +24,16 @@ from nobleflow.cli.common import (
     print_json,
     split_list,
 )
+from nobleflow.cli.pause import DEFAULT_PAUSE_DIR, PauseDirOption
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import read_text_file
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.worker.interface import Generator, GeneratorProfile, WorkerError
-from nobleflow.worker.runner import serve_jobs
+from nobleflow.worker.interface import GeneratorProfile, WorkerError
+from nobleflow.worker.pause import PauseRequests
+from nobleflow.worker.runner import WorkerRunner
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.status import Event
 from nobleflow.worker.websocket import WebSocketDialer
@@ -40,12 +43,12 @@ CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
 _CREDENTIAL_PATTERN = re.compile(r"(?:worker_id +\S+\s+credential +)?(nfw\.[\w.-]{1,256})", re.ASCII)
 """The credential alone, or the whole output of `nobleflow volunteer enroll`."""
 
-_ServeJobs = Callable[[Generator], Awaitable[None]]
+SIMULATED_SLOT_COUNT = 4
 
 app = typer.Typer()
 
 
-_LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of a llama.cpp server, instead of the simulated model.")
+_LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of the llama.cpp server that runs the model.")
 _MODEL_OPTION = declare_option("model", "The name of that server's model at the routers.")
 _MODEL_FILE_OPTION = declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
 
@@ -59,7 +62,11 @@ def run_worker(
         Path | None,
         declare_option("credential-file", f"Holds the volunteer's credential. Default: ${CREDENTIAL_VARIABLE}."),
     ] = None,
-    slots: Annotated[int, declare_option("slots", "Simulated answers at a time.", min=1, max=MAX_SLOTS)] = 4,
+    slots: Annotated[
+        int | None,
+        declare_option("slots", "Answers at a time. Default: llama-server's; simulated, 4.", min=1, max=MAX_SLOTS),
+    ] = None,
+    simulate: Annotated[bool, declare_option("simulate", "Write random words, for a test cluster.")] = False,
     prefill_tokens_per_second: Annotated[
         float, declare_option("prefill-tokens-per-second", "Simulated prefill speed.", min=0.01, max=1e9)
     ] = 4000.0,
@@ -81,6 +88,7 @@ def run_worker(
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
+    pause_dir: PauseDirOption = DEFAULT_PAUSE_DIR,
     allow_plaintext: AllowPlaintextOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -92,24 +100,47 @@ def run_worker(
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
         print(line if as_json else escape_control_characters(line), flush=True)
 
-    serve = partial(
-        serve_jobs,
+    create_runner = partial(
+        WorkerRunner,
         dialer=dialer,
         router_urls=router_urls,
         uses_discovery=not no_discovery,
         notice_seconds=notice_seconds,
+        pause_requests=PauseRequests(pause_dir),
         print_event=print_event,
     )
+
+    async def serve_simulated_model() -> None:
+        speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
+        slot_count = slots or SIMULATED_SLOT_COUNT
+        profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slot_count, *speeds)
+        generator = SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random())
+        await create_runner(generator).run()
+
+    async def serve_llama_model(url: str, model: str) -> None:
+        # Imported here because aiohttp doubles the start-up time of a simulated worker.
+        from nobleflow.worker.llama_client import LlamaClient
+        from nobleflow.worker.llama_startup import create_llama_generator
+
+        async with aclosing(LlamaClient(url)) as client, asyncio.TaskGroup() as tasks:
+            generator = await create_llama_generator(
+                client, model, model_file=model_file, slot_count=slots, print_event=print_event
+            )
+            runner = create_runner(generator)
+            generator_task = tasks.create_task(generator.run())
+            await runner.run()
+            generator_task.cancel()
+
+    if simulate == (llama_server is not None):
+        raise ConfigError("give either --llama-server with --model, or --simulate to write random words")
     if llama_server is None:
         if model or model_file:
             raise ConfigError("--model and --model-file need --llama-server")
-        speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
-        profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slots, *speeds)
-        asyncio.run(_report_errors(_serve_simulated_model(serve, profile)))
+        asyncio.run(_report_errors(serve_simulated_model()))
     elif not model:
         raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
     else:
-        asyncio.run(_report_errors(_serve_llama_model(serve, llama_server, model, model_file)))
+        asyncio.run(_report_errors(serve_llama_model(llama_server, model)))
 
 
 @app.command("fingerprint")
@@ -117,39 +148,43 @@ def print_fingerprint(
     llama_server: Annotated[str, _LLAMA_SERVER_OPTION],
     model: Annotated[str, _MODEL_OPTION],
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
+    vocabulary_file: Annotated[
+        Path | None, declare_option("vocabulary-file", "Where to write it. Default: FINGERPRINT.vocabulary.json.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the entry of the routers' `models` setting that admits workers with this llama-server."""
-    from nobleflow.worker.llama_client import LlamaClient, compute_fingerprint
+    """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
+    from nobleflow.worker.llama_client import LlamaClient
+    from nobleflow.worker.llama_model import compute_fingerprint, detect_reasoning_format, export_vocabulary
 
     async def print_model_config() -> None:
         async with aclosing(LlamaClient(llama_server)) as client:
             properties = await client.get_properties()
-        config = ModelConfig(model, await compute_fingerprint(properties, model_file), properties.context_tokens)
+            fingerprint = await compute_fingerprint(client, properties, model_file)
+            reasoning = await detect_reasoning_format(client, properties)
+            vocabulary = await export_vocabulary(client, fingerprint, reasoning)
+        path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
+        try:
+            path.write_bytes(msgspec.json.encode(vocabulary))
+        except OSError as error:
+            raise CommandError(f"cannot write vocabulary_file={path}: {error}") from error
+        config = ModelConfig(
+            model, fingerprint, properties.context_tokens, vocabulary_file=str(path), reasoning=reasoning
+        )
         if as_json:
             print_json(config)
-            return
-        print("[[models]]")
-        for name, value in msgspec.structs.asdict(config).items():
-            print(f"{name} = {msgspec.json.encode(value).decode()}")
+        else:
+            print("[[models]]", *_format_toml_fields(config), sep="\n")
 
     asyncio.run(_report_errors(print_model_config()))
 
 
-async def _serve_simulated_model(serve: _ServeJobs, profile: GeneratorProfile) -> None:
-    await serve(SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random()))
-
-
-async def _serve_llama_model(serve: _ServeJobs, url: str, model: str, model_file: Path | None) -> None:
-    # Imported here because aiohttp doubles the start-up time of a simulated worker.
-    from nobleflow.worker.llama import create_llama_generator
-    from nobleflow.worker.llama_client import LlamaClient
-
-    async with aclosing(LlamaClient(url)) as client, asyncio.TaskGroup() as tasks:
-        generator = await create_llama_generator(client, model, model_file)
-        generator_task = tasks.create_task(generator.run())
-        await serve(generator)
-        generator_task.cancel()
+def _format_toml_fields(record: msgspec.Struct, prefix: str = "") -> Iterator[str]:
+    for name, value in msgspec.structs.asdict(record).items():
+        if isinstance(value, msgspec.Struct):
+            yield from _format_toml_fields(value, f"{prefix}{name}.")
+        elif value is not None:
+            yield f"{prefix}{name} = {msgspec.json.encode(value).decode()}"
 
 
 async def _report_errors(work: Awaitable[None]) -> None:
@@ -178,8 +213,8 @@ def parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
 
 def _read_credential(credential_file: Path | None) -> str:
     try:
-        text = credential_file.read_text() if credential_file else os.environ.get(CREDENTIAL_VARIABLE, "")
-    except (OSError, UnicodeDecodeError) as error:
+        text = read_text_file(credential_file) if credential_file else os.environ.get(CREDENTIAL_VARIABLE, "")
+    except (OSError, ValueError) as error:
         raise ConfigError(f"cannot read credential_file={credential_file}: {error}") from error
     match = _CREDENTIAL_PATTERN.fullmatch(text.strip())
     if match is None:

@@ -72,10 +72,13 @@ class NodeFactory:
         defaults = {
             "router": [router.worker_url for router in routers],
             "credential_file": credential_file,
+            "pause_dir": credential_file.parent,
             "json": True,
         }
         if self._authority:
             defaults["tls_ca_file"] = self._authority.ca_file
+        if "llama_server" not in {**self._config.worker_options, **options}:
+            defaults["simulate"] = True
         return WorkerNode(
             node_id=worker_id,
             command=build_command("worker", options={**defaults, **self._config.worker_options, **options}),

@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from nobleflow.protocol.reasoning import ReasoningFormat
+
 MAX_ANSWER_TOKENS = 131_072
 PREFILL_DOUBLING_TOKENS = 10_000
 """Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
@@ -31,6 +33,8 @@ class GenerationRequest(Struct, omit_defaults=True):
     seed: int | None = None
     frequency_penalty: float | None = None
     presence_penalty: float | None = None
+    min_p: float | None = None
+    repetition_penalty: float | None = None
 
 
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,6 +48,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The file that `nobleflow fingerprint` exports. Only the simulated model needs none."""
     max_tokens_per_second: Annotated[float, Meta(ge=1)] = 2000.0
     """No honest worker writes one answer faster."""
+    reasoning: ReasoningFormat | None = None
+    """How the OpenAI routes separate the model's reasoning from its answer."""
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

@@ -7,65 +7,67 @@ See journal/llama-server-continuation.md.
 
 import asyncio
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
-from pathlib import Path
-from random import Random
 
-from nobleflow.protocol.generation import FinishReason, GenerationRequest
-from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
-from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, LlamaServerError, compute_fingerprint
-
-STEP_TOKENS = 4
-CALIBRATION_TOKENS = 64
-TARGET_CHUNK_SECONDS = 0.4
-MIN_CHUNK_TOKENS = 16
-PREDICTION_MARGIN = 1.25
-"""A step that overruns its prediction starts a standby, and can cost the volunteer the answer's pay."""
-PREDICTION_DECAY = 0.95
+from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError
+from nobleflow.worker.llama_slots import Slot, select_slot
+from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
 
 @dataclass(slots=True, eq=False)
 class _SlotJob:
+    """A job whose prompt is tokenized."""
+
     job: Job
-    slot_index: int
-    prompt_token_ids: list[int] = field(default_factory=list)
-    """Empty until the job is accepted."""
+    prompt_token_ids: list[int]
+    cache_scope: bytes
+    slot: Slot
+    sample: tuple[list[int], Completion] | None = None
+    """A context and the tokens that follow it. A prefill samples one, which saves a call when the job may decode."""
 
     def get_context(self) -> list[int]:
         return self.prompt_token_ids + self.job.prefix_token_ids + self.job.token_ids
 
+    @property
+    def needs_prefill(self) -> bool:
+        return self.job.prefill_position < self.job.context_token_count
+
 
 class LlamaGenerator:
-    def __init__(self, client: LlamaClient, profile: GeneratorProfile, context_tokens: int) -> None:
+    def __init__(
+        self, client: LlamaClient, profile: GeneratorProfile, predictor: StepPredictor, context_tokens: int
+    ) -> None:
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
         self._client = client
+        self._predictor = predictor
         self._context_tokens = context_tokens
         self._listener: GeneratorListener
-        self._jobs: dict[Job, _SlotJob] = {}
-        """The unfinished jobs, oldest first."""
-        self._new_jobs: asyncio.Queue[_SlotJob] = asyncio.Queue()
+        self._slots = [Slot(index) for index in range(profile.slot_count)]
+        self._jobs: dict[Job, _SlotJob | None] = {}
+        """Oldest first. The value is None until the job is accepted."""
+        self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._has_work = asyncio.Event()
-        self._duration_ratios: dict[tuple[int, bool], float] = {}
-        """Recent peak of measured over nominal step time, by decoding job count and presence of a chunk."""
 
     def start(self, listener: GeneratorListener) -> None:
         self._listener = listener
 
     def prepare_job(self, job: Job) -> None:
-        used_indexes = {state.slot_index for state in self._jobs.values()}
-        self._jobs[job] = _SlotJob(job, min(set(range(self.profile.slot_count)) - used_indexes))
-        self._new_jobs.put_nowait(self._jobs[job])
+        self._jobs[job] = None
+        self._new_jobs.put_nowait(job)
 
     def update_job(self, job: Job) -> None:
-        if job.finish_reason:
-            self._report_empty_step()
-        else:
-            self._has_work.set()
+        state = self._jobs.get(job)
+        if state is None or job.finish_reason:
+            return
+        if self._update_progress(state):
+            self.step_count += 1
+            self._listener.handle_step(True, True)
+        self._has_work.set()
 
     def remove_job(self, job: Job) -> None:
         self._jobs.pop(job, None)
@@ -77,42 +79,40 @@ class LlamaGenerator:
             while True:
                 tasks.create_task(self._accept_job(await self._new_jobs.get()))
 
-    async def _accept_job(self, state: _SlotJob) -> None:
-        job = state.job
+    async def _accept_job(self, job: Job) -> None:
         try:
             prompt_token_ids = await self._client.tokenize_prompt(job.request)
         except LlamaRequestError as error:
-            if error.status != HTTPStatus.BAD_REQUEST and job in self._jobs:
+            if job in self._jobs:
                 # The prompt may be the cause, and `failed` would let it quarantine every worker in turn.
-                self._listener.handle_job_failed(job, "invalid_request")
-            prompt_token_ids = []
+                is_invalid = error.status == HTTPStatus.BAD_REQUEST
+                self._listener.handle_job_failed(job, "invalid_prompt" if is_invalid else "invalid_request")
+            return
         if job not in self._jobs:
             return
-        state.prompt_token_ids, job.prompt_token_count = prompt_token_ids, len(prompt_token_ids)
+        job.prompt_token_count = len(prompt_token_ids)
         if not 0 < job.prompt_token_count < self._context_tokens:
             self._listener.handle_job_failed(job, "invalid_prompt")
             return
+        cache_scope = job.cache_scope or job.receipt.encode()
+        context = prompt_token_ids + job.prefix_token_ids
+        slot = select_slot(self._list_free_slots(), cache_scope, context)
+        job.prefill_position = slot.count_cached_tokens(cache_scope, context)
+        self._jobs[job] = _SlotJob(job, prompt_token_ids, cache_scope, slot)
         self._listener.handle_job_accepted(job)
-        if job.context_token_count >= self._context_tokens:
-            self._finish_without_tokens(job, "length")
-        else:
-            self._has_work.set()
+        self.update_job(job)
 
-    def _finish_without_tokens(self, job: Job, reason: FinishReason) -> None:
-        """Every worker of the pool would decide the same, so a refusal would only send the job to each in turn."""
-        job.finish_reason = reason
-        self.remove_job(job)
-        self._report_empty_step()
-
-    def _report_empty_step(self) -> None:
-        self.step_count += 1
-        self._listener.handle_step(False, True)
+    def _list_free_slots(self) -> list[Slot]:
+        used_slots = [state.slot for job, state in self._jobs.items() if state and job.holds_slot]
+        return [slot for slot in self._slots if slot not in used_slots]
 
     async def _run_steps(self) -> None:
         has_tokens = is_urgent = False
         while True:
-            decoding = [state for state in self._jobs.values() if state.job.token_ids]
-            prefilling = next((state for state in self._jobs.values() if _needs_prefill(state)), None)
+            states = [state for state in self._jobs.values() if state and self._count_remaining_tokens(state) > 0]
+            decoding = [state for state in states if state.job.decodes and not state.needs_prefill]
+            waiting = [state for state in states if state.needs_prefill]
+            prefilling = min(waiting, key=lambda state: state.job.is_standby, default=None)
             if not decoding and prefilling is None:
                 self.step_end_time = 0.0
                 self._listener.handle_step(has_tokens, is_urgent)
@@ -120,101 +120,86 @@ class LlamaGenerator:
                 self._has_work.clear()
                 await self._has_work.wait()
                 continue
+            has_new_job = any(not state.job.token_ids for state in decoding)
             await self._run_step(decoding, prefilling, has_tokens, is_urgent)
             has_tokens = True
-            is_urgent = prefilling is not None or any(state.job.finish_reason for state in decoding)
+            is_urgent = has_new_job or prefilling is not None or any(state.job.finish_reason for state in decoding)
 
     async def _run_step(
         self, decoding: list[_SlotJob], prefilling: _SlotJob | None, has_tokens: bool, is_urgent: bool
     ) -> None:
         """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
-        nominal_seconds = STEP_TOKENS / self.profile.decode_tokens_per_second
-        if prefilling is not None:
-            job = prefilling.job
-            chunk_end = min(job.prefill_position + self.profile.prefill_chunk_tokens, job.context_token_count)
-            nominal_seconds += (chunk_end - job.prefill_position) / self.profile.prefill_tokens_per_second
-        step_kind = (len(decoding), prefilling is not None)
-        ratio = self._duration_ratios.get(step_kind, max(1.0, len(decoding)))
-        start_time = time.monotonic()
+        step = Step(len(decoding), self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0))
         self.step_count += 1
-        self.step_end_time = start_time + PREDICTION_MARGIN * ratio * nominal_seconds
+        self.step_end_time = time.monotonic() + self._predictor.predict_upper_bound(step)
         self._listener.handle_step(has_tokens, is_urgent or prefilling is not None)
+        start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.
         async with asyncio.TaskGroup() as tasks:
             for state in decoding:
-                tasks.create_task(self._advance_job(state, None))
+                # A job's first token is not delayed by the rest of a step's tokens.
+                token_count = min(step.token_count if state.job.token_ids else 1, self._count_remaining_tokens(state))
+                tasks.create_task(self._advance_job(state, state.get_context(), token_count))
             if prefilling is not None:
-                tasks.create_task(self._advance_job(prefilling, chunk_end))
+                tasks.create_task(self._advance_job(prefilling, prefilling.get_context()[: step.chunk.stop], 1))
         self.step_count += 1
-        measured_ratio = (time.monotonic() - start_time) / nominal_seconds
-        self._duration_ratios[step_kind] = max(measured_ratio, PREDICTION_DECAY * ratio)
+        self._predictor.record_duration(step, time.perf_counter() - start_time)
 
-    async def _advance_job(self, state: _SlotJob, chunk_end: int | None) -> None:
-        """Prefill up to `chunk_end`, or decode if it is None. An assigned job's last chunk yields its first token."""
-        job = state.job
+    def _plan_chunk(self, job: Job, decoding_job_count: int) -> range:
+        max_seconds = SHORT_CHUNK_SECONDS if job.is_standby else MAX_CHUNK_SECONDS
+        if decoding_job_count:
+            max_seconds = job.max_chunk_seconds or SHORT_CHUNK_SECONDS
+        positions = range(job.prefill_position, job.context_token_count)
+        return self._predictor.plan_chunk(positions, decoding_job_count, max_seconds)
+
+    async def _advance_job(self, state: _SlotJob, context: list[int], token_count: int) -> None:
+        """Extend the slot's cache to `context` and sample. Meanwhile the job may get another prefix, or be removed."""
+        job, slot = state.job, state.slot
+        reuses_cache = slot.scope == state.cache_scope
+        slot.token_ids = context[: slot.count_cached_tokens(state.cache_scope, context)]
+        slot.last_step_count = self.step_count
         try:
-            if chunk_end is None:
-                await self._generate_tokens(state, STEP_TOKENS)
-                return
-            if job.epoch and chunk_end == job.context_token_count:
-                await self._generate_tokens(state, 1)
-            else:
-                await self._client.complete(state.slot_index, state.get_context()[:chunk_end], 0, job.request)
-            job.prefill_position = min(chunk_end, job.context_token_count)
+            completion = await self._client.complete(slot.index, context, token_count, job.request, reuses_cache)
         except LlamaRequestError as error:
-            if job not in self._jobs:
-                return
-            if error.status != HTTPStatus.BAD_REQUEST:
-                self._listener.handle_job_failed(job, "failed")
-            elif job.prefix_token_ids or job.token_ids:
-                self._listener.handle_job_failed(job, "invalid_request")
-            else:
-                self._listener.handle_job_failed(job, "invalid_prompt")
+            slot.scope, slot.token_ids = None, []
+            if job in self._jobs:
+                self._fail_job(job, error)
+            return
+        # The server has not evaluated the last token that it sampled.
+        slot.scope, slot.token_ids = state.cache_scope, context + completion.tokens[:-1]
+        state.sample = context, completion
+        if job in self._jobs:
+            self._update_progress(state)
 
-    async def _generate_tokens(self, state: _SlotJob, token_count: int) -> None:
+    def _fail_job(self, job: Job, error: LlamaRequestError) -> None:
+        if error.status != HTTPStatus.BAD_REQUEST:
+            self._listener.handle_job_failed(job, "failed")
+        elif job.prefix_token_ids or job.token_ids:
+            self._listener.handle_job_failed(job, "invalid_request")
+        else:
+            self._listener.handle_job_failed(job, "invalid_prompt")
+
+    def _count_remaining_tokens(self, state: _SlotJob) -> int:
         job = state.job
-        context = state.get_context()
-        remaining_count = min(job.prompt_token_count + job.max_tokens, self._context_tokens) - len(context)
-        token_ids: list[int] = []
-        is_end_of_text = False
-        if remaining_count > 0:
-            completion = await self._client.complete(
-                state.slot_index, context, min(token_count, remaining_count), job.request
-            )
-            # The last id is then the end-of-text token, which is not part of the answer.
-            is_end_of_text = completion.stop_type == "eos"
-            token_ids = (completion.tokens[:-1] if is_end_of_text else completion.tokens)[:remaining_count]
-        is_at_limit = len(token_ids) >= remaining_count
-        job.token_ids += token_ids
-        if is_end_of_text or is_at_limit:
-            job.finish_reason = "length" if is_at_limit else "stop"
-            self.remove_job(job)
+        limit = min(job.prompt_token_count + job.max_tokens, self._context_tokens)
+        return 0 if job.finish_reason else limit - job.context_token_count - len(job.token_ids)
 
-
-def _needs_prefill(state: _SlotJob) -> bool:
-    job = state.job
-    if not state.prompt_token_ids or job.token_ids:
-        return False
-    return bool(job.epoch) or job.prefill_position < job.context_token_count
-
-
-async def create_llama_generator(client: LlamaClient, model: str, model_file: Path | None) -> LlamaGenerator:
-    """Fingerprint the server's model, measure its speeds, and verify that its slots keep their caches."""
-    properties = await client.get_properties()
-    fingerprint = await compute_fingerprint(properties, model_file)
-    request = GenerationRequest(ignore_eos=True)
-    # Random ids, so that an earlier run's cache does not shorten the prefill.
-    context = Random().choices(range(100, 250), k=CALIBRATION_TOKENS)
-    start_time = time.monotonic()
-    context += (await client.complete(0, context, 1, request)).tokens
-    prefill_speed = CALIBRATION_TOKENS / (time.monotonic() - start_time)
-    if properties.total_slots > 1:
-        await client.complete(1, context[:1], 1, request)
-    start_time = time.monotonic()
-    completion = await client.complete(0, context, STEP_TOKENS, request)
-    decode_speed = STEP_TOKENS / (time.monotonic() - start_time)
-    if completion.timings.prompt_n > CALIBRATION_TOKENS // 2:
-        raise LlamaServerError("llama-server clears the cache of an idle slot; start it with --cache-ram 0")
-    chunk_tokens = max(MIN_CHUNK_TOKENS, int(TARGET_CHUNK_SECONDS * prefill_speed))
-    slot_count = min(properties.total_slots, MAX_SLOTS)
-    profile = GeneratorProfile(model, fingerprint, slot_count, prefill_speed, decode_speed, chunk_tokens)
-    return LlamaGenerator(client, profile, properties.context_tokens)
+    def _update_progress(self, state: _SlotJob) -> bool:
+        """Set the job's prefill position and, if it decodes, give it the sample. Return whether it has new output."""
+        job, context = state.job, state.get_context()
+        is_at_limit = self._count_remaining_tokens(state) <= 0
+        cached_count = len(context) if is_at_limit else state.slot.count_cached_tokens(state.cache_scope, context)
+        job.prefill_position = min(cached_count, job.context_token_count)
+        if not job.decodes:
+            return False
+        if not is_at_limit:
+            if state.sample is None or state.sample[0] != context:
+                return False
+            completion, state.sample = state.sample[1], None
+            if completion.stop_type == "eos":
+                job.token_ids += completion.tokens[:-1]
+                job.finish_reason = "stop"
+                return True
+            job.token_ids += completion.tokens
+        if self._count_remaining_tokens(state) <= 0:
+            job.finish_reason = "length"
+        return True

@@ -1,21 +1,23 @@
 """The requests that a worker makes to llama.cpp's llama-server."""
 
-import asyncio
-import hashlib
-from pathlib import Path
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Struct
 
-from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.worker.interface import WorkerError
 
-_SAMPLING_FIELDS = ("temperature", "top_p", "top_k", "frequency_penalty", "presence_penalty")
+_SAMPLING_FIELDS = ("temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty")
 _RANDOM_SEED = (1 << 32) - 1
 _EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 """The server parses even a raw completion, and its default parser fails on one that starts inside a character."""
+_FULL_CONTEXT_MESSAGE = b'"message":"Context size has been exceeded'
+"""Every call fits the context that the server reports for a slot, so this means that the slots share it."""
+SHARED_CONTEXT_ADVICE = (
+    "llama-server's slots share one context: start it with --parallel and without --kv-unified, or give --slots 1"
+)
 
 Reply = TypeVar("Reply")
 
@@ -71,6 +73,44 @@ class _Content(Struct):
     content: str
 
 
+class _ModelMetadata(Struct):
+    n_vocab: int
+
+
+class _Model(Struct):
+    meta: _ModelMetadata
+
+
+class _ModelList(Struct):
+    data: list[_Model]
+
+
+class _Candidate(Struct, rename={"token_bytes": "bytes"}):
+    id: int
+    token_bytes: list[int]
+
+
+class _Position(Struct):
+    top_logprobs: list[_Candidate]
+
+
+class _Probabilities(Struct):
+    completion_probabilities: list[_Position]
+
+
+class ChatAnswer(Struct):
+    content: str = ""
+    reasoning_content: str = ""
+
+
+class _Choice(Struct):
+    message: ChatAnswer
+
+
+class _ChatCompletion(Struct):
+    choices: list[_Choice]
+
+
 class LlamaClient:
     def __init__(self, url: str) -> None:
         self._url = url.rstrip("/")
@@ -84,30 +124,53 @@ class LlamaClient:
         return await self._send_request("/props", None, ServerProperties)
 
     async def tokenize_prompt(self, request: GenerationRequest) -> list[int]:
-        if request.prompt_token_ids:
-            return request.prompt_token_ids
-        prompt = (await self._send_request("/apply-template", {"messages": request.messages}, _Prompt)).prompt
+        return request.prompt_token_ids or await self.tokenize(await self.apply_template(request.messages or []))
+
+    async def apply_template(self, messages: list[ChatMessage]) -> str:
+        return (await self._send_request("/apply-template", {"messages": messages}, _Prompt)).prompt
+
+    async def tokenize(self, prompt: str) -> list[int]:
         return (await self._send_request("/tokenize", {"content": prompt, "add_special": True}, _Tokens)).tokens
+
+    async def list_token_bytes(self) -> list[bytes]:
+        """Return what the server writes for each id; nothing for a control token.
+
+        Only a list of probabilities has the bytes of tokens that are not valid UTF-8, so this asks for all of them.
+        """
+        token_count = (await self._send_request("/v1/models", None, _ModelList)).data[0].meta.n_vocab
+        body = {"prompt": "a", "n_predict": 1, "n_probs": token_count, "grammar": _build_grammar("a")}
+        position = (await self._send_request("/completion", body, _Probabilities)).completion_probabilities[0]
+        tokens = {candidate.id: bytes(candidate.token_bytes) for candidate in position.top_logprobs}
+        if tokens.keys() != set(range(token_count)):
+            raise LlamaServerError(f"llama-server listed {len(tokens)} of its {token_count} tokens")
+        return [tokens[token_id] for token_id in range(token_count)]
+
+    async def force_chat_answer(self, text: str) -> ChatAnswer:
+        """Return what the server's chat endpoint answers if the model writes `text`."""
+        body = {"messages": [ChatMessage("user", "Hi")], "grammar": _build_grammar(text), "max_tokens": 2 * len(text)}
+        return (await self._send_request("/v1/chat/completions", body, _ChatCompletion)).choices[0].message
 
     async def detokenize(self, token_ids: list[int]) -> str:
         """Return the concatenated pieces, with U+FFFD for an incomplete character."""
         return (await self._send_request("/detokenize", {"tokens": token_ids}, _Content)).content
 
     async def complete(
-        self, slot_index: int, context: list[int], token_count: int, request: GenerationRequest
+        self, slot_index: int, context: list[int], token_count: int, request: GenerationRequest, reuses_cache: bool
     ) -> Completion:
-        """Extend the slot's cache to `context` and sample `token_count` tokens, or at least one."""
+        """Extend the slot's cache to `context` and sample `token_count` tokens."""
         body: dict[str, Any] = {
             "prompt": context,
             "n_predict": token_count,
             "id_slot": slot_index,
-            "cache_prompt": True,
+            "cache_prompt": reuses_cache,
             "return_tokens": True,
             "chat_parser": _EMPTY_CHAT_PARSER,
             "ignore_eos": request.ignore_eos,
             "response_fields": Completion.__struct_fields__,
         }
         body |= {name: value for name in _SAMPLING_FIELDS if (value := getattr(request, name)) is not None}
+        if request.repetition_penalty is not None:
+            body["repeat_penalty"] = request.repetition_penalty
         # Each call restarts the random generator, so one seed would repeat the same draws.
         body["seed"] = _RANDOM_SEED
         if request.seed is not None:
@@ -122,6 +185,8 @@ class LlamaClient:
                 method, url, data=data, headers={"Content-Type": "application/json"}, allow_redirects=False
             ) as response:
                 reply = await response.read()
+            if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
+                raise LlamaServerError(SHARED_CONTEXT_ADVICE)
             if response.status != 200:
                 raise LlamaRequestError(f"{url} answered with status {response.status}", response.status)
             return msgspec.json.decode(reply, type=reply_type)
@@ -129,13 +194,5 @@ class LlamaClient:
             raise LlamaServerError(f"no valid answer from llama-server at {url}: {error!s}") from error
 
 
-async def compute_fingerprint(properties: ServerProperties, model_file: Path | None) -> str:
-    """Hash the GGUF file (weights and tokenizer), the chat template in use and the context size of a slot."""
-    path = model_file or Path(properties.model_path)
-    try:
-        with path.open("rb") as file:
-            digest = await asyncio.to_thread(hashlib.file_digest, file, "sha256")
-    except OSError as error:
-        raise LlamaServerError(f"cannot read the server's model file; give --model-file: {error}") from error
-    digest.update(msgspec.json.encode([properties.chat_template, properties.context_tokens]))
-    return digest.hexdigest()[:32]
+def _build_grammar(text: str) -> str:
+    return f"root ::= {msgspec.json.encode(text).decode()}"

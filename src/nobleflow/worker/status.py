@@ -51,6 +51,26 @@ class Departing(Event, tag="departing"):
         return f"Leaving when {self.job_count} jobs have moved to other workers. Press Ctrl-C again to leave now."
 
 
+class Paused(Event, tag="paused"):
+    def describe(self) -> str:
+        return "Paused until `nobleflow resume`."
+
+
+class Resumed(Event, tag="resumed"):
+    def describe(self) -> str:
+        return "Resumed."
+
+
+class SlotsLimited(Event, tag="slots_limited"):
+    server_slot_count: int
+
+    def describe(self) -> str:
+        return (
+            f"Using 1 of llama-server's {self.server_slot_count} slots, because they may share one context. To use N, "
+            "start it with --parallel N and without --kv-unified, and give this worker --slots N."
+        )
+
+
 class Totals(Event, tag="status"):
     """Since this process started."""
 
@@ -60,13 +80,16 @@ class Totals(Event, tag="status"):
     generated_token_count: int = 0
     paid_job_count: int = 0
     unpaid_job_count: int = 0
+    pending_job_count: int = 0
+    """Jobs whose pay this worker has not learned. The ledger pays them all the same."""
     earned_credits: int = 0
 
     def describe(self) -> str:
+        pending = f" {self.pending_job_count:,} more answers are not counted yet." if self.pending_job_count else ""
         return (
             f"{'Online' if self.is_connected else 'Offline'}: {self.used_slot_count} of {self.slot_count} slots in "
             f"use, {self.generated_token_count:,} tokens generated, {self.paid_job_count:,} answers paid and "
-            f"{self.unpaid_job_count:,} unpaid, {self.earned_credits:,} credits earned."
+            f"{self.unpaid_job_count:,} unpaid, {self.earned_credits:,} credits earned.{pending}"
         )
 
 

@@ -121,9 +121,9 @@ class FakeConnection:
         self.is_closed = True
         self.listener.handle_close("connection lost")
 
-    def prepare(self, receipt, *, prompt_token_count=100, max_tokens=50, prefix=(), request=None):
+    def prepare(self, receipt, *, prompt_token_count=100, max_tokens=50, prefix=(), request=None, **options):
         request = request or GenerationRequest(prompt_token_ids=[7] * prompt_token_count, ignore_eos=True)
-        self.deliver(Prepare(receipt, msgspec.Raw(encode_frame(request)), max_tokens, list(prefix)))
+        self.deliver(Prepare(receipt, msgspec.Raw(encode_frame(request)), max_tokens, list(prefix), **options))
 
     def start_job(self, receipt, *, epoch=1, prefix=(), **options):
         self.prepare(receipt, prefix=prefix, **options)

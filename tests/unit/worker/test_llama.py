@@ -1,105 +1,36 @@
-"""The llama-server back end, against a fake with the behaviour of tools/server/server-context.cpp (build 9222)."""
+"""The llama-server back end, behind the agent."""
 
 import asyncio
-from contextlib import aclosing
 from random import Random
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.protocol.worker import Accepted, Assign, Refused, Report, Stop
+from nobleflow.protocol.worker import Accepted, Assign, Extend, Refused, Report, Stop
 from nobleflow.worker.agent import WorkerAgent
-from nobleflow.worker.llama import create_llama_generator
-from nobleflow.worker.llama_client import LlamaClient, LlamaServerError, compute_fingerprint
+from nobleflow.worker.llama_client import LlamaServerError
+from nobleflow.worker.llama_startup import create_llama_generator
+from nobleflow.worker.llama_timing import MIN_CHUNK_TOKENS
+from nobleflow.worker.status import SlotsLimited
 from tests.support import wait_until
+from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS
 from tests.unit.worker.support import FakeConnection, VirtualTime
 
-END_OF_TEXT = 256
-ANSWER = "Tide 🌊🌊 in 東京, café."
-ANSWER_IDS = list(ANSWER.encode())
 PROMPT_IDS = list(b"<user>Hi\0")
 REQUEST = GenerationRequest(messages=[ChatMessage("user", "Hi")])
+ENDLESS_REQUEST = GenerationRequest(messages=REQUEST.messages, ignore_eos=True)
 
 
-class FakeLlamaServer:
-    """A token is one byte, and the model continues ANSWER after the last zero byte of its context."""
-
-    def __init__(self, model_file):
-        self.properties = {
-            "default_generation_settings": {"n_ctx": 200},
-            "total_slots": 2,
-            "model_path": str(model_file),
-            "chat_template": "template",
-        }
-        self.caches = {}
-        self.clears_idle_slots = False
-        self.completions = []
-        self.evaluated_token_count = 0
-        application = web.Application()
-        application.router.add_route("*", "/{path}", self.handle_request)
-        self.http_server = TestServer(application)
-
-    async def handle_request(self, request):
-        body = await request.json() if request.method == "POST" else None
-        match request.path:
-            case "/props":
-                return web.json_response(self.properties)
-            case "/apply-template":
-                prompt = "".join(f"<{message['role']}>{message['content']}" for message in body["messages"])
-                return web.json_response({"prompt": prompt + "\0"})
-            case "/tokenize":
-                return web.json_response({"tokens": list(body["content"].encode())})
-            case "/detokenize":
-                return web.json_response({"content": bytes(body["tokens"]).decode(errors="replace")})
-        return self.complete(body)
-
-    def complete(self, body):
-        # In streaming mode the real server omits ids, so the back end must not use it.
-        assert not body.get("stream")
-        prompt = body["prompt"]
-        if max(prompt) > END_OF_TEXT or len(prompt) >= 200:
-            return web.json_response({"error": {"message": "Prompt contains invalid tokens"}}, status=400)
-        self.completions.append(body)
-        cache = self.caches.get(body["id_slot"], []) if body["cache_prompt"] else []
-        cached_count = max(count for count in range(len(prompt)) if prompt[:count] == cache[:count])
-        self.evaluated_token_count += len(prompt) - cached_count
-        answer = ANSWER_IDS * 20 if body["ignore_eos"] else [*ANSWER_IDS, END_OF_TEXT]
-        offset = min(prompt[::-1].index(0) if 0 in prompt else 0, len(answer) - 1)
-        # n_predict 0 still samples one token. The last sampled token is not in the cache.
-        tokens = answer[offset : offset + max(1, body["n_predict"])]
-        if self.clears_idle_slots:
-            self.caches.clear()
-        self.caches[body["id_slot"]] = prompt + tokens[:-1]
-        if 0x80 <= tokens[0] < 0xC0 and "chat_parser" not in body:
-            return web.json_response({"error": {"message": "Failed to parse input at pos 0"}}, status=500)
-        reply = {
-            "tokens": tokens if body["return_tokens"] else [],
-            "stop_type": "eos" if tokens[-1] == END_OF_TEXT else "limit",
-            "timings": {"prompt_n": len(prompt) - cached_count},
-        }
-        return web.json_response({name: reply[name] for name in body["response_fields"]})
-
-
-@pytest.fixture
-async def server(tmp_path):
-    (tmp_path / "model.gguf").write_bytes(b"weights")
-    server = FakeLlamaServer(tmp_path / "model.gguf")
-    async with server.http_server:
-        yield server
-
-
-@pytest.fixture
-async def client(server):
-    async with aclosing(LlamaClient(str(server.http_server.make_url("")))) as client:
-        yield client
+async def create_generator(client, *, slot_count=None, print_event=print):
+    return await create_llama_generator(
+        client, "model", model_file=None, slot_count=slot_count, print_event=print_event
+    )
 
 
 @pytest.fixture
 async def router(server, client):
     """The router's end of the connection of a worker on the fake server."""
-    generator = await create_llama_generator(client, "model", None)
+    generator = await create_generator(client)
     server.completions, server.evaluated_token_count = [], 0
     time = VirtualTime()
     connections = []
@@ -151,9 +82,10 @@ async def test_limit_may_fall_inside_a_character(router, max_tokens):
 
 
 async def test_full_context_ends_the_answer(router):
-    request = GenerationRequest(messages=REQUEST.messages, ignore_eos=True)
-    token_ids, finish_reason = await generate_answer(router, "a", request=request, max_tokens=500)
-    assert (len(PROMPT_IDS) + len(token_ids), finish_reason) == (200, "length")
+    token_ids, finish_reason = await generate_answer(
+        router, "a", request=ENDLESS_REQUEST, prefix=[1] * 1950, max_tokens=5000
+    )
+    assert (len(PROMPT_IDS) + 1950 + len(token_ids), finish_reason) == (CONTEXT_TOKENS, "length")
 
 
 async def test_standby_prefills_silently_and_evaluates_only_the_added_tokens(router, server):
@@ -169,14 +101,16 @@ async def test_standby_prefills_silently_and_evaluates_only_the_added_tokens(rou
 
 async def test_sampling_parameters_reach_the_server_and_the_seed_varies_by_position(router, server):
     parameters = {"temperature": 0.0, "top_p": 0.5, "top_k": 3, "frequency_penalty": 0.1, "presence_penalty": -0.1}
-    await generate_answer(router, "a", request=GenerationRequest(messages=REQUEST.messages, seed=-5, **parameters))
+    request = GenerationRequest(messages=REQUEST.messages, seed=-5, min_p=0.2, repetition_penalty=1.1, **parameters)
+    await generate_answer(router, "a", request=request)
+    parameters |= {"min_p": 0.2, "repeat_penalty": 1.1}
     assert all(parameters.items() <= body.items() for body in server.completions)
     seeds = {len(body["prompt"]): body["seed"] for body in server.completions}
     assert len(set(seeds.values())) == len(seeds) > 5
     assert all(0 <= seed < (1 << 32) - 1 for seed in seeds.values())
 
 
-@pytest.mark.parametrize("prompt_token_ids", [[1, 99_999], [1] * 200])
+@pytest.mark.parametrize("prompt_token_ids", [[1, 99_999], [1] * CONTEXT_TOKENS])
 async def test_invalid_prompt_is_refused_and_costs_only_its_job(router, prompt_token_ids):
     router.prepare("a", request=GenerationRequest(prompt_token_ids=prompt_token_ids))
     await wait_until(lambda: Refused("a", "invalid_prompt", len(prompt_token_ids)) in router.list_frames(Refused))
@@ -184,8 +118,8 @@ async def test_invalid_prompt_is_refused_and_costs_only_its_job(router, prompt_t
 
 
 async def test_replacement_ends_an_answer_that_already_fills_the_context(router):
-    prefix = [1] * (200 - len(PROMPT_IDS))
-    assert await generate_answer(router, "a", prefix=prefix, max_tokens=500) == ([], "length")
+    prefix = [1] * (CONTEXT_TOKENS - len(PROMPT_IDS))
+    assert await generate_answer(router, "a", prefix=prefix, max_tokens=5000) == ([], "length")
 
 
 async def test_invalid_prefix_is_not_blamed_on_the_prompt(router):
@@ -210,22 +144,109 @@ async def test_lost_server_ends_the_generator(router, server):
     assert error.group_contains(LlamaServerError)
 
 
-async def test_server_that_clears_idle_slots_is_refused_at_start(server, client):
+async def count_evaluated_prompt_tokens(router, server, prompt: bytes, cache_scope: bytes):
+    """Generate one token, which takes no further evaluation."""
+    receipt, server.evaluated_token_count = f"job-{len(router.frames)}", 0
+    request = GenerationRequest(prompt_token_ids=[*prompt, 0])
+    router.start_job(receipt, request=request, max_tokens=1, cache_scope=cache_scope)
+    assert await wait_for_answer(router, receipt) == (ANSWER_IDS[:1], "length")
+    return server.evaluated_token_count - 1
+
+
+async def test_two_conversations_keep_their_caches_between_turns(router, server):
+    header = b"h" * 100
+    for turn_count in (1, 2, 3):
+        for letter in (b"a", b"b"):
+            count = await count_evaluated_prompt_tokens(router, server, header + letter * 600 * turn_count, b"alice")
+            assert count == (700 if turn_count == 1 else 600)
+
+
+@pytest.mark.parametrize("scopes", [(b"alice", b"bob", b"carol", b"dave"), (b"",) * 4])
+async def test_cache_is_not_reused_across_scopes(router, server, scopes):
+    for scope in scopes:
+        assert await count_evaluated_prompt_tokens(router, server, b"a" * 600, scope) == 600
+
+
+async def test_cache_is_not_reused_after_another_scopes_call_failed(router, server):
+    for scope in (b"alice", b"carol"):
+        await count_evaluated_prompt_tokens(router, server, b"a" * 600, scope)
+    for receipt in "ab":
+        router.prepare(receipt, request=GenerationRequest(prompt_token_ids=[99_999]), cache_scope=b"bob")
+    await wait_until(lambda: len(router.list_frames(Refused)) == 2)
+    assert await count_evaluated_prompt_tokens(router, server, b"a" * 600, b"bob") == 600
+
+
+async def test_token_that_the_prefill_sampled_is_the_first_token(router, server):
+    router.prepare("a", request=REQUEST, max_tokens=1)
+    await wait_until(lambda: any(report.prefills for report in router.list_frames(Report)))
+    router.deliver(Assign("a", 1, 0, [], 0))
+    assert (router.list_token_ids("a"), len(server.completions)) == (ANSWER_IDS[:1], 1)
+
+
+async def test_early_tokens_continue_only_the_current_prefix(router, server):
+    router.prepare("a", request=REQUEST, max_tokens=100, is_standby=True)
+
+    def extend_during_call(body):
+        server.before_completion = lambda body: None
+        router.deliver(Extend("a", 0, ANSWER_IDS[:3], True))
+
+    server.before_completion = extend_during_call
+    assert await wait_for_answer(router, "a") == (ANSWER_IDS[3:], "stop")
+    assert {run.early_prefix_token_count for run in router.list_runs("a")} == {3}
+
+    # The job has kept its slot, and a longer prefix undoes its finish.
+    assert await generate_answer(router, "b") == (ANSWER_IDS, "stop")
+    server.completions, server.evaluated_token_count = [], 0
+    router.deliver(Assign("a", 2, 3, ANSWER_IDS[3:9], 9))
+    await wait_until(lambda: router.list_runs("a")[-1].epoch and router.list_runs("a")[-1].finish_reason)
+    assert [i for run in router.list_runs("a") if run.epoch for i in run.token_ids] == ANSWER_IDS[9:]
+    assert server.evaluated_token_count == len(server.completions)
+
+
+async def test_standby_prefill_yields_to_a_later_job(router, server):
+    router.prepare("standby", prompt_token_count=100, is_standby=True)
+    router.prepare("other", prompt_token_count=20)
+    await wait_until(lambda: len(server.completions) >= 2)
+    assert len(server.completions[0]["prompt"]) == 20
+
+
+async def test_prefill_chunks_are_short_only_while_another_job_decodes(router, server):
+    async def list_chunk_ends(receipt):
+        server.completions = []
+        router.start_job(receipt, prompt_token_count=320, max_tokens=1, max_chunk_seconds=1e-9)
+        await wait_for_answer(router, receipt)
+        return [len(body["prompt"]) for body in server.completions if body["prompt"][0] == 7]
+
+    assert await list_chunk_ends("alone") == [320]
+    router.start_job("decoding", request=ENDLESS_REQUEST, max_tokens=1900)
+    await wait_until(lambda: router.list_runs("decoding"))
+    assert await list_chunk_ends("beside") == list(range(MIN_CHUNK_TOKENS, 321, MIN_CHUNK_TOKENS))
+
+
+@pytest.mark.parametrize(
+    ("total_slots", "clears_idle_slots", "slot_count", "expected_count"),
+    [(4, True, None, 1), (4, False, None, 1), (2, True, None, 1), (4, False, 4, 4), (3, False, None, 3)],
+)
+async def test_slots_that_may_share_a_context_count_as_one(
+    server, client, total_slots, clears_idle_slots, slot_count, expected_count
+):
+    server.properties["total_slots"], server.clears_idle_slots = total_slots, clears_idle_slots
+    events = []
+    generator = await create_generator(client, slot_count=slot_count, print_event=events.append)
+    assert generator.profile.slot_count == expected_count
+    assert events == [SlotsLimited(total_slots)] * (expected_count == 1)
+
+
+@pytest.mark.parametrize(("slot_count", "message"), [(2, "share one context"), (3, "total_slots=2")])
+async def test_impossible_slot_count_is_refused_at_start(server, client, slot_count, message):
     server.clears_idle_slots = True
-    with pytest.raises(LlamaServerError, match="--cache-ram 0"):
-        await create_llama_generator(client, "model", None)
+    with pytest.raises(LlamaServerError, match=message):
+        await create_generator(client, slot_count=slot_count)
 
 
-async def test_fingerprint_covers_weights_template_and_context_size(server, client, tmp_path):
-    async def get_fingerprint(model_file=None):
-        return await compute_fingerprint(await client.get_properties(), model_file)
-
-    (tmp_path / "copy.gguf").write_bytes(b"weights")
-    (tmp_path / "other.gguf").write_bytes(b"other weights")
-    assert await get_fingerprint() == await get_fingerprint(tmp_path / "copy.gguf")
-    fingerprints = {await get_fingerprint(), await get_fingerprint(tmp_path / "other.gguf")}
-    server.properties["chat_template"] = "other"
-    fingerprints.add(await get_fingerprint())
-    server.properties["default_generation_settings"]["n_ctx"] = 100
-    fingerprints.add(await get_fingerprint())
-    assert len(fingerprints) == 4
+async def test_shared_context_that_overflows_ends_the_generator(router, server):
+    server.is_context_full = True
+    router.prepare("a", request=REQUEST)
+    with pytest.raises(ExceptionGroup) as error:
+        await router.generator_task
+    assert error.group_contains(LlamaServerError, match="share one context")

@@ -1,0 +1,92 @@
+"""A fake with the behaviour of llama.cpp's tools/server/server-context.cpp (build 9222)."""
+
+import json
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from nobleflow.protocol.reasoning import ReasoningSplitter
+
+END_OF_TEXT, END_OF_REASONING = 256, 257
+CONTROL_TOKENS = {END_OF_TEXT: b"<end>", END_OF_REASONING: b"</think>"}
+ANSWER_IDS = list("Tide 🌊🌊 in 東京, café.".encode())
+CONTEXT_TOKENS = 2000
+
+
+class FakeLlamaServer:
+    """A token is one byte, and the model continues ANSWER_IDS after the last zero byte of its context."""
+
+    def __init__(self, model_file):
+        self.properties = {
+            "default_generation_settings": {"n_ctx": CONTEXT_TOKENS},
+            "total_slots": 2,
+            "model_path": str(model_file),
+            "chat_template": "template",
+        }
+        self.caches = {}
+        self.clears_idle_slots = self.is_context_full = False
+        self.header = ""
+        self.bos_token_ids = []
+        self.reasoning_format = None
+        self.before_completion = lambda body: None
+        self.completions = []
+        self.evaluated_token_count = 0
+        application = web.Application()
+        application.router.add_route("*", "/{path:.*}", self.handle_request)
+        self.http_server = TestServer(application)
+
+    async def handle_request(self, request):
+        body = await request.json() if request.method == "POST" else None
+        match request.path:
+            case "/props":
+                return web.json_response(self.properties)
+            case "/apply-template":
+                prompt = "".join(f"<{message['role']}>{message['content']}" for message in body["messages"])
+                return web.json_response({"prompt": self.header + prompt + "\0"})
+            case "/tokenize":
+                return web.json_response({"tokens": self.bos_token_ids + list(body["content"].encode())})
+            case "/detokenize":
+                return web.json_response({"content": b"".join(map(CONTROL_TOKENS.get, body["tokens"])).decode()})
+            case "/v1/models":
+                return web.json_response({"data": [{"meta": {"n_vocab": 258}}]})
+            case "/v1/chat/completions":
+                text = json.loads(body["grammar"].removeprefix("root ::= "))
+                reasoning, content = ReasoningSplitter(self.reasoning_format).split(text, is_final=True)
+                return web.json_response(
+                    {"choices": [{"message": {"content": content, "reasoning_content": reasoning}}]}
+                )
+            case "/completion" if "n_probs" in body:
+                candidates = [{"id": i, "bytes": [] if i in CONTROL_TOKENS else [i]} for i in reversed(range(258))]
+                return web.json_response(
+                    {"completion_probabilities": [{"top_logprobs": candidates[: body["n_probs"]]}]}
+                )
+        self.before_completion(body)
+        if self.is_context_full:
+            return web.Response(text='{"error":{"code":500,"message":"Context size has been exceeded."}}', status=500)
+        return self.complete(body)
+
+    def complete(self, body):
+        # In streaming mode the real server omits ids, so the back end must not use it.
+        assert not body.get("stream")
+        prompt = body["prompt"]
+        if max(prompt) > END_OF_TEXT or len(prompt) >= CONTEXT_TOKENS:
+            return web.json_response({"error": {"message": "Prompt contains invalid tokens"}}, status=400)
+        self.completions.append(body)
+        cache = self.caches.get(body["id_slot"], []) if body["cache_prompt"] else []
+        cached_count = next(i for i in range(len(prompt)) if i == len(prompt) - 1 or [prompt[i]] != cache[i : i + 1])
+        self.evaluated_token_count += len(prompt) - cached_count
+        answer = ANSWER_IDS * 100 if body["ignore_eos"] else [*ANSWER_IDS, END_OF_TEXT]
+        offset = min(prompt[::-1].index(0) if 0 in prompt else 0, len(answer) - 1)
+        # n_predict 0 still samples one token. The last sampled token is not in the cache.
+        tokens = answer[offset : offset + max(1, body["n_predict"])]
+        if self.clears_idle_slots:
+            self.caches.clear()
+        self.caches[body["id_slot"]] = prompt + tokens[:-1]
+        if 0x80 <= tokens[0] < 0xC0 and "chat_parser" not in body:
+            return web.json_response({"error": {"message": "Failed to parse input at pos 0"}}, status=500)
+        reply = {
+            "tokens": tokens if body["return_tokens"] else [],
+            "stop_type": "eos" if tokens[-1] == END_OF_TEXT else "limit",
+            "timings": {"prompt_n": len(prompt) - cached_count},
+        }
+        return web.json_response({name: reply[name] for name in body["response_fields"]})

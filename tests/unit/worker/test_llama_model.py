@@ -1,0 +1,54 @@
+"""The fingerprint, vocabulary and reasoning format that `nobleflow fingerprint` takes from llama-server."""
+
+import tomllib
+
+import msgspec
+import pytest
+
+from nobleflow.protocol.generation import ModelConfig
+from nobleflow.protocol.reasoning import ReasoningFormat
+from nobleflow.router.vocabulary_files import read_model_vocabulary
+from nobleflow.worker.llama_model import compute_fingerprint
+from tests.integration.commands import run_command
+
+
+async def get_fingerprint(client, model_file=None):
+    return await compute_fingerprint(client, await client.get_properties(), model_file)
+
+
+async def test_fingerprint_covers_the_weights_and_everything_that_changes_the_prompt(server, client, tmp_path):
+    (tmp_path / "copy.gguf").write_bytes(b"weights")
+    (tmp_path / "other.gguf").write_bytes(b"other weights")
+    assert await get_fingerprint(client) == await get_fingerprint(client, tmp_path / "copy.gguf")
+    fingerprints = {await get_fingerprint(client), await get_fingerprint(client, tmp_path / "other.gguf")}
+    server.properties["chat_template"] = "other"
+    fingerprints.add(await get_fingerprint(client))
+    server.properties["default_generation_settings"]["n_ctx"] = 100
+    fingerprints.add(await get_fingerprint(client))
+    server.header = "set by --chat-template-kwargs"
+    fingerprints.add(await get_fingerprint(client))
+    server.bos_token_ids = [1]
+    fingerprints.add(await get_fingerprint(client))
+    assert len(fingerprints) == 6
+
+
+async def test_fingerprint_ignores_the_date_in_a_prompt(server, client):
+    server.properties["chat_template"] = '{{ strftime_now("%a %e %b %Y") }}'
+    fingerprints = []
+    for server.header in ("Thu 31 Dec 2026, low", "Fri  1 Jan 2027, low", "Fri  1 Jan 2027, high"):
+        fingerprints.append(await get_fingerprint(client))
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+@pytest.mark.parametrize(
+    "reasoning", [None, ReasoningFormat("<think>\n", "</think>\n\n"), ReasoningFormat("<think>", "</think>", True)]
+)
+async def test_routers_can_load_the_printed_entry(server, reasoning, tmp_path):
+    server.properties["chat_template"], server.reasoning_format = "{{ '<think>' }}", reasoning
+    url = server.http_server.make_url("")
+    result = await run_command("fingerprint", "--llama-server", url, "--model", "model", cwd=tmp_path)
+    [model] = msgspec.convert(tomllib.loads(result.stdout)["models"], list[ModelConfig])
+    assert model.reasoning == reasoning
+    vocabulary = read_model_vocabulary(model)
+    tokens = [vocabulary.get_token_bytes(token_id) for token_id in range(vocabulary.token_count)]
+    assert tokens == [*(bytes([byte]) for byte in range(256)), b"", b"</think>" if reasoning else b""]
