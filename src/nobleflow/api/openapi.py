@@ -17,7 +17,7 @@ from nobleflow.client import models
 
 routes = web.RouteTableDef()
 
-_CREATION_ERRORS = (400, 401, 402, 408, 409, 410, 413, 429, 503)
+_CREATION_ERRORS = (400, 401, 402, 404, 408, 409, 410, 413, 429, 503)
 _READ_ERRORS = (401, 404, 410, 429, 503)
 _STREAM_SECURITY = ("apiKey", "resumeToken")
 _NATIVE_EVENTS = (

@@ -3,7 +3,7 @@
 import msgspec
 from aiohttp import web
 
-from nobleflow.protocol.errors import ErrorCode, RequestError
+from nobleflow.protocol.errors import ErrorCode
 
 encode_json = msgspec.json.Encoder().encode
 
@@ -38,7 +38,11 @@ _STATUS_HEADERS = {
 
 def build_json_response(document: object, status: int = 200) -> web.Response:
     headers = {"Content-Type": "application/json", "Cache-Control": "no-store", **_STATUS_HEADERS.get(status, {})}
-    return web.Response(body=encode_json(document), status=status, headers=headers)
+    response = web.Response(body=encode_json(document), status=status, headers=headers)
+    if status == 503:
+        # A retry on this connection would reach this router again, even through a load balancer.
+        response.force_close()
+    return response
 
 
 def build_error_document(code: str, message: str) -> dict[str, dict[str, str]]:
@@ -48,7 +52,3 @@ def build_error_document(code: str, message: str) -> dict[str, dict[str, str]]:
 
 def build_error_response(status: int, code: str, message: str) -> web.Response:
     return build_json_response(build_error_document(code, message), status)
-
-
-def build_refusal_response(error: RequestError) -> web.Response:
-    return build_error_response(ERROR_STATUSES[error.code], error.code, error.message)

@@ -13,7 +13,8 @@ from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
 from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, configure_listener, is_half_open
 from nobleflow.api.openai import routes as openai_routes
-from nobleflow.api.responses import build_error_response, build_refusal_response
+from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
+from nobleflow.api.responses import ERROR_STATUSES, build_error_response
 from nobleflow.protocol.errors import RequestError
 
 _LISTEN_BACKLOG = 4096
@@ -112,18 +113,29 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
         return build_preflight_response(request)
     try:
         return await handler(request)
+    except OpenAiError as error:
+        return error.build_response()
     except RequestError as error:
-        return build_refusal_response(error)
+        if request.path.startswith(OPENAI_PATH_PREFIXES):
+            return convert_refusal(error).build_response()
+        return build_error_response(ERROR_STATUSES[error.code], error.code, error.message)
     except web.HTTPNotFound:
-        return build_error_response(404, "not_found", f"path={request.path[:200]!r} does not exist")
+        return _build_http_error(request, 404, "not_found", f"path={request.path[:200]!r} does not exist")
     except web.HTTPMethodNotAllowed as error:
-        response = build_error_response(405, "invalid", f"method={request.method!r} must be {error.headers['Allow']}")
-        response.headers["Allow"] = error.headers["Allow"]
+        allowed_methods = error.headers["Allow"]
+        response = _build_http_error(request, 405, "invalid", f"method={request.method!r} must be {allowed_methods}")
+        response.headers["Allow"] = allowed_methods
         return response
     except web.HTTPClientError as error:
-        return build_error_response(error.status, "invalid", error.text or error.reason)
+        return _build_http_error(request, error.status, "invalid", error.text or error.reason)
     except ConnectionError:
         return build_error_response(400, "invalid", "the client closed the connection before the response")
+
+
+def _build_http_error(request: web.Request, status: int, code: str, message: str) -> web.Response:
+    if request.path.startswith(OPENAI_PATH_PREFIXES):
+        return OpenAiError(status, code, message).build_response()
+    return build_error_response(status, code, message)
 
 
 async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import hashlib
 import re
-from typing import Annotated, TypeVar
+from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -12,11 +12,12 @@ from msgspec import Meta, Struct
 
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.protocol.credentials import ApiKey
-from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
-BodyT = TypeVar("BodyT")
+BodyT_co = TypeVar("BodyT_co", covariant=True)
 
 MAX_MESSAGE_COUNT = 4096
 MAX_BODY_CHUNKS = 2048
@@ -31,8 +32,24 @@ _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
 _IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
+_ERROR_PATH_PATTERN = re.compile(r" - at `\$\.([\w.\[\]]{1,80})`$", re.ASCII)
+_ERROR_FIELD_PATTERN = re.compile(r"field `(\w{1,80})`$", re.ASCII)
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode
+
+
+class BodyDecoder(Protocol[BodyT_co]):
+    def decode(self, body: bytes, /) -> BodyT_co: ...
+
+
+class UnknownModelError(RequestError):
+    pass
+
+
+class ContextLengthError(RequestError):
+    def __init__(self, code: ErrorCode, message: str, context_tokens: int) -> None:
+        super().__init__(code, message, "messages")
+        self.context_tokens = context_tokens
 
 
 class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -49,7 +66,7 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     stop: StopStrings | None = None
 
 
-async def read_json_body(request: web.Request, wallet_id: str, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
+async def read_json_body(request: web.Request, wallet_id: str, decoder: BodyDecoder[BodyT_co]) -> BodyT_co:
     context = request.app[CONTEXT_KEY]
     body_bytes = context.max_request_bytes if request.content_length is None else request.content_length
     if body_bytes > context.max_request_bytes:
@@ -61,7 +78,7 @@ async def read_json_body(request: web.Request, wallet_id: str, decoder: msgspec.
         try:
             return await context.body_limiter.decode_body(wallet_id, decoder.decode, body)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise RequestError("invalid", f"invalid request body: {error}") from None
+            raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
         except RecursionError:
             raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
 
@@ -84,7 +101,8 @@ def get_model(context: ApiContext, name: str) -> ModelConfig:
     for model in context.models:
         if model.name == name:
             return model
-    raise RequestError("invalid", f"model={name[:80]!r} must be one of {[model.name for model in context.models]}")
+    names = [model.name for model in context.models]
+    raise UnknownModelError("invalid", f"model={name[:80]!r} does not exist; it must be one of {names}", "model")
 
 
 def build_new_stream(
@@ -100,8 +118,8 @@ def build_new_stream(
     attributes: bytes = b"",
 ) -> NewStream:
     model = get_model(context, options.model)
-    prompt_token_count = _estimate_prompt_tokens(messages, prompt_token_ids)
-    token_limit = _choose_max_tokens(model, prompt_token_count, max_tokens)
+    min_prompt_tokens, prompt_token_estimate = _count_prompt_tokens(messages, prompt_token_ids)
+    token_limit = _choose_max_tokens(model, min_prompt_tokens, max_tokens)
     stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
     generation_request = _encode_msgpack(
         GenerationRequest(
@@ -126,7 +144,7 @@ def build_new_stream(
         key_id=api_key.key_id,
         model=model.name,
         generation_request=generation_request,
-        prompt_token_estimate=prompt_token_count,
+        prompt_token_estimate=min(prompt_token_estimate, model.context_tokens),
         max_tokens=token_limit,
         is_max_tokens_default=max_tokens is None,
         is_background=is_background,
@@ -172,24 +190,32 @@ def _build_body_size_error(context: ApiContext) -> RequestError:
     return RequestError("too_large", f"the body exceeds max_request_bytes={context.max_request_bytes}")
 
 
-def _estimate_prompt_tokens(messages: list[ChatMessage] | None, prompt_token_ids: list[int] | None) -> int:
+def _find_parameter(validation_message: str) -> str | None:
+    match = _ERROR_PATH_PATTERN.search(validation_message) or _ERROR_FIELD_PATTERN.search(validation_message)
+    return match[1] if match else None
+
+
+def _count_prompt_tokens(messages: list[ChatMessage] | None, prompt_token_ids: list[int] | None) -> tuple[int, int]:
+    """Return a lower bound and an estimate. Only workers tokenize, so only the bound may refuse a prompt."""
     if prompt_token_ids and messages is None:
-        return len(prompt_token_ids)
+        return len(prompt_token_ids), len(prompt_token_ids)
     if not messages or prompt_token_ids is not None:
         raise RequestError("invalid", "exactly one of messages and prompt_token_ids must be given, and not be empty")
     if len(messages) > MAX_MESSAGE_COUNT:
-        raise RequestError("too_large", f"message_count={len(messages)} exceeds {MAX_MESSAGE_COUNT}")
+        raise RequestError("too_large", f"message_count={len(messages)} exceeds {MAX_MESSAGE_COUNT}", "messages")
     byte_count = sum(len(message.content.encode()) for message in messages)
-    return byte_count // _BYTES_PER_TOKEN_ESTIMATE + _TEMPLATE_TOKENS_PER_MESSAGE * len(messages)
+    estimate = byte_count // _BYTES_PER_TOKEN_ESTIMATE + _TEMPLATE_TOKENS_PER_MESSAGE * len(messages)
+    return max(byte_count // MAX_TOKEN_BYTES, 1), estimate
 
 
-def _choose_max_tokens(model: ModelConfig, prompt_token_count: int, max_tokens: int | None) -> int:
+def _choose_max_tokens(model: ModelConfig, min_prompt_tokens: int, max_tokens: int | None) -> int:
     context_tokens = model.context_tokens
-    remaining_token_count = context_tokens - prompt_token_count
+    remaining_token_count = context_tokens - min_prompt_tokens
+    prompt = f"the prompt of at least {min_prompt_tokens} tokens"
     if remaining_token_count < 1:
-        raise RequestError("too_large", f"{prompt_token_count=} must be less than the model's {context_tokens=}")
+        raise ContextLengthError("too_large", f"{prompt} must be shorter than {context_tokens=}", context_tokens)
     if max_tokens is None:
         return min(model.default_max_tokens, remaining_token_count)
     if max_tokens > remaining_token_count:
-        raise RequestError("invalid", f"{prompt_token_count=} plus {max_tokens=} exceeds the model's {context_tokens=}")
+        raise ContextLengthError("invalid", f"{prompt} plus {max_tokens=} exceeds {context_tokens=}", context_tokens)
     return max_tokens

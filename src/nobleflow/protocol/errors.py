@@ -19,7 +19,8 @@ ErrorCode = Literal[
 class RequestError(Exception):
     """A refusal of one request. `unavailable` is retryable and never the end of a stream."""
 
-    def __init__(self, code: ErrorCode, message: str) -> None:
+    def __init__(self, code: ErrorCode, message: str, parameter: str | None = None) -> None:
         super().__init__(message)
         self.code: ErrorCode = code
         self.message = message
+        self.parameter = parameter

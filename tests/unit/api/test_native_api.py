@@ -5,6 +5,7 @@ import json
 import msgspec
 import pytest
 
+from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES
 from nobleflow.api.openapi import build_openapi_document
 from nobleflow.api.responses import ERROR_STATUSES
 from nobleflow.api.server import build_application
@@ -24,7 +25,7 @@ async def read_events(api: Api, method: str, path: str, **options) -> list[dict]
 async def read_error(api: Api, method: str, path: str, **options) -> tuple[int, str]:
     response = await api.send_request(method, path, **options)
     error = (await response.json())["error"]
-    assert set(error) == {"code", "message"}
+    assert set(error) == {"code", "message"} | ({"type", "param"} if path.startswith(OPENAI_PATH_PREFIXES) else set())
     assert 0 < len(error["message"]) <= 400
     return response.status, error["code"]
 
@@ -161,7 +162,6 @@ async def test_oversized_request_is_refused_and_reserves_nothing() -> None:
             b" " * 400_001,
             generate_chunks(),
             encode_request(messages=None, prompt_token_ids=[1] * MODEL.context_tokens),
-            encode_request(messages=[{"role": "user", "content": "word " * MODEL.context_tokens}]),
             encode_request(messages=[{"role": "user", "content": ""}] * 5000),
         ):
             assert await read_error(api, "POST", "/v1/streams", data=body) == (413, "too_large")

@@ -123,7 +123,8 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     request = RESPONSE_REQUEST if path == "responses" else REQUEST
     response = await api.send_request("POST", f"/v1/{path}", json=request | fields)
     assert response.status == 400
-    assert next(iter(fields)) in (await response.json())["error"]["message"]
+    error, name = (await response.json())["error"], next(iter(fields))
+    assert name in error["message"] and error["param"].startswith(name) and error["type"] == "invalid_request_error"
     assert api.stream_service.streams == []
 
 

@@ -2,9 +2,12 @@
 
 from aiohttp import web
 
+from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.openai.errors import OpenAiError, convert_refusal
 from nobleflow.api.openai.stop_filter import StopFilter
-from nobleflow.api.responses import INTERRUPTION_MESSAGES, build_error_response
-from nobleflow.api.sinks import RequestSink
+from nobleflow.api.responses import INTERRUPTION_MESSAGES
+from nobleflow.api.sinks import RequestSink, build_reader_opener
+from nobleflow.api.validation import ContextLengthError, get_model
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
 
 # With no blank line, which the Python SDK would dispatch as an event without data if an earlier one had an id.
@@ -32,6 +35,13 @@ class AnswerSink(RequestSink):
         return stop_filter.filter_text("".join(self._texts)) + stop_filter.release_text()
 
 
+async def read_answer(request: web.Request, info: StreamInfo) -> str:
+    """Return the text of a stream that has ended."""
+    answer = AnswerSink(request)
+    await answer.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
+    return answer.get_text()
+
+
 def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
     cause = INTERRUPTION_MESSAGES.get(end.reason, f"the answer was {end.reason}")
     if end.reason == "invalid_prompt":
@@ -42,7 +52,11 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
     return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
 
 
-def build_early_end_response(info: StreamInfo, end: StreamEnd) -> web.Response:
+def build_early_end_error(request: web.Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
     """Return an error that the SDKs do not retry: the delivered tokens are charged, and a retry's would be too."""
+    context_tokens = get_model(request.app[CONTEXT_KEY], info.model).context_tokens
+    if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens:
+        message = f"the prompt has {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"
+        return convert_refusal(ContextLengthError("too_large", message, context_tokens))
     status = 502 if end.is_interrupted else 400 if end.is_failed else 409
-    return build_error_response(status, end.reason, describe_early_end(info, end))
+    return OpenAiError(status, end.reason, describe_early_end(info, end))

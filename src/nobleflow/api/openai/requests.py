@@ -1,8 +1,9 @@
 """The request bodies of Chat Completions and Responses, and the features that they must not ask for."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
-from msgspec import Meta, Struct
+import msgspec
+from msgspec import Meta, Raw, Struct
 
 from nobleflow.api.validation import GenerationOptions, TokenLimit
 from nobleflow.protocol.errors import RequestError
@@ -11,24 +12,55 @@ from nobleflow.protocol.generation import ChatMessage
 Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]], Meta(max_length=16)
 ]
+Role = Literal["system", "developer", "user", "assistant"]
 
 _NOT_CONTINUABLE = "a replacement worker could not continue it exactly"
+_NOT_TEXT = "its type must be text, because a replacement worker could not continue another format exactly"
+_LOGPROBS_INCLUDE = "message.output_text.logprobs"
+
+_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
+_NULL = Raw(b"null")
 
 
 class TextPart(Struct):
-    type: Literal["text", "input_text", "output_text"]
+    type: Literal["text", "input_text", "output_text", "reasoning_text"]
     text: str
 
 
 class InputMessage(Struct):
     """Other fields are ignored, because applications send the SDK's own output messages back as history."""
 
-    role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[TextPart]
+    role: Role
+    content: str | list[TextPart] | None
 
     def to_chat_message(self) -> ChatMessage:
-        text = self.content if isinstance(self.content, str) else "".join(part.text for part in self.content)
+        text = self.content if isinstance(self.content, str) else "".join(part.text for part in self.content or ())
         return ChatMessage("system" if self.role == "developer" else self.role, text)
+
+
+class InputItem(Struct):
+    """A message, a reference to an earlier answer, or earlier reasoning, which is no part of a prompt."""
+
+    type: Literal["message", "item_reference", "reasoning"] | None = None
+    id: str | None = None
+    role: Role | None = None
+    content: str | list[TextPart] | None = None
+
+    def __post_init__(self) -> None:
+        if not self.is_reasoning and None in ((self.id,) if self.is_reference else (self.role, self.content)):
+            raise ValueError("an item must have role and content, or be a reference with an id")
+
+    @property
+    def is_reference(self) -> bool:
+        return self.type == "item_reference" or (self.type is None and self.role is None)
+
+    @property
+    def is_reasoning(self) -> bool:
+        return self.type == "reasoning" or (self.is_reference and (self.id or "").startswith("rs_"))
+
+    def to_chat_message(self) -> ChatMessage:
+        assert self.role is not None, f"an item of type={self.type} is not a message"
+        return InputMessage(self.role, self.content).to_chat_message()
 
 
 class OutputFormat(Struct):
@@ -56,6 +88,7 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     # Accepted and ignored: they do not change the answer.
     parallel_tool_calls: bool | None = None
     prompt_cache_key: str | None = None
+    prompt_cache_options: Any = None
     prompt_cache_retention: str | None = None
     safety_identifier: str | None = None
     service_tier: str | None = None
@@ -63,7 +96,7 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     user: str | None = None
 
     def validate_features(self) -> None:
-        _refuse_if(bool(self.tools), "tools", _NOT_CONTINUABLE)
+        _refuse_if(bool(self.tools) and self.tool_choice != "none", "tools", _NOT_CONTINUABLE)
         _refuse_if(self.tool_choice not in (None, "none", "auto"), "tool_choice", _NOT_CONTINUABLE)
         _refuse_if(bool(self.top_logprobs), "top_logprobs", "workers do not report probabilities")
 
@@ -75,15 +108,22 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
 
     n: int | None = None
     functions: list[Any] | None = None
+    function_call: Literal["none", "auto"] | None = None
+    modalities: list[Literal["text"]] | None = None
     response_format: OutputFormat | None = None
     logit_bias: dict[str, float] | None = None
     logprobs: bool | None = None
 
+    # Hints, which are ignored.
+    prediction: Any = None
+    reasoning_effort: str | None = None
+    verbosity: str | None = None
+
     def validate_features(self) -> None:
         super().validate_features()
-        _refuse_if(self.n not in (None, 1), f"n={self.n}", "a stream holds one answer, so send one request for each")
-        _refuse_if(bool(self.functions), "functions", _NOT_CONTINUABLE)
-        _refuse_if(_is_guided(self.response_format), "response_format other than text", _NOT_CONTINUABLE)
+        _refuse_if(self.n not in (None, 1), "n", "a stream holds one answer, so send one request for each")
+        _refuse_if(bool(self.functions) and self.function_call != "none", "functions", _NOT_CONTINUABLE)
+        _refuse_if(_is_guided(self.response_format), "response_format", _NOT_TEXT)
         _refuse_if(bool(self.logit_bias), "logit_bias", "workers do not apply it")
         _refuse_if(bool(self.logprobs), "logprobs", "workers do not report probabilities")
 
@@ -92,7 +132,7 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
 
 
 class ResponseBody(OpenAiBody, kw_only=True):
-    input: str | Annotated[list[InputMessage], Meta(min_length=1)]
+    input: str | Annotated[list[InputItem], Meta(min_length=1)]
     instructions: str | None = None
     max_output_tokens: TokenLimit | None = None
     background: bool | None = None
@@ -100,26 +140,39 @@ class ResponseBody(OpenAiBody, kw_only=True):
     text: TextOptions | None = None
     previous_response_id: str | None = None
     include: list[str] | None = None
-    truncation: Literal["disabled"] | None = None
+
+    # Hints, which are ignored.
+    max_tool_calls: int | None = None
+    reasoning: dict[str, Any] | None = None
+    truncation: Literal["auto", "disabled"] | None = None
 
     def validate_features(self) -> None:
         super().validate_features()
         is_guided = self.text is not None and _is_guided(self.text.format)
-        _refuse_if(is_guided, "text.format other than text", _NOT_CONTINUABLE)
+        _refuse_if(is_guided, "text.format", _NOT_TEXT)
         _refuse_if(bool(self.previous_response_id), "previous_response_id", "prompts are not kept, so send the history")
-        _refuse_if(bool(self.include), "include", "an answer consists only of text")
+        _refuse_if(_LOGPROBS_INCLUDE in (self.include or ()), "include", "workers do not report probabilities")
 
-    def list_messages(self) -> list[ChatMessage]:
-        messages = [ChatMessage("system", self.instructions)] if self.instructions else []
-        if isinstance(self.input, str):
-            return [*messages, ChatMessage("user", self.input)]
-        return messages + [message.to_chat_message() for message in self.input]
+
+BodyT = TypeVar("BodyT", bound=OpenAiBody)
+
+
+class OpenAiBodyDecoder(Generic[BodyT]):
+    """Treats a null field as absent, even an unknown one: clients send null for each parameter that is not set."""
+
+    def __init__(self, body_type: type[BodyT]) -> None:
+        self._decode = msgspec.json.Decoder(body_type).decode
+
+    def decode(self, body: bytes) -> BodyT:
+        if b"null" in body:
+            body = msgspec.json.encode({name: value for name, value in _decode_fields(body).items() if value != _NULL})
+        return self._decode(body)
 
 
 def _is_guided(output_format: OutputFormat | None) -> bool:
     return output_format is not None and output_format.type != "text"
 
 
-def _refuse_if(is_requested: bool, feature: str, reason: str) -> None:
+def _refuse_if(is_requested: bool, parameter: str, reason: str) -> None:
     if is_requested:
-        raise RequestError("invalid", f"{feature} is not supported: {reason}")
+        raise RequestError("invalid", f"this value of {parameter} is not supported: {reason}", parameter)

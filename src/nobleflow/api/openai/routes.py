@@ -5,9 +5,11 @@ from aiohttp import web
 
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt
 from nobleflow.api.context import CONTEXT_KEY
-from nobleflow.api.openai.answers import AnswerSink, build_early_end_response
+from nobleflow.api.openai.answers import AnswerSink, build_early_end_error, read_answer
 from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
-from nobleflow.api.openai.requests import ChatCompletionBody, ResponseBody
+from nobleflow.api.openai.conversations import build_messages
+from nobleflow.api.openai.prompt_check import wait_for_prompt_check
+from nobleflow.api.openai.requests import ChatCompletionBody, OpenAiBodyDecoder, ResponseBody
 from nobleflow.api.openai.response_encoding import (
     ResponseAttributes,
     ResponseEncoder,
@@ -17,13 +19,13 @@ from nobleflow.api.openai.response_encoding import (
 from nobleflow.api.openai.retries import choose_idempotency_key, choose_reader_opener
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, build_reader_opener, query_stream
-from nobleflow.api.validation import build_new_stream, parse_offset, read_json_body
+from nobleflow.api.validation import build_new_stream, get_model, parse_offset, read_json_body
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.streams import StreamSummary
 
-_CHAT_DECODER = msgspec.json.Decoder(ChatCompletionBody)
-_RESPONSE_DECODER = msgspec.json.Decoder(ResponseBody)
+_CHAT_DECODER = OpenAiBodyDecoder(ChatCompletionBody)
+_RESPONSE_DECODER = OpenAiBodyDecoder(ResponseBody)
 
 routes = web.RouteTableDef()
 
@@ -45,11 +47,12 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
     if body.stream:
         includes_usage = bool(body.stream_options and body.stream_options.include_usage)
         encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
+        open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
         return await EventStreamSink(request, encoder).send_response(open_reader)
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
     if not has_finish_reason(answer.stream_end):
-        return build_early_end_response(answer.info, answer.stream_end)
+        raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
 
 
@@ -75,7 +78,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         request.app[CONTEXT_KEY],
         api_key,
         body,
-        messages=body.list_messages(),
+        messages=await build_messages(request, api_key.wallet_id, body),
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
         idempotency_key=choose_idempotency_key(request, api_key, body),
@@ -84,6 +87,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     open_reader = await choose_reader_opener(request, new_stream)
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
+        open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
         return await EventStreamSink(request, encoder).send_response(open_reader)
     if body.background:
         acceptance = AcceptanceSink(request)
@@ -92,7 +96,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
     if answer.stream_end.is_failed:
-        return build_early_end_response(answer.info, answer.stream_end)
+        raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))
 
 
@@ -119,13 +123,9 @@ async def list_models(request: web.Request) -> web.Response:
 
 
 @routes.get("/v1/models/{model:.+}")
-async def get_model(request: web.Request) -> web.Response:
+async def retrieve_model(request: web.Request) -> web.Response:
     authorize_api_key(request)
-    name = request.match_info["model"]
-    for model in request.app[CONTEXT_KEY].models:
-        if model.name == name:
-            return build_json_response(_describe_model(model))
-    raise RequestError("not_found", f"model={name[:80]!r} does not exist")
+    return build_json_response(_describe_model(get_model(request.app[CONTEXT_KEY], request.match_info["model"])))
 
 
 def _is_resumable(request: web.Request) -> bool:
@@ -148,9 +148,7 @@ async def _describe_response(request: web.Request, summary: StreamSummary) -> we
     info = summary.info
     if summary.end is None:
         return build_json_response(build_response(info, "in_progress" if summary.assignments else "queued"))
-    answer = AnswerSink(request)
-    await answer.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
-    return build_json_response(build_ended_response(info, answer.get_text(), summary.end))
+    return build_json_response(build_ended_response(info, await read_answer(request, info), summary.end))
 
 
 def _describe_model(model: ModelConfig) -> dict[str, object]:

@@ -1,0 +1,38 @@
+"""OpenAI's error shape, and the errors whose status, code or wording its clients match on."""
+
+from aiohttp import web
+
+from nobleflow.api.responses import ERROR_STATUSES, build_error_document, build_json_response
+from nobleflow.api.validation import ContextLengthError, UnknownModelError
+from nobleflow.protocol.errors import RequestError
+
+OPENAI_PATH_PREFIXES = ("/v1/chat/", "/v1/responses", "/v1/models")
+
+_ERROR_TYPES = {401: "authentication_error", 402: "insufficient_quota", 429: "rate_limit_error"}
+
+
+class OpenAiError(Exception):
+    def __init__(self, status: int, code: str, message: str, parameter: str | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.message = message
+        self.parameter = parameter
+
+    def build_document(self) -> dict[str, dict[str, str | None]]:
+        error_type = _ERROR_TYPES.get(self.status, "invalid_request_error" if self.status < 500 else "server_error")
+        fields = build_error_document(self.code, self.message)["error"]
+        return {"error": {**fields, "type": error_type, "param": self.parameter}}
+
+    def build_response(self) -> web.Response:
+        return build_json_response(self.build_document(), self.status)
+
+
+def convert_refusal(error: RequestError) -> OpenAiError:
+    if isinstance(error, UnknownModelError):
+        return OpenAiError(404, "model_not_found", error.message, error.parameter)
+    if isinstance(error, ContextLengthError):
+        # LiteLLM matches on this phrase, and LangChain on the code.
+        message = f"This model's maximum context length is {error.context_tokens} tokens: {error.message}"
+        return OpenAiError(400, "context_length_exceeded", message, error.parameter)
+    return OpenAiError(ERROR_STATUSES[error.code], error.code, error.message, error.parameter)

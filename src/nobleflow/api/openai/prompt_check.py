@@ -1,0 +1,49 @@
+"""Delays a streamed response until a worker has tokenized a long prompt, so that an overflow can be an HTTP status."""
+
+from aiohttp import web
+
+from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.openai.answers import build_early_end_error
+from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
+from nobleflow.api.validation import get_model
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary, TokenRun
+
+_MAX_TEMPLATE_TOKENS = 512
+"""Beyond the bytes of the encoded request, whose field names cover the template's tokens for each message."""
+
+
+class _AssignmentSink(RequestSink):
+    """Detaches once a worker has the stream, or it has ended. A long prefill precedes the first token."""
+
+    __slots__ = ("info", "stream_end")
+
+    def start(self, info: StreamInfo) -> None:
+        self.info = info
+        self.stream_end: StreamEnd | None = None
+
+    def send_tokens(self, run: TokenRun) -> None:
+        self._complete()
+
+    def send_keepalive(self) -> None:
+        self._request.app[CONTEXT_KEY].stream_service.query_stream(self.info.receipt, None, self._receive_summary)
+
+    def end(self, end: StreamEnd) -> None:
+        self.stream_end = end
+        super().end(end)
+
+    def _receive_summary(self, result: StreamSummary | RequestError, process_id: int) -> None:
+        if self._reader is not None and isinstance(result, StreamSummary) and result.assignments and not result.end:
+            self._complete()
+
+
+async def wait_for_prompt_check(request: web.Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:
+    """Return the call that reads the stream, or raise the error of a prompt that the workers refused."""
+    model = get_model(request.app[CONTEXT_KEY], new_stream.model)
+    if len(new_stream.generation_request) + _MAX_TEMPLATE_TOKENS < model.context_tokens:
+        return open_reader
+    sink = _AssignmentSink(request)
+    await sink.run_reader(open_reader)
+    if sink.stream_end is not None and sink.stream_end.reason == "invalid_prompt":
+        raise build_early_end_error(request, sink.info, sink.stream_end)
+    return build_reader_opener(request, sink.info.receipt, new_stream.wallet_id)

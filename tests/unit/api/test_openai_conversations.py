@@ -1,0 +1,53 @@
+"""Responses that refer to earlier ones."""
+
+import msgspec
+import pytest
+
+from nobleflow.api.openai.conversations import MAX_ITEM_REFERENCES
+from nobleflow.protocol.generation import GenerationRequest
+from tests.unit.api.fakes import API_KEY, MODEL, OTHER_API_KEY, Api, serve_api
+
+
+async def create_response(api: Api, api_key: str = API_KEY, **fields) -> dict:
+    response = await api.send_request("POST", "/v1/responses", api_key, json={"model": MODEL.name, **fields})
+    return await response.json() | {"http_status": response.status}
+
+
+def list_last_messages(api: Api) -> list[tuple[str, str]]:
+    request = msgspec.msgpack.decode(api.stream_service.streams[-1].request.generation_request, type=GenerationRequest)
+    return [(message.role, message.content) for message in request.messages]
+
+
+async def test_item_reference_is_replaced_by_the_answer(api: Api) -> None:
+    api.stream_service.set_answer("The", " tide", ".")
+    item_id = (await create_response(api, input="Hello", stop="."))["output"][0]["id"]
+    reasoning = [{"type": "reasoning", "id": "rs_1", "summary": []}, {"type": "item_reference", "id": "rs_1"}]
+    for reference in ({"type": "item_reference", "id": item_id}, {"id": item_id}):
+        await create_response(api, input=[*reasoning, reference, {"role": "user", "content": "More"}])
+        assert list_last_messages(api) == [("assistant", "The tide"), ("user", "More")]
+
+
+@pytest.mark.parametrize("case", ["expired", "other wallet", "malformed"])
+async def test_unresolved_item_reference_says_what_to_send(api: Api, case: str) -> None:
+    api.stream_service.set_answer("a")
+    item_id = (await create_response(api, input="Hello"))["output"][0]["id"]
+    api.stream_service.streams[0].is_expired = case == "expired"
+    api_key = OTHER_API_KEY if case == "other wallet" else API_KEY
+    result = await create_response(api, api_key, input=[{"id": "msg_é" if case == "malformed" else item_id}])
+    assert (result["http_status"], result["error"]["param"]) == (404, "input")
+    assert "store: false" in result["error"]["message"]
+    assert len(api.stream_service.streams) == 1
+
+
+async def test_references_cannot_build_a_prompt_beyond_the_limits() -> None:
+    async with serve_api(max_request_bytes=50_000) as api:
+        for text, count in (("", MAX_ITEM_REFERENCES + 1), ("a" * 20_000, 3)):
+            api.stream_service.set_answer(text)
+            item_id = (await create_response(api, input="Hello"))["output"][0]["id"]
+            assert (await create_response(api, input=[{"id": item_id}] * count))["http_status"] == 413
+
+
+@pytest.mark.parametrize("item", [{}, {"role": "user"}, {"type": "message", "id": "a"}, {"type": "function_call"}])
+async def test_incomplete_or_unsupported_item_is_refused(api: Api, item: dict) -> None:
+    result = await create_response(api, input=[item])
+    assert result["http_status"] == 400 and result["error"]["param"].startswith("input[0]")
