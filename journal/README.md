@@ -8,6 +8,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Segments and receipts](segments-and-receipts.md) | Short-lived logs instead of snapshots and reconfiguration, and receipts instead of a directory |
 | [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's edge, leader and home |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
+| [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |

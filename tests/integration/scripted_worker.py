@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import socket
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -50,11 +51,12 @@ class ScriptedWorker:
         self.text = b""
         """If set, the token at each offset is that byte of it."""
         self.ignored_frame_type: type[frames.Frame] | None = None
+        self.refusal: frames.RefusalReason | None = None
+        self.connection_numbers: Iterator[int] = itertools.count(1)
         self._credential = sign_worker_credential(cluster.secrets, self.worker_id)
         self._first_token_id = (number + 1) * TOKEN_IDS_PER_WORKER
         self._slot_count = slot_count
         self._handles = itertools.cycle(range(frames.MAX_JOBS))
-        self._connection_numbers = itertools.count(1)
         self._handles_by_receipt: dict[str, int] = {}
         self._step_count = 0
         self._ping: tuple[int, float] | None = None
@@ -132,7 +134,7 @@ class ScriptedWorker:
             statuses.append(
                 frames.JobStatus(receipt, job.handle, job.epoch, prefix_count, len(PROMPT_TOKEN_IDS), is_finished)
             )
-        model, connection_number = SIMULATED_MODEL, next(self._connection_numbers)
+        model, connection_number = SIMULATED_MODEL, next(self.connection_numbers)
         speeds = (100_000.0, 1 / STEP_SECONDS, 512)
         await self.send_frame(
             frames.Hello(
@@ -168,12 +170,16 @@ class ScriptedWorker:
         match frame:
             case frames.Ping():
                 self._ping = frame.sequence, asyncio.get_running_loop().time()
+            case frames.Prepare() if self.refusal:
+                await self.send_frame(frames.Refused(frame.receipt, self.refusal))
             case frames.Prepare():
                 handle = self._handles_by_receipt[frame.receipt] = next(self._handles)
                 self.jobs[frame.receipt] = Job(handle, frame.max_tokens, frame.prefix_token_ids)
                 await self.send_frame(frames.Accepted(frame.receipt, handle, len(PROMPT_TOKEN_IDS)))
                 progress = frames.PrefillProgress(handle, len(PROMPT_TOKEN_IDS) + len(frame.prefix_token_ids))
                 await self.send_frame(frames.Report([], self._step_count, 0.0, [progress]))
+            case frames.Extend() if job := self.jobs.get(frame.receipt):
+                job.prefix_token_ids = job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids
             case frames.Assign() if job := self.jobs.get(frame.receipt):
                 if not job.epoch:
                     job.prefix_token_ids = job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids

@@ -149,14 +149,23 @@ class FakeConnection:
 class FakeWorker(WorkerObserver):
     """Prefills 1,000 tokens/s in chunks of 512 and decodes 40 tokens/s."""
 
-    def __init__(self, *, slot_count=4, agent_type=WorkerAgent, router_urls=ROUTER_URLS, seed=1, **agent_options):
+    def __init__(
+        self,
+        *,
+        slot_count=4,
+        standby_slot_count=0,
+        agent_type=WorkerAgent,
+        router_urls=ROUTER_URLS,
+        seed=1,
+        **agent_options,
+    ):
         self.time = VirtualTime()
         self.connections = []
         self.records = {}
         self.claim_results = []
         self.rejections = []
         self.generator = SimulatedGenerator(
-            GeneratorProfile("model", "fingerprint", slot_count, 1000.0, 40.0, 512),
+            GeneratorProfile("model", "fingerprint", slot_count, 1000.0, 40.0, 512, standby_slot_count),
             clock=self.time,
             timers=self.time,
             random=Random(seed),
