@@ -22,6 +22,7 @@ from typing import Any, BinaryIO, Literal
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 HISTORY_FORMAT_VERSION = 1
 PARTITION_COUNT = 32
@@ -109,6 +110,9 @@ class ArrivalTimes(Record):
 
     offsets: bytes
     times: bytes
+
+    def decode(self) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
+        return np.frombuffer(self.offsets, "<u4"), np.frombuffer(self.times, "<f8")
 
 
 class RequestRecord(Record, kw_only=True, tag="request"):
@@ -295,6 +299,8 @@ class ServerSample(Record, tag="server"):
     max_rss_bytes: dict[str, int]
     """Of the largest process."""
     disk_bytes: dict[str, int]
+    written_bytes: dict[str, float] = {}
+    """Cumulative like `cpu_seconds`: what the kernel counts as written to storage."""
 
 
 GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample

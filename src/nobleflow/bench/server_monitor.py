@@ -28,7 +28,7 @@ class MonitoredNode(NamedTuple):
 
 
 class ServerMonitor:
-    """A process that exits keeps the CPU time of its last sample."""
+    """A process that exits keeps the counters of its last sample."""
 
     def __init__(self, nodes: Sequence[MonitoredNode], host_index: int, history: HistoryWriter) -> None:
         self._nodes = nodes
@@ -36,6 +36,7 @@ class ServerMonitor:
         self._history = history
         self._roles: dict[psutil.Process, str] = {}
         self._cpu_seconds: dict[psutil.Process, float] = {}
+        self._written_bytes: dict[psutil.Process, int] = {}
         self._disk_bytes: dict[str, int] = {}
 
     async def run(self, start_time: float) -> None:
@@ -48,12 +49,15 @@ class ServerMonitor:
     def _take_sample(self, now: float) -> ServerSample:
         sample = ServerSample(self._host_index, now, {}, {}, self._disk_bytes)
         for process, role in self._roles.items():
-            with contextlib.suppress(psutil.NoSuchProcess):
+            # The I/O counters of a process that is exiting, or that has changed its user, cannot be read.
+            with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
                 if process.is_running():
                     times = process.cpu_times()
                     self._cpu_seconds[process] = times.user + times.system
                     sample.max_rss_bytes[role] = max(sample.max_rss_bytes.get(role, 0), process.memory_info().rss)
+                    self._written_bytes[process] = process.io_counters().write_bytes
             sample.cpu_seconds[role] = sample.cpu_seconds.get(role, 0) + self._cpu_seconds.get(process, 0)
+            sample.written_bytes[role] = sample.written_bytes.get(role, 0) + self._written_bytes.get(process, 0)
         return sample
 
     def _scan_nodes(self) -> None:

@@ -83,7 +83,7 @@ class HistoryBuilder:
             receipt=receipt,
             accepted_at=time,
             first_token_at=time + 1,
-            end=EndMarker(event, "", 4, time + 4),
+            end=EndMarker(event, "stop" if event == "done" else "no_replacement", 4, time + 4),
             outcome="ended",
             closed_at=time + 4,
         )
@@ -188,6 +188,21 @@ def test_latency_and_worker_time_follow_each_tokens_author(history):
     assert report.discarded_worker_time_ratio == pytest.approx((0.5 + 1.0 + 0.25) / (1.0 + 1.0 + 1.5))
 
 
+def test_duration_covers_whole_answers_and_a_standby_counts_as_a_second_worker(history):
+    receipt = history.add_stream(20)
+    history.add_job(receipt, "a", 20)
+    history.add_job(receipt, "standby", 21, epoch=0)
+    receipt = history.add_stream(20, behaviour="slow")
+    history.add_job(receipt, "a", 20, epoch=0)
+    history.add_job(receipt, "a", 21)
+    history.add_stream(20, event="interrupted")
+    history.add_stream(20)
+    report = history.build_report()
+    assert report.second_worker_prompt_ratio == 0.25
+    assert history.measurements.samples.counts["completed_streams"] == 2
+    assert report.mean_stream_duration_seconds == pytest.approx(4.1)
+
+
 def test_only_overload_counts_as_overload_rejection(history):
     for time, status, code in [(5, 429, "overloaded"), (20, 429, "overloaded"), (20, 402, "insufficient_balance")]:
         history.add_request(
@@ -208,10 +223,14 @@ def test_cpu_and_validity_cover_the_measured_window(history, lag_second, max_lag
         history.writer.write_global_record(LoadSample("a", second, 1000 if 10 < second <= 100 else 7, *lag, 0))
         for host_index in range(2):
             cpu_seconds = {"router": 5 + 0.004 * second, "database": 0.001 * second}
-            history.writer.write_global_record(ServerSample(host_index, second, cpu_seconds, {}, {}))
+            written_bytes = {"router": 9000 + 15_000 * second, "database": 1e6 * second}
+            history.writer.write_global_record(ServerSample(host_index, second, cpu_seconds, {}, {}, written_bytes))
+    for time in (5, 20, 30):
+        history.add_stream(time)
     report = history.build_report()
     assert (report.tokens_per_second, report.server_cpu_microseconds_per_token) == pytest.approx((1000, 10))
     assert report.server_cpu_microseconds_per_token_by_role == pytest.approx({"router": 8, "database": 2})
+    assert (report.server_cpu_microseconds_per_request, report.journal_bytes_per_token) == pytest.approx((450_000, 30))
     assert report.valid is is_valid
 
 

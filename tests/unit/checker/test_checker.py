@@ -48,6 +48,10 @@ def build_span(offset, token_ids):
     return TokenSpan(offset, compute_fingerprints(token_ids))
 
 
+def build_times(times):
+    return ArrivalTimes(array("I", range(len(times))).tobytes(), array("d", times).tobytes())
+
+
 def build_job(worker_id, epoch, time, prefix, output, **fields):
     return JobRecord(
         receipt=RECEIPT,
@@ -155,6 +159,42 @@ class History:
         self.global_records.append(replace(self.old_worker, worker_id="other", earnings=1))
         self.wallet.balance = self.wallet.available = 19
 
+    def add_unserved_stream(self, receipt):
+        """Another stream, accepted at 20 s and interrupted at 31 s without a worker."""
+        response = replace(self.create, receipt=receipt, sent_at=20, accepted_at=20, closed_at=31, last_token_at=None)
+        response.spans, response.end = [], EndMarker("interrupted", "no_replacement", 0, 31)
+        request = replace(self.request, request_index=len(self.records), max_tokens=1, responses=[response])
+        read = replace(self.read, receipt=receipt, receipt_view=ReceiptView("settled", 1, 0), stream_view=None)
+        self.records += [request, read]
+
+    def add_timed_copies(self, count, change):
+        """Add `count` copies of the whole stream in other wallets, each after `change(copy)`."""
+        for index in range(count):
+            copy = History()
+            change(copy)
+            for record in (copy.create, *copy.records[1:]):
+                record.receipt = f"nf_copy{index}"
+            copy.request.wallet_id = copy.wallet.wallet_id = f"wallet{index}"
+            self.records += copy.records
+            self.global_records.append(copy.wallet)
+            self.new_worker.earnings += copy.receipt.paid_amount
+
+    def time_handoff(self, last_token_at):
+        """Lose "old" at 1 s. Its last token arrives at `last_token_at`, and the first of "new" at 2.5 s."""
+        self.old_job.lost_at, self.create.sent_at = 1, -0.5
+        self.request.stall_seconds, self.request.stall_ended_at = 2.5 - last_token_at, 2.5
+
+    def time_tokens(self, delays):
+        """Let "new" write the whole answer, with a gap of 0.6 s after offset 2. `delays` are by offset."""
+        self.records = [self.request, self.new_job, self.read]
+        self.assignments[:] = [AssignmentView(1, "new", 0)]
+        update(self.new_job, prefix=b"", output=compute_fingerprints(ANSWER), generated_token_count=10)
+        self.new_job.assigns = [AssignRecord(2.1, 1, 0)]
+        self.settle(10, "new", 10)
+        times = [2.2 + 0.02 * offset + 0.6 * (offset > 2) for offset in range(10)]
+        self.new_job.emit_times = build_times(times)
+        self.request.arrival_times = build_times([time + delays.get(offset, 0.05) for offset, time in enumerate(times)])
+
     def add_request(self, status):
         response = ResponseRecord(router_id="r0", method="create", sent_at=0, status=status, outcome="error")
         self.records.append(replace(self.request, request_index=len(self.records), responses=[response]))
@@ -208,6 +248,11 @@ LEGAL_CHANGES = {
         h.assignments.append(AssignmentView(3, "lost", 8)),
         h.settle(8),
     ),
+    "early tokens of a standby that was lost before its assignment": lambda h: (
+        h.abandon(8),
+        update(h.new_job, assigns=[]),
+        h.records.remove(h.new_claim),
+    ),
     "silence of a paused router": lambda h: (h.add_silence(), h.add_fault("router_pause", "r0", 1)),
     "silence of a lagging load process": lambda h: (
         h.add_silence(),
@@ -235,6 +280,22 @@ LEGAL_CHANGES = {
     "expired resume window": lambda h: h.abandon(8, "abandoned", 310),
     "abandoned stream past its retention": lambda h: (h.abandon(8), expire_readback(h, 1000)),
     "reservation after a settlement": lambda h: h.add_second_stream(6),
+    "stream whose slot a lost worker's stream took": lambda h: (
+        h.add_unserved_stream("nf_2"),
+        h.add_fault("worker_drop", "old", 18),
+    ),
+    "no first worker during a router fault": lambda h: (
+        h.add_unserved_stream("nf_2"),
+        h.add_fault("router_kill", "r2", 21),
+    ),
+    "last tokens in time": lambda h: h.add_timed_copies(5, lambda copy: copy.time_handoff(1.1)),
+    "two late last tokens": lambda h: h.add_timed_copies(2, lambda copy: copy.time_handoff(1.7)),
+    "last tokens delayed by an outage": lambda h: (
+        h.add_timed_copies(5, lambda copy: copy.time_handoff(1.7)),
+        h.add_fault("worker_outage", "old", 0.5),
+    ),
+    "gaps that clients see in full": lambda h: h.add_timed_copies(5, lambda copy: copy.time_tokens({})),
+    "slow cluster": lambda h: h.add_timed_copies(5, lambda copy: copy.time_tokens(dict.fromkeys(range(10), 0.3))),
 }
 
 ILLEGAL_CHANGES = [
@@ -250,6 +311,7 @@ ILLEGAL_CHANGES = [
     ("repeated_or_skipped_token", lambda h: h.abandon(5)),
     ("wrong_token", lambda h: update(h.resume, spans=[build_span(6, [*ANSWER[6:9], 999])])),
     ("wrong_token", lambda h: h.records.remove(h.old_job)),
+    ("replaced_worker_output", lambda h: update(h.new_job, assigns=[], prefix=compute_fingerprints([1, 2, 3, 4]))),
     ("wrong_prefix", lambda h: update(h.new_job, prefix=compute_fingerprints([100, 101, 102, 102]))),
     ("wrong_prefix", lambda h: h.assignments.append(AssignmentView(3, "lost", 2))),
     ("wrong_request", lambda h: update(h.new_job, prompt_digest=8)),
@@ -278,6 +340,15 @@ ILLEGAL_CHANGES = [
     ("early_interruption", lambda h: (h.interrupt(15), h.records.append(build_job("spare", 0, 8, ANSWER, [])))),
     ("late_interruption", lambda h: h.interrupt(20)),
     ("interruption_with_free_slot", lambda h: (h.interrupt(15), h.add_spare_worker())),
+    ("accepted_without_capacity", lambda h: h.add_unserved_stream("nf_2")),
+    ("accepted_without_capacity", lambda h: (h.add_unserved_stream("nf_2"), h.add_fault("worker_drop", "old", 9))),
+    ("accepted_without_capacity", lambda h: (h.add_unserved_stream("nf_2"), h.add_fault("ledger_kill", "l0", 19))),
+    (
+        "accepted_without_capacity",
+        lambda h: (h.add_unserved_stream("nf_2"), h.add_unserved_stream("nf_3"), h.add_fault("worker_drop", "old", 18)),
+    ),
+    ("held_back_token", lambda h: h.add_timed_copies(3, lambda copy: copy.time_handoff(1.7))),
+    ("held_back_token", lambda h: h.add_timed_copies(3, lambda copy: copy.time_tokens({2: 0.3}))),
     ("duplicate_stream", lambda h: h.add_duplicate(receipt="nf_2")),
     ("duplicate_stream", lambda h: h.add_duplicate(status=429, receipt=None, spans=[], end=None)),
     ("duplicate_stream", lambda h: h.records.append(replace(h.request, request_index=1))),

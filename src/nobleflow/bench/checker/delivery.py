@@ -11,7 +11,7 @@ from nobleflow.bench.checker.stream import (
     get_job_epoch,
     slice_tokens,
 )
-from nobleflow.bench.history import RequestRecord, ResponseRecord, TokenSpan
+from nobleflow.bench.history import JobRecord, RequestRecord, ResponseRecord, TokenSpan
 
 _NO_RESPONSE = 0
 _ALLOWED_STATUSES = (_NO_RESPONSE, HTTPStatus.OK, HTTPStatus.SERVICE_UNAVAILABLE)
@@ -87,8 +87,16 @@ def _assemble_answer(stream: StreamHistory) -> bytes:
     for epoch in stream.epochs:
         if count_tokens(answer) < epoch.start_offset:
             break
-        answer = slice_tokens(answer, 0, epoch.start_offset) + (epoch.job.output if epoch.job else b"")
+        answer = slice_tokens(answer, 0, epoch.start_offset)
+        if author := epoch.job or _find_standby(stream, epoch.worker_id, answer):
+            answer += author.output
     return answer
+
+
+def _find_standby(stream: StreamHistory, worker_id: str, prefix: bytes) -> JobRecord | None:
+    """A standby's early tokens become part of the answer even if its worker is lost before `Assign` arrives."""
+    jobs = [job for job in stream.jobs if (job.worker_id, job.prefix, job.assigns) == (worker_id, prefix, [])]
+    return max((job for job in jobs if job.output), key=lambda job: job.prepared_at, default=None)
 
 
 def _check_offsets(stream: StreamHistory, response: ResponseRecord) -> None:

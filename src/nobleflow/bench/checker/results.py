@@ -10,6 +10,7 @@ PROMISES = {
     2: "Every stream ends, and is interrupted only after 10 s",
     3: "Each receipt is charged once, for its delivered tokens",
     4: "A replaced worker is not heard and not paid",
+    5: "No token is held back to hide a stall",
 }
 
 RULE_PROMISES = {
@@ -28,6 +29,7 @@ RULE_PROMISES = {
     "early_interruption": 2,
     "late_interruption": 2,
     "interruption_with_free_slot": 2,
+    "accepted_without_capacity": 2,
     "duplicate_stream": 3,
     "unsettled_receipt": 3,
     "wrong_reservation": 3,
@@ -40,6 +42,7 @@ RULE_PROMISES = {
     "wrong_payment": 4,
     "wrong_claim_result": 4,
     "wrong_earnings": 4,
+    "held_back_token": 5,
 }
 
 

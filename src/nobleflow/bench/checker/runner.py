@@ -12,8 +12,16 @@ from typing import TypeVar
 
 from nobleflow.bench.checker.accounts import Reservation, check_earnings, check_wallets
 from nobleflow.bench.checker.billing import check_billing
-from nobleflow.bench.checker.capacity import MAX_CHECKED_SEARCHES, check_search, count_jobs_during
+from nobleflow.bench.checker.capacity import (
+    MAX_CHECKED_SEARCHES,
+    UnservedStream,
+    check_search,
+    check_unserved_streams,
+    count_jobs_during,
+    find_unserved_stream,
+)
 from nobleflow.bench.checker.delivery import check_delivery, check_request
+from nobleflow.bench.checker.holding import HoldingEvidence, check_holding
 from nobleflow.bench.checker.results import CheckResult
 from nobleflow.bench.checker.stream import CLOCK_TOLERANCE_SECONDS, StreamHistory
 from nobleflow.bench.checker.termination import Search, check_termination, find_failed_search
@@ -42,6 +50,8 @@ class _PartitionSummary:
     reservations_by_wallet: dict[str, list[Reservation]] = field(default_factory=lambda: defaultdict(list))
     payments: Counter[str] = field(default_factory=Counter)
     failed_searches: list[Search] = field(default_factory=list)
+    unserved_streams: list[UnservedStream] = field(default_factory=list)
+    holding: HoldingEvidence = field(default_factory=HoldingEvidence)
 
 
 def check_history(
@@ -51,22 +61,27 @@ def check_history(
     read_run_record(directory)
     records = list(read_global_records(directory))
     timeline = Timeline(records)
+    workers = [record for record in records if isinstance(record, WorkerRecord)]
+    round_trips = {worker.worker_id: worker.rtt_seconds for worker in workers}
     process_count = process_count or choose_reader_count(directory)
 
     total = _PartitionSummary()
     for summary in _map_partitions(
-        partial(_check_partition, directory, timeline, resume_window_seconds), process_count
+        partial(_check_partition, directory, timeline, round_trips, resume_window_seconds), process_count
     ):
         total.result.merge(summary.result)
         total.payments.update(summary.payments)
         total.failed_searches += summary.failed_searches
+        total.unserved_streams += summary.unserved_streams
+        total.holding.merge(summary.holding)
         for wallet_id, reservations in summary.reservations_by_wallet.items():
             total.reservations_by_wallet[wallet_id] += reservations
 
     result = total.result
-    workers = [record for record in records if isinstance(record, WorkerRecord)]
     check_wallets((read for read in records if isinstance(read, WalletRead)), total.reservations_by_wallet, result)
     check_earnings(workers, total.payments, result)
+    check_unserved_streams(total.unserved_streams, workers, timeline, result)
+    check_holding(total.holding, result)
     if searches := total.failed_searches[:MAX_CHECKED_SEARCHES]:
         job_counts: list[Counter[str]] = [Counter() for _ in searches]
         for partition_counts in _map_partitions(partial(count_jobs_during, directory, searches), process_count):
@@ -89,7 +104,11 @@ def _map_partitions(function: Callable[[int], Value], process_count: int) -> Ite
 
 
 def _check_partition(
-    directory: Path, timeline: Timeline, resume_window_seconds: float, partition_index: int
+    directory: Path,
+    timeline: Timeline,
+    round_trips: dict[str, float],
+    resume_window_seconds: float,
+    partition_index: int,
 ) -> _PartitionSummary:
     summary = _PartitionSummary()
     result = summary.result
@@ -99,6 +118,9 @@ def _check_partition(
         settlement = check_billing(stream, timeline)
         if search := find_failed_search(stream, timeline):
             summary.failed_searches.append(search)
+        if unserved_stream := find_unserved_stream(stream, timeline):
+            summary.unserved_streams.append(unserved_stream)
+        summary.holding.add_stream(stream, timeline, round_trips)
         if settlement.worker_id is not None and settlement.payment:
             summary.payments[settlement.worker_id] += settlement.payment
         open_until = stream.surely_open_until - CLOCK_TOLERANCE_SECONDS

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import cached_property
+from http import HTTPStatus
 from typing import NamedTuple
 
 from nobleflow.bench.checker.results import CheckResult
@@ -102,6 +103,13 @@ class StreamHistory:
         if self.end and self.end.reason in ("stop", "length") and job and job.output and job.finished_at is not None:
             return min(job.finished_at, self.end.received_at)
         return self.requested_at
+
+    def has_reader(self, start_time: float, end_time: float) -> bool:
+        """Return whether one connection that kept up with the stream was open for the whole interval."""
+        return self.request.behaviour != "slow" and any(
+            response.status == HTTPStatus.OK and response.sent_at <= start_time and end_time <= response.closed_at
+            for response in self.request.responses
+        )
 
     def is_retained(self, time: float) -> bool:
         return time < self.surely_open_until + RETENTION_SECONDS

@@ -53,7 +53,7 @@ def find_failed_search(stream: StreamHistory, timeline: Timeline) -> Search | No
     if end is None or end.event != "interrupted":
         return None
     start_time = end.received_at - MIN_SEARCH_SECONDS
-    if timeline.has_router_fault(start_time, end.received_at) or not _has_reader(stream, start_time, end.received_at):
+    if timeline.has_router_fault(start_time, end.received_at) or not stream.has_reader(start_time, end.received_at):
         return None
     return Search(stream.receipt, start_time, end.received_at, [job.worker_id for job in stream.jobs])
 
@@ -106,14 +106,6 @@ def _get_longest_absence(stream: StreamHistory, end: EndMarker) -> float:
     return absence_seconds
 
 
-def _has_reader(stream: StreamHistory, start_time: float, end_time: float) -> bool:
-    """Return whether one connection that kept up with the stream was open for the whole interval."""
-    return stream.request.behaviour != "slow" and any(
-        response.status == HTTPStatus.OK and response.sent_at <= start_time and end_time <= response.closed_at
-        for response in stream.request.responses
-    )
-
-
 def _check_search_duration(stream: StreamHistory, end: EndMarker, timeline: Timeline) -> None:
     """Each event below precedes the start of the last search, and the end marker follows its end."""
     events = [(stream.requested_at, "the request")]
@@ -123,14 +115,14 @@ def _check_search_duration(stream: StreamHistory, end: EndMarker, timeline: Time
         # An acceptance counts even without an assignment, if it surely reached the leader in time.
         if job.assigns or (
             job.accepted_at < end.received_at - 2.0
-            and _has_reader(stream, job.accepted_at, end.received_at)
+            and stream.has_reader(job.accepted_at, end.received_at)
             and not timeline.has_router_fault(job.accepted_at, end.received_at)
             and not timeline.has_fault_on(job.worker_id, job.accepted_at, end.received_at)
         ):
             events.append((job.accepted_at, f"{job.worker_id} accepted"))
     for response in stream.request.responses:
         time = response.last_token_at
-        if time and _has_reader(stream, time - 1.0, time) and not timeline.has_router_fault(time - 1.0, time):
+        if time and stream.has_reader(time - 1.0, time) and not timeline.has_router_fault(time - 1.0, time):
             lag_seconds = timeline.get_load_lag(time, time)
             events.append((time - DELIVERY_TOLERANCE_SECONDS - lag_seconds, "the last token"))
     time, description = max(events)
@@ -145,7 +137,7 @@ def _check_replacement_deadlines(stream: StreamHistory, timeline: Timeline) -> N
         if any(_can_continue(job, lost_epoch, loss_time, deadline) for job in stream.jobs):
             continue
         late_time = deadline + DELIVERY_TOLERANCE_SECONDS + timeline.get_load_lag(loss_time, deadline)
-        if _has_reader(stream, loss_time, late_time) and not timeline.has_router_fault(loss_time, late_time):
+        if stream.has_reader(loss_time, late_time) and not timeline.has_router_fault(loss_time, late_time):
             stream.report("late_interruption", f"without a worker from {loss_time:.3f} s, still open 15 s later")
 
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from nobleflow.bench.history import FaultRecord, GlobalRecord, LoadSample
 
@@ -30,6 +30,14 @@ class Timeline:
 
     def has_fault_on(self, target_id: str, start_time: float, end_time: float) -> bool:
         return _has_overlap(self._faults_by_target.get(target_id, ()), start_time, end_time)
+
+    def has_outage_on(self, worker_id: str, start_time: float, end_time: float) -> bool:
+        """Return whether a fault other than a drop may have delayed the worker's frames."""
+        faults = self._faults_by_target.get(worker_id, ())
+        return _has_overlap((fault for fault in faults if fault.kind != "worker_drop"), start_time, end_time)
+
+    def list_faults_on(self, target_id: str) -> Sequence[FaultRecord]:
+        return self._faults_by_target.get(target_id, ())
 
     def get_load_lag(self, start_time: float, end_time: float) -> float:
         """Return how late a load process may have timed an event of this interval."""

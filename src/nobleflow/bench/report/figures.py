@@ -61,11 +61,15 @@ class Report(Struct, kw_only=True):
     tokens_per_second: float
     server_cpu_microseconds_per_token: float | None
     server_cpu_microseconds_per_token_by_role: dict[str, float | None]
+    server_cpu_microseconds_per_request: float | None
+    journal_bytes_per_token: float | None
     max_process_rss_bytes: dict[str, int]
     max_host_disk_bytes: dict[str, int]
     handoffs_by_fault: dict[str, int]
     false_handoffs_per_1000_streams: float
     discarded_worker_time_ratio: float
+    second_worker_prompt_ratio: float
+    mean_stream_duration_seconds: float | None
     added_latency_seconds: Percentiles
     time_to_first_token_seconds: Percentiles
     stall_seconds: dict[str, Percentiles]
@@ -96,6 +100,7 @@ def build_report(
     cpu_seconds = {
         role: np.diff(measurements.get_cpu_seconds(role, window)).item() for role in measurements.list_roles()
     }
+    written_bytes = np.diff(measurements.get_written_bytes("router", window)).item()
     server_samples = [sample for host_samples in measurements.server_samples.values() for sample in host_samples]
     load_generator = _summarize_load(measurements, token_count)
     invalid_reasons = _list_invalid_reasons(load_generator)
@@ -117,6 +122,10 @@ def build_report(
         server_cpu_microseconds_per_token_by_role={
             role: _divide(1e6 * seconds, token_count) for role, seconds in cpu_seconds.items()
         },
+        server_cpu_microseconds_per_request=_divide(
+            1e6 * sum(cpu_seconds.values()), samples.counts["measured_requests"] if cpu_seconds else 0
+        ),
+        journal_bytes_per_token=_divide(written_bytes, token_count if written_bytes else 0),
         max_process_rss_bytes=_find_maximums([sample.max_rss_bytes for sample in server_samples]),
         max_host_disk_bytes=_find_maximums([sample.disk_bytes for sample in server_samples]),
         handoffs_by_fault=dict(samples.handoffs_by_fault.most_common()),
@@ -124,6 +133,8 @@ def build_report(
         * samples.counts["false_handoffs"]
         / max(1, samples.counts["measured_streams"]),
         discarded_worker_time_ratio=_divide(max(0, samples.worker_seconds - useful_seconds), useful_seconds) or 0.0,
+        second_worker_prompt_ratio=samples.counts["second_worker_streams"] / max(1, samples.counts["measured_streams"]),
+        mean_stream_duration_seconds=_divide(samples.stream_seconds, samples.counts["completed_streams"]),
         added_latency_seconds=compute_percentiles(np.concatenate([[], *samples.added_latencies])),
         time_to_first_token_seconds=compute_percentiles(samples.first_token_seconds),
         stall_seconds={name: compute_percentiles([stall.seconds for stall in group]) for name, group in stalls.items()},

@@ -2,6 +2,7 @@
 
 import multiprocessing
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -49,10 +50,16 @@ class Measurements:
         return total
 
     def get_cpu_seconds(self, role: str, times: ArrayLike) -> NDArray[np.float64]:
+        return self._sum_over_hosts(lambda sample: sample.cpu_seconds.get(role, 0.0), times)
+
+    def get_written_bytes(self, role: str, times: ArrayLike) -> NDArray[np.float64]:
+        return self._sum_over_hosts(lambda sample: sample.written_bytes.get(role, 0.0), times)
+
+    def _sum_over_hosts(self, get_value: Callable[[ServerSample], float], times: ArrayLike) -> NDArray[np.float64]:
         total = np.zeros(np.shape(times))
         for samples in self.server_samples.values():
-            cpu_seconds = [sample.cpu_seconds.get(role, 0.0) for sample in samples]
-            total += np.interp(np.asarray(times), [sample.sampled_at for sample in samples], cpu_seconds)
+            values = [get_value(sample) for sample in samples]
+            total += np.interp(np.asarray(times), [sample.sampled_at for sample in samples], values)
         return total
 
 

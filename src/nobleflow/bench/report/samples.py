@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from nobleflow.bench.history import (
     FINGERPRINT_BYTES,
-    ArrivalTimes,
     FaultRecord,
     JobRecord,
     RequestRecord,
@@ -47,6 +46,8 @@ class Samples:
     acceptance_times: list[float] = field(default_factory=list)
     rejection_times: list[float] = field(default_factory=list)
     handoff_times: list[float] = field(default_factory=list)
+    stream_seconds: float = 0.0
+    """The total duration of the streams that `counts["completed_streams"]` counts."""
     worker_seconds: float = 0.0
     useful_worker_seconds: float = 0.0
 
@@ -102,6 +103,10 @@ def _add_stream(
         return
     samples.counts["measured_requests"] += 1
     samples.counts["measured_streams"] += 1
+    samples.counts["second_worker_streams"] += len({job.worker_id for job in stream.jobs}) > 1
+    if end and end.reason in ("stop", "length") and request.behaviour == "normal":
+        samples.counts["completed_streams"] += 1
+        samples.stream_seconds += end.received_at + request.rtt_seconds / 2 - request.scheduled_at
     _add_first_token(samples, request)
     _add_latencies(samples, request, jobs)
     _add_handoffs(samples, stream, jobs, faults)
@@ -132,21 +137,18 @@ def _add_first_token(samples: Samples, request: RequestRecord) -> None:
 def _add_latencies(samples: Samples, request: RequestRecord, jobs: list[JobRecord]) -> None:
     if request.arrival_times is None:
         return
-    offsets, arrival_times = _decode_times(request.arrival_times)
+    offsets, arrival_times = request.arrival_times.decode()
     emit_times = np.full(int(offsets.max(initial=0)) + 1, np.nan)
     for job in jobs:
         if job.emit_times is not None:
-            job_offsets, job_times = _decode_times(job.emit_times)
+            job_offsets, job_times = job.emit_times.decode()
             # A later epoch replaces everything from its start offset on.
             emit_times[len(job.prefix) // FINGERPRINT_BYTES :] = np.nan
-            is_received = job_offsets < len(emit_times)
+            # A standby's early tokens wait for the fence by design, and the stall shows that wait.
+            is_received = (job_offsets < len(emit_times)) & (job_times >= job.assigns[0].received_at)
             emit_times[job_offsets[is_received]] = job_times[is_received]
     latencies = arrival_times - emit_times[offsets]
     samples.added_latencies.append(np.maximum(latencies[~np.isnan(latencies)], 0))
-
-
-def _decode_times(times: ArrivalTimes) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
-    return np.frombuffer(times.offsets, "<u4"), np.frombuffer(times.times, "<f8")
 
 
 def _add_handoffs(samples: Samples, stream: StreamHistory, jobs: list[JobRecord], faults: FaultIndex) -> None:

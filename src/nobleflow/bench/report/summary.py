@@ -27,12 +27,16 @@ def format_summary(report: Report) -> str:
         f"{report.measured_streams:,} measured",
         "rejections": f"{report.overload_rejection_ratio:.3%} for overload ({_format_items(report.rejections, ',')})",
         "throughput": f"{report.tokens_per_second:,.0f} tokens/s",
-        "server CPU": f"{_format_number(report.server_cpu_microseconds_per_token, '.1f')} µs/token ({cpu_by_role})",
+        "server CPU": f"{_format_number(report.server_cpu_microseconds_per_token, '.1f')} µs/token ({cpu_by_role}), "
+        f"{_format_number(report.server_cpu_microseconds_per_request, ',.0f')} µs/request",
+        "journal writes": f"{_format_number(report.journal_bytes_per_token, ',.1f')} bytes/token",
         "largest process, MB": _format_megabytes(report.max_process_rss_bytes),
         "disk per host, MB": _format_megabytes(report.max_host_disk_bytes),
         "handoffs": _format_items(report.handoffs_by_fault, ","),
         "false handoffs": f"{report.false_handoffs_per_1000_streams:.2f} per 1,000 streams",
         "discarded worker time": f"{report.discarded_worker_time_ratio:.2%}",
+        "prompts on two workers": f"{report.second_worker_prompt_ratio:.2%}",
+        "mean stream duration": f"{_format_number(report.mean_stream_duration_seconds, '.2f')} s",
         **{
             name: f"{_format_number(fault.kept_worker_ratio, '.1%')} kept their worker, "
             f"longest admission gap {fault.longest_admission_gap_seconds:.2f} s"
