@@ -1,4 +1,4 @@
-"""Who may do what: API keys, resume tokens and the admin token."""
+"""Who may do what: API keys, resume tokens and the operators' tokens."""
 
 from aiohttp import web
 
@@ -7,6 +7,7 @@ from nobleflow.protocol.credentials import (
     ApiKey,
     verify_admin_token,
     verify_api_key,
+    verify_management_token,
     verify_metrics_token,
     verify_resume_token,
 )
@@ -19,7 +20,7 @@ def authorize_api_key(request: web.Request) -> ApiKey:
     api_key = verify_api_key(context.secrets, _get_bearer_token(request))
     if api_key is None:
         raise RequestError("unauthorized", "the API key is not valid")
-    if api_key in context.revoked_keys:
+    if context.revocations.is_key_revoked(api_key.wallet_id, api_key.key_id):
         raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
     return api_key
 
@@ -27,6 +28,11 @@ def authorize_api_key(request: web.Request) -> ApiKey:
 def authorize_admin(request: web.Request) -> None:
     if not verify_admin_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the admin token is not valid")
+
+
+def authorize_management(request: web.Request) -> None:
+    if not verify_management_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
+        raise RequestError("unauthorized", "the token must be that of `nobleflow secrets management-token`")
 
 
 def authorize_metrics(request: web.Request) -> None:
@@ -51,9 +57,12 @@ def authorize_stream(request: web.Request) -> tuple[str, str | None]:
     resume_token = request.query.get("resume_token")
     if resume_token is None:
         return authorize_receipt(request)
-    receipt = request.match_info["receipt"]
-    if not verify_resume_token(request.app[CONTEXT_KEY].secrets, receipt, resume_token):
+    context, receipt = request.app[CONTEXT_KEY], request.match_info["receipt"]
+    grant = verify_resume_token(context.secrets, receipt, resume_token)
+    if grant is None:
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
+    if context.revocations.is_grant_revoked(grant):
+        raise RequestError("unauthorized", "the API key that resume_token came from is revoked")
     return receipt, None
 
 

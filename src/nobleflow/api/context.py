@@ -10,6 +10,7 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.ledger.client import LedgerClient
 from nobleflow.protocol.credentials import Secrets
 from nobleflow.protocol.generation import ModelConfig
+from nobleflow.protocol.revocations import RevocationList
 from nobleflow.streams.interface import StreamServicePort
 
 
@@ -21,8 +22,6 @@ class ApiContext:
     ledger: LedgerClient
     secrets: Secrets
     models: Sequence[ModelConfig]
-    revoked_keys: set[tuple[str, str]] = field(default_factory=set)
-    """Pairs of wallet id and key id, to be updated from the ledger's revocations."""
     cors_origins: Sequence[str] = ()
     """Origins whose pages may call the API, or `*`. The routers' own origins are always allowed."""
     max_request_bytes: int = 2 << 20
@@ -32,9 +31,12 @@ class ApiContext:
     """The time for which a connection is kept between requests."""
     max_connections: int = 20_000
     body_limiter: BodyLimiter = field(init=False)
+    revocations: RevocationList = field(init=False)
+    """To be updated from the ledger."""
 
     def __post_init__(self) -> None:
         self.body_limiter = BodyLimiter(self.max_request_bytes)
+        self.revocations = RevocationList(self.secrets)
 
 
 CONTEXT_KEY = web.AppKey("context", ApiContext)

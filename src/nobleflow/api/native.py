@@ -17,7 +17,7 @@ from nobleflow.api.validation import (
     parse_offset,
     read_json_body,
 )
-from nobleflow.protocol.credentials import Secrets, sign_resume_token
+from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, TokenId
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
@@ -66,11 +66,12 @@ class NativeEncoder:
 class NewStreamEncoder(NativeEncoder):
     """The events of a new stream, which begin with its receipt."""
 
-    def __init__(self, secrets: Secrets) -> None:
+    def __init__(self, secrets: Secrets, api_key: ApiKey) -> None:
         self._secrets = secrets
+        self._api_key = api_key
 
     def encode_start(self, info: StreamInfo) -> bytes:
-        resume_token = sign_resume_token(self._secrets, info.receipt)
+        resume_token = sign_resume_token(self._secrets, self._api_key, info.receipt)
         return _encode_event(b"accepted", {"receipt": info.receipt, "resume_token": resume_token})
 
 
@@ -114,7 +115,7 @@ async def create_stream(request: web.Request) -> web.StreamResponse:
     )
     # The handler's variables live as long as the stream, and a decoded prompt takes 36 bytes per token.
     del body
-    sink = EventStreamSink(request, NewStreamEncoder(context.secrets))
+    sink = EventStreamSink(request, NewStreamEncoder(context.secrets, api_key))
     return await sink.send_response(partial(context.stream_service.create_stream, new_stream))
 
 

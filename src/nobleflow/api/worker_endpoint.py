@@ -20,7 +20,8 @@ from picows import (
     ws_create_server,
 )
 
-from nobleflow.protocol.credentials import Secrets, verify_worker_credential
+from nobleflow.protocol.credentials import Secrets, WorkerCredential, verify_worker_credential
+from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_ROUTER_FRAME_BYTES,
     MAX_WORKER_FRAME_BYTES,
@@ -50,8 +51,13 @@ logger = logging.getLogger(__name__)
 
 
 class WorkerEndpoint:
-    def __init__(self, *, secrets: Secrets, attach_worker: AttachWorker, max_connections: int) -> None:
+    def __init__(
+        self, *, secrets: Secrets, revocations: RevocationList, attach_worker: AttachWorker, max_connections: int
+    ) -> None:
         self.attach_worker = attach_worker
+        self.revocations = revocations
+        self.attached_sockets: dict[_WorkerSocket, WorkerCredential] = {}
+        """Those whose Hello the pool has received."""
         self.connection_count = 0
         self.rejection_count = 0
         self._secrets = secrets
@@ -72,16 +78,21 @@ class WorkerEndpoint:
             enable_auto_pong=False,  # Pings must count toward the frame rate.
         )
 
+    def close_revoked_connections(self) -> None:
+        """The pool sees a lost worker, so its streams are handed off and it earns nothing for them."""
+        for worker_socket in list(self.attached_sockets):
+            worker_socket.reject_if_revoked()
+
     def _route_request(self, request: WSUpgradeRequest) -> WSListener | WSUpgradeResponseWithListener:
         if request.path != WORKER_PATH.encode():
             return _build_refusal(HTTPStatus.NOT_FOUND, f"workers connect to {WORKER_PATH}")
-        scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
-        worker_id = verify_worker_credential(self._secrets, credential) if scheme.lower() == "bearer" else None
-        if worker_id is None:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        credential = verify_worker_credential(self._secrets, token) if scheme.lower() == "bearer" else None
+        if credential is None:
             return _build_refusal(HTTPStatus.UNAUTHORIZED, "the Authorization header must be 'Bearer <credential>'")
         if self.connection_count >= self._max_connections:
             return _build_refusal(HTTPStatus.SERVICE_UNAVAILABLE, f"max_worker_connections={self._max_connections}")
-        return _WorkerSocket(self, worker_id)
+        return _WorkerSocket(self, credential)
 
 
 def _build_refusal(status: HTTPStatus, message: str) -> WSUpgradeResponseWithListener:
@@ -93,9 +104,10 @@ class _WorkerSocket(WSListener):
 
     _timer: asyncio.TimerHandle
 
-    def __init__(self, endpoint: WorkerEndpoint, worker_id: str) -> None:
+    def __init__(self, endpoint: WorkerEndpoint, credential: WorkerCredential) -> None:
         self._endpoint = endpoint
-        self._worker_id = worker_id
+        self._credential = credential
+        self._worker_id = credential.worker_id
         self._listener: WorkerListener | None = None
         self._receive_frame: Callable[[WorkerFrame], None] = self._receive_hello
         self._fragments: bytearray | None = None
@@ -117,6 +129,10 @@ class _WorkerSocket(WSListener):
         self._timer.cancel()
         self._timer = self._loop.call_later(CLOSE_TIMEOUT_SECONDS, self._transport.underlying_transport.abort)
         self._loop.call_soon(self._detach_listener)
+
+    def reject_if_revoked(self) -> None:
+        if reason := self._endpoint.revocations.find_worker_refusal(self._credential):
+            self._reject(reason, is_permanent=True)
 
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._transport = transport
@@ -168,7 +184,11 @@ class _WorkerSocket(WSListener):
         if not isinstance(frame, Hello):
             self._reject(f"the first frame must be Hello, not {type(frame).__name__}")
             return
+        self.reject_if_revoked()
+        if self._is_closed:
+            return
         self._timer.cancel()
+        self._endpoint.attached_sockets[self] = self._credential
         self._listener = self._endpoint.attach_worker(self._worker_id, self)
         self._receive_frame = self._listener.receive_frame
         self._receive_frame(frame)
@@ -201,10 +221,10 @@ class _WorkerSocket(WSListener):
         if self._frame_budget < 0:
             self._reject(f"more than {MAX_FRAMES_PER_SECOND} frames or KiB per second")
 
-    def _reject(self, reason: str) -> None:
+    def _reject(self, reason: str, is_permanent: bool = False) -> None:
         if not self._is_closed:
             self._record_rejection(reason)
-            self.send_frame(Rejected(reason, is_permanent=False))
+            self.send_frame(Rejected(reason, is_permanent))
             self.close()
 
     def _record_rejection(self, reason: str) -> None:
@@ -213,6 +233,7 @@ class _WorkerSocket(WSListener):
 
     def _detach_listener(self) -> None:
         listener, self._listener = self._listener, None
+        self._endpoint.attached_sockets.pop(self, None)
         # Dropping the bound method breaks the reference cycles, so that no garbage collection is needed.
         self._receive_frame = _ignore_frame
         if listener is not None:

@@ -27,6 +27,7 @@ class SecretKind(StrEnum):
     CLUSTER = "cluster"
     SIGNING = "signing"
     ADMIN = "admin"
+    MANAGEMENT = "management"
     LEDGER = "ledger"
 
 
@@ -65,6 +66,17 @@ def print_metrics_token(secrets_file: Path) -> None:
     typer.echo(derive_metrics_token(read_secrets(secrets_file).admin_tokens[0]))
 
 
+@secrets_app.command("management-token")
+def print_management_token(secrets_file: Path) -> None:
+    """Print the bearer token of the management API. A file without one gets one; copy it to every router then."""
+    secrets = read_secrets(secrets_file)
+    if not secrets.management_tokens:
+        secrets.management_tokens.append(generate_secret())
+        _save_secrets(secrets_file, secrets)
+        typer.echo(f"added the token to {secrets_file}; copy that file to every router", err=True)
+    typer.echo(secrets.management_tokens[0])
+
+
 @secrets_app.command("rotate")
 def rotate_secret(
     secrets_file: Path,
@@ -87,7 +99,10 @@ def rotate_secret(
             SecretKind.CLUSTER: secrets.cluster_secrets,
             SecretKind.SIGNING: secrets.signing_secrets,
             SecretKind.ADMIN: secrets.admin_tokens,
+            SecretKind.MANAGEMENT: secrets.management_tokens,
         }[kind]
+    if not entries:
+        raise ConfigError(f"secrets_file={secrets_file} has no {kind} token to rotate")
     is_promoted = _get_generation(entries[0]) == max(map(_get_generation, entries))
     next_step = RotationStep.ADD if len(entries) == 1 else RotationStep.RETIRE if is_promoted else RotationStep.PROMOTE
     if step != next_step:

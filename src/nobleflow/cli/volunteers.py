@@ -28,6 +28,7 @@ from nobleflow.protocol.credentials import generate_id, sign_worker_credential
 from nobleflow.protocol.ledger import (
     GetWorkerAccounts,
     ListSelfDealing,
+    ReissueCredential,
     RevokeWorker,
     SelfDealingPair,
     WithdrawEarnings,
@@ -46,9 +47,23 @@ def enroll_volunteer(
     secrets_file: SecretsFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Create the credential for one worker. A worker id that was revoked stays revoked."""
+    """Create the first credential of one worker. For an id that was ever reissued, use `reissue` instead."""
     worker_id = worker_id or generate_id("worker")
     credential = sign_worker_credential(resolve_secrets(secrets_file, data_dir), worker_id)
+    print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
+
+
+@volunteer_app.command("reissue")
+@expand_option_groups
+def reissue_credential(
+    ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
+) -> None:
+    """Create a new credential for a worker, and refuse its earlier ones. It keeps its id and its earnings."""
+    if not force:
+        typer.confirm(f"Disconnect {worker_id=} and refuse its current credential?", abort=True, err=True)
+    credential_id = generate_id("credential")
+    ledger.execute(ReissueCredential(worker_id, credential_id))
+    credential = sign_worker_credential(ledger.read_secrets(), worker_id, credential_id)
     print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
 
 

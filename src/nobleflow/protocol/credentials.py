@@ -1,9 +1,11 @@
 """Signed API keys, worker credentials and resume tokens. A router verifies them without the ledger."""
 
+import functools
 import hashlib
 import hmac
 import re
 import secrets
+from collections.abc import Iterable
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
@@ -12,18 +14,21 @@ IDENTIFIER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 """Wallet, key, worker and router ids."""
 
 SecretList = Annotated[list[Annotated[str, Meta(min_length=32)]], Meta(min_length=1)]
-TokenList = Annotated[list[Annotated[str, Meta(min_length=32, pattern=r"\A[!-~][ -~]*[!-~]\Z")]], Meta(min_length=1)]
+Token = Annotated[str, Meta(min_length=32, pattern=r"\A[!-~][ -~]*[!-~]\Z")]
 """A token must survive an HTTP header unchanged."""
 
 
-class Secrets(Struct, forbid_unknown_fields=True):
+class Secrets(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """In each list the first secret is used and all are accepted, which allows rotation without downtime."""
 
     cluster_secrets: SecretList
     """Authenticate peer and ledger links."""
     signing_secrets: SecretList
     """Sign API keys, worker credentials and resume tokens."""
-    admin_tokens: TokenList
+    admin_tokens: Annotated[list[Token], Meta(min_length=1)]
+    """Allow /admin and /metrics."""
+    management_tokens: list[Token] = []
+    """Allow only the management API."""
 
 
 class LedgerSecrets(Struct, forbid_unknown_fields=True):
@@ -36,6 +41,22 @@ class LedgerSecrets(Struct, forbid_unknown_fields=True):
 class ApiKey(NamedTuple):
     wallet_id: str
     key_id: str
+    secret_id: str
+    """Names the signing secret, so that whatever the key started can be ended when that secret is retired."""
+
+
+class WorkerCredential(NamedTuple):
+    worker_id: str
+    credential_id: str
+    """Empty in a worker's first credential."""
+    secret_id: str
+
+
+class ResumeGrant(NamedTuple):
+    """The API key that a resume token came from. A browser holds the token, so it does not show the key's ids."""
+
+    key_digest: str
+    secret_id: str
 
 
 def generate_id(kind: str) -> str:
@@ -47,7 +68,7 @@ def generate_secret() -> str:
 
 
 def generate_secrets() -> Secrets:
-    return Secrets([generate_secret()], [generate_secret()], [generate_secret()])
+    return Secrets([generate_secret()], [generate_secret()], [generate_secret()], [generate_secret()])
 
 
 def sign_api_key(secrets: Secrets, wallet_id: str, key_id: str) -> str:
@@ -59,26 +80,48 @@ def verify_api_key(secrets: Secrets, token: str) -> ApiKey | None:
     return ApiKey(*fields) if fields else None
 
 
-def sign_worker_credential(secrets: Secrets, worker_id: str) -> str:
-    return _sign_fields(secrets, "nfw", worker_id)
+def sign_worker_credential(secrets: Secrets, worker_id: str, credential_id: str = "") -> str:
+    return _sign_fields(secrets, "nfw", worker_id, *([credential_id] if credential_id else []))
 
 
-def verify_worker_credential(secrets: Secrets, token: str) -> str | None:
-    """Return the worker id, or None if `token` is not a valid credential."""
-    fields = _verify_fields(secrets, "nfw", token)
-    return fields[0] if fields else None
+def verify_worker_credential(secrets: Secrets, token: str) -> WorkerCredential | None:
+    match _verify_fields(secrets, "nfw", token):
+        case worker_id, secret_id:
+            return WorkerCredential(worker_id, "", secret_id)
+        case worker_id, credential_id, secret_id:
+            return WorkerCredential(worker_id, credential_id, secret_id)
+    return None
 
 
-def sign_resume_token(secrets: Secrets, receipt: str) -> str:
-    return _compute_signature(secrets.signing_secrets[0], f"resume.{receipt}")
+def sign_resume_token(secrets: Secrets, api_key: ApiKey, receipt: str) -> str:
+    grant = f"{compute_key_digest(api_key.wallet_id, api_key.key_id)}.{api_key.secret_id}"
+    return f"{grant}.{_compute_signature(secrets.signing_secrets[0], f'resume.{receipt}.{grant}')}"
 
 
-def verify_resume_token(secrets: Secrets, receipt: str, token: str) -> bool:
-    return _verify_signature(secrets, f"resume.{receipt}", token)
+def verify_resume_token(secrets: Secrets, receipt: str, token: str) -> ResumeGrant | None:
+    match _verify_fields(secrets, "resume", f"resume.{receipt}.{token}"):
+        case signed_receipt, key_digest, key_secret_id, _ if signed_receipt == receipt:
+            return ResumeGrant(key_digest, key_secret_id)
+        case signed_receipt, _ if signed_receipt == receipt:
+            return ResumeGrant("", "")  # The token of a stream of journal format 1 names no key.
+    return None
+
+
+def compute_key_digest(wallet_id: str, key_id: str) -> str:
+    return hashlib.blake2s(f"{wallet_id}.{key_id}".encode(), digest_size=8).hexdigest()
+
+
+@functools.lru_cache(maxsize=16)
+def compute_secret_id(secret: str) -> str:
+    return _compute_signature(secret, "id")[:8]
 
 
 def verify_admin_token(secrets: Secrets, token: str) -> bool:
-    return token.isascii() and any(hmac.compare_digest(token, expected) for expected in secrets.admin_tokens)
+    return _contains_token(secrets.admin_tokens, token)
+
+
+def verify_management_token(secrets: Secrets, token: str) -> bool:
+    return _contains_token(secrets.management_tokens, token)
 
 
 def derive_metrics_token(admin_token: str) -> str:
@@ -87,7 +130,10 @@ def derive_metrics_token(admin_token: str) -> str:
 
 
 def verify_metrics_token(secrets: Secrets, token: str) -> bool:
-    expected_tokens = map(derive_metrics_token, secrets.admin_tokens)
+    return _contains_token(map(derive_metrics_token, secrets.admin_tokens), token)
+
+
+def _contains_token(expected_tokens: Iterable[str], token: str) -> bool:
     return token.isascii() and any(hmac.compare_digest(token, expected) for expected in expected_tokens)
 
 
@@ -100,15 +146,14 @@ def _sign_fields(secrets: Secrets, kind: str, *fields: str) -> str:
 
 
 def _verify_fields(secrets: Secrets, kind: str, token: str) -> list[str] | None:
+    """Return the signed fields and then the id of the secret that signed them, or None if `token` is not valid."""
     body, _, signature = token.rpartition(".")
     token_kind, *fields = body.split(".")
-    return fields if token_kind == kind and _verify_signature(secrets, body, signature) else None
-
-
-def _verify_signature(secrets: Secrets, body: str, signature: str) -> bool:
-    return (body + signature).isascii() and any(
-        hmac.compare_digest(signature, _compute_signature(secret, body)) for secret in secrets.signing_secrets
-    )
+    if token_kind == kind and token.isascii():
+        for secret in secrets.signing_secrets:
+            if hmac.compare_digest(signature, _compute_signature(secret, body)):
+                return [*fields, compute_secret_id(secret)]
+    return None
 
 
 def _compute_signature(secret: str, body: str) -> str:

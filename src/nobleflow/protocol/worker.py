@@ -37,7 +37,7 @@ Handle = Annotated[int, Meta(ge=0, lt=MAX_JOBS)]
 Speed = Annotated[float, Meta(ge=0.01, le=1e9)]
 Name = Annotated[str, Meta(max_length=128)]
 RefusalReason = Literal["full", "departing", "invalid_prompt", "invalid_request", "unknown_job", "failed"]
-ClaimStatus = Literal["paid", "pending", "fenced", "expired"]
+ClaimStatus = Literal["paid", "pending", "fenced", "expired", "refused"]
 
 
 class Frame(Struct, array_like=True, gc=False):
@@ -227,6 +227,14 @@ class ClaimResult(Frame, tag="claim_result"):
     amount: int
 
 
+class Earnings(Frame, tag="earnings"):
+    """The ledger's totals over the worker's lifetime. Sent within seconds of `Hello`, and then every few minutes."""
+
+    earned: int
+    paid_out: int
+    clawed_back: int
+
+
 class Rejected(Frame, tag="rejected"):
     """The router closes the connection. Reconnecting cannot succeed if `is_permanent`."""
 
@@ -234,7 +242,7 @@ class Rejected(Frame, tag="rejected"):
     is_permanent: bool
 
 
-RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Move | ClaimResult | Rejected
+RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Move | ClaimResult | Earnings | Rejected
 
 REPORT_TAG = 0
 """The first byte of a report. No MessagePack array begins with it."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from nobleflow.api.context import ApiContext
+from nobleflow.api.earnings_publisher import publish_earnings
 from nobleflow.api.server import ApiServer, build_application
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
@@ -45,6 +46,7 @@ from nobleflow.router.retirement import wait_for_retirement
 from nobleflow.router.security import load_security
 from nobleflow.router.supervisor import EXIT_RETIRED
 
+REVOCATION_INTERVAL_SECONDS = 1.0
 FINAL_SEND_SECONDS = 0.1
 """The time for the last acknowledgements and responses to leave before a drained process exits."""
 
@@ -119,11 +121,6 @@ class RouterProcess:
         )
         self._core = self._driver.core
         self._data_directory.record_owner()
-        self._worker_endpoint = WorkerEndpoint(
-            secrets=security.secrets,
-            attach_worker=self._core.attach_worker,
-            max_connections=config.max_worker_connections,
-        )
         self._api_context = ApiContext(
             stream_service=self._core.stream_service,
             membership=self._driver.membership,
@@ -137,6 +134,12 @@ class RouterProcess:
             idle_timeout_seconds=config.idle_timeout_seconds,
             max_connections=config.max_connections,
         )
+        self._worker_endpoint = WorkerEndpoint(
+            secrets=security.secrets,
+            revocations=self._api_context.revocations,
+            attach_worker=self._core.attach_worker,
+            max_connections=config.max_worker_connections,
+        )
         application = build_application(self._api_context)
         application.add_routes(
             AdminApi(self._api_context, self._driver.caller, self._list_process_indexes).list_routes()
@@ -148,16 +151,19 @@ class RouterProcess:
         loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         self._storage.start(loop, self._core.handle_storage_completion)
-        secrets_watcher = asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets))
-        collector = asyncio.create_task(self._garbage_collector.run_collections())
-        huge_page_task = asyncio.create_task(maintain_huge_pages())
+        background_tasks = [
+            asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
+            asyncio.create_task(self._garbage_collector.run_collections()),
+            asyncio.create_task(maintain_huge_pages()),
+            asyncio.create_task(self._repeat_revocations()),
+            asyncio.create_task(publish_earnings(self._ledger, self._worker_endpoint.attached_sockets)),
+        ]
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
             exit_code = await (self._serve_segments() if self._is_retiring else self._serve_clients())
-        secrets_watcher.cancel()
-        collector.cancel()
-        huge_page_task.cancel()
+        for task in background_tasks:
+            task.cancel()
         self._storage.stop_writers()
         if exit_code == EXIT_RETIRED:
             self._data_directory.remove_process_directory(self._process_index)
@@ -211,8 +217,17 @@ class RouterProcess:
         return True
 
     def _apply_revocations(self, revocations: Revocations) -> None:
-        self._api_context.revoked_keys.update(revocations.keys)
-        self._core.revoke_workers(revocations.worker_ids)
+        self._api_context.revocations.add_revocations(revocations)
+        self._enforce_revocations()
+
+    async def _repeat_revocations(self) -> None:
+        """Covers a retired signing secret, and the streams that this process takes over after a revocation."""
+        while True:
+            await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
+            self._enforce_revocations()
+
+    def _enforce_revocations(self) -> None:
+        self._worker_endpoint.close_revoked_connections()
 
     def _answer_request(self, request: Request) -> Answer:
         journal = self._core.journal

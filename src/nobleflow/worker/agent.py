@@ -13,6 +13,7 @@ from nobleflow.protocol.worker import (
     Accepted,
     Assign,
     ClaimResult,
+    Earnings,
     Extend,
     Hello,
     Notice,
@@ -153,6 +154,8 @@ class WorkerAgent:
             self._remove_job(self.jobs[frame.receipt])
         elif isinstance(frame, ClaimResult):
             self._claims.handle_result(frame)
+        elif isinstance(frame, Earnings):
+            self._observer.handle_earnings(frame)
 
     def _prepare_job(self, frame: Prepare) -> None:
         if frame.receipt in self.jobs:

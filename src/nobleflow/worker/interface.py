@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, RefusalReason, Welcome
+from nobleflow.protocol.worker import ClaimStatus, Earnings, RefusalReason, Welcome
 from nobleflow.worker.job import Job
 
 TIMER_RESOLUTION_SECONDS = 0.002
@@ -112,4 +112,7 @@ class WorkerObserver:
         pass
 
     def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
+        pass
+
+    def handle_earnings(self, earnings: Earnings) -> None:
         pass

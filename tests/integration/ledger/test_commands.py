@@ -58,9 +58,9 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
         assert (await run_command("wallet deposit alice 50 --deposit-id payment-1 --json"))["balance"] == 150
     assert (await run_command("wallet limit alice 3 --json"))["concurrency_limit"] == 3
     key = await run_command("key create alice --json")
-    assert verify_api_key(LINK_OPTIONS.secrets, key["api_key"]) == ("alice", key["key_id"])
+    assert verify_api_key(LINK_OPTIONS.secrets, key["api_key"])[:2] == ("alice", key["key_id"])
     volunteer = await run_command("volunteer enroll laptop --json")
-    assert verify_worker_credential(LINK_OPTIONS.secrets, volunteer["credential"]) == "laptop"
+    assert verify_worker_credential(LINK_OPTIONS.secrets, volunteer["credential"]).worker_id == "laptop"
 
     reserve = build_reserve(40, key_id=key["key_id"])
     await client.execute(reserve)

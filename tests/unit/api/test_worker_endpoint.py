@@ -8,6 +8,7 @@ import pytest
 from nobleflow.api import worker_endpoint
 from nobleflow.api.worker_endpoint import MAX_BURST_FRAMES, WorkerEndpoint
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
+from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
     WORKER_PATH,
@@ -80,7 +81,10 @@ async def endpoint() -> AsyncIterator[Endpoint]:
     async with aiohttp.ClientSession() as session:
         endpoint = Endpoint(listening_socket.getsockname()[1], session)
         server = await WorkerEndpoint(
-            secrets=SECRETS, attach_worker=endpoint.attach_worker, max_connections=2
+            secrets=SECRETS,
+            revocations=RevocationList(SECRETS),
+            attach_worker=endpoint.attach_worker,
+            max_connections=2,
         ).start_server(listening_socket, None)
         yield endpoint
         server.close()

@@ -6,11 +6,20 @@ from collections.abc import AsyncGenerator
 
 import pytest
 
-from nobleflow.protocol.credentials import sign_resume_token
+from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import RequestError
 from tests.javascript import run_script, stream_script
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, Api, FakeStreamService, break_connection, serve_api
+from tests.unit.api.fakes import (
+    API_KEY,
+    MODEL,
+    SECRETS,
+   
+    Api,
+    FakeStreamService,
+    break_connection,
+    serve_api,
+)
 
 
 def read_answer(routers: list[Api], reader: str = "native", **options: float) -> AsyncGenerator[dict, None]:
@@ -79,7 +88,9 @@ async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeStr
         stream = await router.create_stream()
         await wait_until(lambda: not stream.readers)
         receipt = stream.info.receipt
-        stream_url = f"{router.url}/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
+        stream_url = (
+            f"{router.url}/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, verify_api_key(SECRETS, API_KEY), receipt)}"
+        )
         script = asyncio.create_task(
             run_script("browser.js", scenario="eventSource", url=routers[0].url, stream_url=stream_url)
         )

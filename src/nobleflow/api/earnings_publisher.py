@@ -1,0 +1,38 @@
+"""Tells each connected worker its lifetime earnings: soon after its Hello, and then now and again."""
+
+import asyncio
+import contextlib
+import heapq
+from collections.abc import Mapping
+from math import inf
+from typing import TypeVar
+
+from nobleflow.ledger.client import LedgerClient, LedgerError, LedgerUnavailableError
+from nobleflow.protocol.credentials import WorkerCredential
+from nobleflow.protocol.ledger import GetWorkerAccounts
+from nobleflow.protocol.worker import Earnings
+from nobleflow.scheduling.interface import WorkerConnection
+
+ROUND_INTERVAL_SECONDS = 1.0
+MAX_WORKERS_PER_ROUND = 20
+"""The ledger's writer does these reads, so a mass reconnection must not send them all at once."""
+REFRESH_INTERVAL_SECONDS = 300.0
+
+ConnectionT = TypeVar("ConnectionT", bound=WorkerConnection)
+
+
+async def publish_earnings(ledger: LedgerClient, connections: Mapping[ConnectionT, WorkerCredential]) -> None:
+    """Run until cancelled. `connections` changes in place."""
+    loop = asyncio.get_running_loop()
+    due_times: dict[ConnectionT, float] = {}
+    while True:
+        await asyncio.sleep(ROUND_INTERVAL_SECONDS)
+        now = loop.time()
+        due_times = {connection: due_times.get(connection, -inf) for connection in connections}
+        due_connections = [connection for connection, due_time in due_times.items() if due_time <= now]
+        if batch := heapq.nsmallest(MAX_WORKERS_PER_ROUND, due_connections, key=due_times.__getitem__):
+            with contextlib.suppress(LedgerError, LedgerUnavailableError):
+                result = await ledger.execute(GetWorkerAccounts([connections[item].worker_id for item in batch]))
+                for connection, account in zip(batch, result.accounts, strict=True):
+                    connection.send_frame(Earnings(account.earnings, account.paid_out, account.clawed_back))
+                    due_times[connection] = now + REFRESH_INTERVAL_SECONDS

@@ -1,0 +1,78 @@
+"""A credential that is revoked, reissued or signed by a retired secret stops earning and spending at once."""
+
+import asyncio
+
+import pytest
+
+from nobleflow.network.secrets_file import write_secrets
+from nobleflow.protocol.credentials import generate_secret, sign_api_key
+from nobleflow.protocol.ledger import RevokeWorker, WithdrawEarnings
+from nobleflow.protocol.worker import Earnings, Rejected
+from tests.integration.commands import run_json_command
+from tests.integration.probe import ENDLESS, Probe, build_done
+from tests.support import wait_until
+
+
+async def change_signing_secrets(probe: Probe, signing_secrets: list[str]) -> None:
+    """Return when every router accepts a key of the first secret, which the probe then uses."""
+    cluster = probe.cluster
+    cluster.secrets.signing_secrets = signing_secrets
+    write_secrets(cluster.secrets_file, cluster.secrets)
+    probe.wallet = probe.wallet._replace(api_key=sign_api_key(cluster.secrets, probe.wallet.wallet_id, "default"))
+
+    async def is_accepted() -> bool:
+        responses = [await probe.send_request("GET", "/v1/wallet", router=router) for router in cluster.routers]
+        return all(response.status == 200 for response in responses)
+
+    await wait_until(is_accepted)
+
+
+@pytest.mark.parametrize("cause", ["revoked", "reissued", "retired"])
+async def test_worker_with_an_invalid_credential_is_replaced_and_earns_nothing(probe: Probe, cause: str) -> None:
+    cluster, new_secret = probe.cluster, generate_secret()
+    worker = await probe.add_scripted_worker()
+    await change_signing_secrets(probe, [new_secret, *cluster.secrets.signing_secrets])
+    stream = await probe.start_stream(ENDLESS)
+    replacement = await probe.add_scripted_worker()
+
+    if cause == "revoked":
+        await cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
+    elif cause == "reissued":
+        await run_json_command(cluster, "volunteer", "reissue", worker.worker_id, "--force")
+    else:
+        await change_signing_secrets(probe, [new_secret])
+
+    rejection = await worker.wait_for_frame(Rejected)
+    assert rejection.is_permanent and cause in rejection.message
+    await wait_until(lambda: stream.receipt in replacement.jobs and replacement.jobs[stream.receipt].epoch)
+    await stream.wait_for_new_tokens()
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+    old_earnings, new_earnings = await probe.get_earnings(worker.worker_id, replacement.worker_id)
+    assert old_earnings == 0 < new_earnings
+
+
+async def test_reissued_credential_keeps_the_id_and_the_earnings_and_outlives_a_restart(probe: Probe) -> None:
+    cluster, router = probe.cluster, probe.cluster.routers[0]
+    worker = await probe.add_scripted_worker()
+    await probe.verify_streams(probe.create_stream(30))
+    await cluster.ledger_client.execute(WithdrawEarnings("payout", worker.worker_id, "payout", 20))
+    credentials = [worker._credential]
+    for _ in range(2):
+        result = await run_json_command(cluster, "volunteer", "reissue", worker.worker_id, "--force")
+        credentials.append(result["credential"])
+    await cluster.restart(router)
+    await cluster.wait_until_ready()
+    assert (await probe.send_request("GET", "/v1/wallet", router=router)).status == 200
+
+    for credential in credentials[:2]:
+        worker._credential = credential
+        assert not await worker._attempt_connection(router)
+        assert "reissued" in (await worker.wait_for_frame(Rejected)).message
+    worker._credential = credentials[2]
+    await worker.connect(router)
+
+    assert await worker.wait_for_frame(Earnings) == Earnings(30, 20, 0)
+    stream = probe.create_stream(5)
+    assert await stream.wait_for_end() == build_done(5)
+    assert (await probe.wait_for_settlement(stream.receipt))["paid_worker_id"] == worker.worker_id
