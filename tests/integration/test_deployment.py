@@ -156,7 +156,7 @@ async def test_only_tls_is_served_and_operator_routes_stay_private(deployment: D
         writer.close()
     assert await deployment.get_status_code(f"http://{HOST}:{port}/healthz") is None
     assert await deployment.get_status_code(f"https://{HOST}:{port}/metrics") == 401
-    for path in ("/metrics", "/admin/status"):
+    for path in ("/metrics", "/admin/status", "/management/v1/transfers"):
         assert await deployment.get_status_code(deployment.public_url + path) == 404
 
     options = ["--router-url", f"https://{HOST}:{port}", "--secrets-file", deployment.secrets_file]

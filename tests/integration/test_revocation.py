@@ -1,7 +1,5 @@
 """A credential that is revoked, reissued or signed by a retired secret stops earning and spending at once."""
 
-import asyncio
-
 import pytest
 
 from nobleflow.network.secrets_file import write_secrets

@@ -1,19 +1,13 @@
 """A wallet's view of the ledger: its balance and its receipts."""
 
-from typing import TypeVar
-
 from aiohttp import web
 
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt, build_not_found_error
 from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.responses import build_json_response
-from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.ledger import GetReceipts, GetWallets, Operation
-
-ResultT = TypeVar("ResultT")
-
-_LEDGER_TIMEOUT_SECONDS = 4.0
+from nobleflow.protocol.ledger import GetReceipts, GetWallets
 
 routes = web.RouteTableDef()
 
@@ -21,7 +15,7 @@ routes = web.RouteTableDef()
 @routes.get("/v1/wallet")
 async def get_wallet(request: web.Request) -> web.Response:
     wallet_id = authorize_api_key(request).wallet_id
-    [wallet] = (await _query_ledger(request, GetWallets([wallet_id]))).wallets
+    [wallet] = (await call_ledger(request.app[CONTEXT_KEY], GetWallets([wallet_id]))).wallets
     if wallet is None:
         raise RequestError("unauthorized", f"{wallet_id=} does not exist")
     return build_json_response({"balance": wallet.balance, "reserved": wallet.reserved, "available": wallet.available})
@@ -30,7 +24,7 @@ async def get_wallet(request: web.Request) -> web.Response:
 @routes.get("/v1/receipts/{receipt}")
 async def get_receipt(request: web.Request) -> web.Response:
     receipt, wallet_id = authorize_receipt(request)
-    [info] = (await _query_ledger(request, GetReceipts([receipt]))).receipts
+    [info] = (await call_ledger(request.app[CONTEXT_KEY], GetReceipts([receipt]))).receipts
     if info is None or info.wallet_id != wallet_id:
         raise build_not_found_error(receipt)
     return build_json_response(
@@ -42,10 +36,3 @@ async def get_receipt(request: web.Request) -> web.Response:
             "paid_amount": info.paid_amount,
         }
     )
-
-
-async def _query_ledger(request: web.Request, operation: Operation[ResultT]) -> ResultT:
-    try:
-        return await request.app[CONTEXT_KEY].ledger.execute(operation, timeout_seconds=_LEDGER_TIMEOUT_SECONDS)
-    except LedgerUnavailableError:
-        raise RequestError("unavailable", "the ledger does not answer") from None

@@ -3,13 +3,16 @@
 import functools
 import importlib.metadata
 import re
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
 import msgspec
 from aiohttp import web
 
+from nobleflow.api.management.endpoint import Endpoint
+from nobleflow.api.management.routes import ENDPOINTS
 from nobleflow.api.native import CreateStreamBody
 from nobleflow.api.openai.requests import ChatCompletionBody, ResponseBody
 from nobleflow.api.responses import build_json_response
@@ -54,6 +57,22 @@ class _Operation:
     events: str | None = None
     parameters: tuple[str, ...] = ()
     security: tuple[str, ...] = ("apiKey",)
+    parameter_types: Mapping[str, Any] = field(default_factory=dict)
+    """Describes all parameters, in place of `_PARAMETERS`."""
+
+
+def _describe_endpoint(endpoint: Endpoint) -> _Operation:
+    return _Operation(
+        endpoint.method,
+        endpoint.path,
+        re.sub(r"_(\w)", lambda match: match[1].upper(), endpoint.name),
+        endpoint.summary,
+        (400, 401, 404, 503) if endpoint.method == "get" else (400, 401, 402, 404, 409, 413, 429, 503),
+        body_type=endpoint.body_type,
+        json_type=endpoint.result_type,
+        security=("managementToken",),
+        parameter_types=endpoint.parameter_types,
+    )
 
 
 _OPERATIONS = (
@@ -104,6 +123,7 @@ _OPERATIONS = (
         "get", "/admin/streams/{receipt}", "inspectStream", "Get any stream's routers and workers", _READ_ERRORS,
         json_type=models.AssignmentList, security=("adminToken",),
     ),
+    *map(_describe_endpoint, ENDPOINTS),
 )  # fmt: skip
 
 
@@ -121,7 +141,7 @@ def build_openapi_document() -> dict[str, Any]:
     paths: dict[str, dict[str, object]] = {}
     for operation in _OPERATIONS:
         paths.setdefault(operation.path, {})[operation.method] = _describe_operation(operation, schemas)
-    return {
+    document = {
         "openapi": "3.1.0",
         "info": {"title": "Nobleflow", "version": importlib.metadata.version("nobleflow")},
         "paths": paths,
@@ -130,10 +150,14 @@ def build_openapi_document() -> dict[str, Any]:
             "securitySchemes": {
                 "apiKey": {"type": "http", "scheme": "bearer"},
                 "adminToken": {"type": "http", "scheme": "bearer"},
+                "managementToken": {"type": "http", "scheme": "bearer"},
                 "resumeToken": {"type": "apiKey", "in": "query", "name": "resume_token"},
             },
         },
     }
+    # Python's anchors, which unlike `$` refuse a trailing newline, do not exist in JSON Schema's dialect.
+    text = msgspec.json.encode(document).replace(rb'"pattern":"\\A', b'"pattern":"^').replace(rb'\\Z"', b'$"')
+    return msgspec.json.decode(text, type=dict[str, Any])
 
 
 def _describe_operation(operation: _Operation, schemas: dict[type, dict[str, Any]]) -> dict[str, object]:
@@ -148,12 +172,16 @@ def _describe_operation(operation: _Operation, schemas: dict[type, dict[str, Any
     error_content = {"application/json": {"schema": schemas[models.ErrorDocument]}}
     for status in operation.error_statuses:
         responses[str(status)] = {"description": HTTPStatus(status).phrase, "content": error_content}
-    parameter_names = [*re.findall(r"{(\w+)}", operation.path), *operation.parameters]
+    path_names = re.findall(r"{(\w+)}", operation.path)
+    parameters = [
+        _describe_parameter(name, "path" if name in path_names else "query", msgspec.json.schema(type_))
+        for name, type_ in operation.parameter_types.items()
+    ] or [_describe_parameter(name, *_PARAMETERS[name]) for name in (*path_names, *operation.parameters)]
     description: dict[str, object] = {
         "operationId": operation.operation_id,
         "summary": operation.summary,
         "security": [{scheme: []} for scheme in operation.security],
-        "parameters": [_describe_parameter(name) for name in parameter_names],
+        "parameters": parameters,
         "responses": responses,
     }
     if operation.body_type:
@@ -162,6 +190,5 @@ def _describe_operation(operation: _Operation, schemas: dict[type, dict[str, Any
     return description
 
 
-def _describe_parameter(name: str) -> dict[str, object]:
-    location, schema, description = _PARAMETERS[name]
+def _describe_parameter(name: str, location: str, schema: object, description: str = "") -> dict[str, object]:
     return {"name": name, "in": location, "required": location == "path", "schema": schema, "description": description}

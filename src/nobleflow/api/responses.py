@@ -13,6 +13,7 @@ ERROR_STATUSES: dict[ErrorCode, int] = {
     "insufficient_balance": 402,
     "not_found": 404,
     "idempotency_conflict": 409,
+    "conflict": 409,
     "expired": 410,
     "too_large": 413,
     "overloaded": 429,

@@ -12,6 +12,7 @@ from nobleflow.api.connection import ClientConnection, get_connection
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
 from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, configure_listener, is_half_open
+from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
 from nobleflow.api.responses import ERROR_STATUSES, build_error_response
@@ -25,7 +26,7 @@ def build_application(context: ApiContext) -> web.Application:
     application = web.Application(middlewares=[_handle_request], client_max_size=context.max_request_bytes)
     application[CONTEXT_KEY] = context
     application.on_response_prepare.append(_add_common_headers)
-    for module in (native, accounts, openai_routes, openapi, web_page):
+    for module in (native, accounts, management_routes, openai_routes, openapi, web_page):
         application.add_routes(module.routes)
     return application
 

@@ -8,6 +8,7 @@ ErrorCode = Literal[
     "insufficient_balance",
     "not_found",
     "idempotency_conflict",
+    "conflict",
     "expired",
     "too_large",
     "overloaded",

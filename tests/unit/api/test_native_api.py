@@ -9,11 +9,13 @@ from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES
 from nobleflow.api.openapi import build_openapi_document
 from nobleflow.api.responses import ERROR_STATUSES
 from nobleflow.api.server import build_application
-from nobleflow.protocol.credentials import sign_resume_token
+from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import GenerationRequest
-from nobleflow.protocol.ledger import CreateWallets, Reserve, Settle
+from nobleflow.protocol.ledger import CreateWallets, Reserve, Revocations, Settle
 from tests.unit.api.fakes import API_KEY, MODEL, OTHER_API_KEY, REQUEST, SECRETS, Api, parse_events, serve_api
+
+VERIFIED_KEY = verify_api_key(SECRETS, API_KEY)
 
 
 async def read_events(api: Api, method: str, path: str, **options) -> list[dict]:
@@ -35,7 +37,10 @@ async def test_new_stream_sends_receipt_tokens_and_done_marker(api: Api) -> None
     events = await read_events(api, "POST", "/v1/streams", json=REQUEST)
     receipt = api.stream_service.streams[0].info.receipt
     assert events == [
-        {"event": "accepted", "data": {"receipt": receipt, "resume_token": sign_resume_token(SECRETS, receipt)}},
+        {
+            "event": "accepted",
+            "data": {"receipt": receipt, "resume_token": sign_resume_token(SECRETS, VERIFIED_KEY, receipt)},
+        },
         {
             "event": "tokens",
             "id": "2",
@@ -202,12 +207,18 @@ async def test_lost_quorum_after_acceptance_is_an_error_event(api: Api) -> None:
 
 async def test_every_documented_route_needs_a_valid_credential(api: Api) -> None:
     receipt = (await api.create_stream()).info.receipt
-    api.context.revoked_keys.add(("bob", "key-1"))
+    api.context.revocations.add_revocations(Revocations(1, [("bob", "key-1")], []))
     for path, operations in build_openapi_document()["paths"].items():
-        wrong_kind_token = API_KEY if path.startswith("/admin") else SECRETS.admin_tokens[0]
-        for token in (None, "é", API_KEY[:-1], OTHER_API_KEY, wrong_kind_token):
+        tokens = {"/v1": API_KEY, "/admin": SECRETS.admin_tokens[0], "/management": SECRETS.management_tokens[0]}
+        wrong_kind_tokens = [token for prefix, token in tokens.items() if not path.startswith(prefix)]
+        for token in (None, "é", API_KEY[:-1], OTHER_API_KEY, *wrong_kind_tokens):
             for method in operations:
-                error = await read_error(api, method, path.format(receipt=receipt, model="x"), token=token)
+                error = await read_error(
+                    api,
+                    method,
+                    path.format(receipt=receipt, model="x", wallet_id="alice", key_id="x", worker_id="x"),
+                    token=token,
+                )
                 assert error == (401, "unauthorized"), (method, path, token)
 
 
@@ -222,7 +233,7 @@ async def test_receipt_of_another_wallet_is_not_found(api: Api) -> None:
 
 async def test_resume_token_authorizes_only_its_own_stream(api: Api) -> None:
     receipt, other_receipt = [(await api.create_stream()).info.receipt for _ in range(2)]
-    options = {"token": None, "params": {"resume_token": sign_resume_token(SECRETS, receipt)}}
+    options = {"token": None, "params": {"resume_token": sign_resume_token(SECRETS, VERIFIED_KEY, receipt)}}
     assert await read_error(api, "GET", f"/v1/streams/{other_receipt}", **options) == (401, "unauthorized")
     assert await read_error(api, "GET", f"/v1/receipts/{receipt}", **options) == (401, "unauthorized")
     response = await api.send_request("POST", f"/v1/streams/{receipt}/cancel", **options)
@@ -232,7 +243,7 @@ async def test_resume_token_authorizes_only_its_own_stream(api: Api) -> None:
 async def test_event_source_retries_an_outage_and_stops_only_after_the_end_marker(api: Api) -> None:
     api.stream_service.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt
-    path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
+    path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, VERIFIED_KEY, receipt)}"
     api.stream_service.refusal = RequestError("unavailable", "no quorum")
     [error_event] = await read_events(api, "GET", path, token=None)
     assert (error_event["event"], error_event["retry"]) == ("error", "250")
@@ -246,7 +257,7 @@ async def test_event_source_keeps_its_cursor_over_a_connection_without_tokens(ap
     """By the WHATWG standard, a connection's first blank line replaces the cursor with that connection's last id."""
     api.stream_service.set_answer("a", "b")
     receipt = (await api.create_stream()).info.receipt
-    path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, receipt)}"
+    path = f"/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, VERIFIED_KEY, receipt)}"
     for api.stream_service.refusal in (None, RequestError("unavailable", "no quorum")):
         response = await api.send_request("GET", path, token=None, headers={"Last-Event-ID": "1"})
         assert "id: 1" in (await response.text()).partition("\n\n")[0].splitlines()
@@ -313,10 +324,23 @@ async def test_openapi_document_describes_exactly_the_routes(api: Api) -> None:
     served_routes = {
         (route.method.lower(), route.resource.canonical)
         for route in build_application(api.context).router.routes()
-        if route.method != "HEAD" and route.resource.canonical.startswith(("/v1", "/admin"))
+        if route.method != "HEAD" and route.resource.canonical.startswith(("/v1", "/admin", "/management"))
     }
     assert {(method, path) for path, operations in document["paths"].items() for method in operations} == served_routes
     schemas = document["components"]["schemas"]
     assert schemas["CreateStreamBody"]["required"] == ["model"]
     for reference in json.dumps(document).split('"#/components/schemas/')[1:]:
         assert reference.partition('"')[0] in schemas
+
+
+async def test_resume_token_ends_with_the_key_or_the_secret_that_it_came_from(api: Api) -> None:
+    receipt = (await api.create_stream()).info.receipt
+    api.context.revocations.add_revocations(Revocations(1, [("alice", "key-2")], []))
+    keys = [VERIFIED_KEY, VERIFIED_KEY._replace(key_id="key-2"), VERIFIED_KEY._replace(secret_id="retired")]
+    tokens = [sign_resume_token(SECRETS, key, receipt) for key in keys]
+    revoked_signature = tokens[1].rpartition(".")[2]
+    tokens += [revoked_signature, f"{tokens[0].rpartition('.')[0]}.{revoked_signature}"]
+    path = f"/v1/streams/{receipt}/assignments"
+    responses = [await api.send_request("GET", path, token=None, params={"resume_token": token}) for token in tokens]
+    assert [response.status for response in responses] == [200, 401, 401, 401, 401]
+    assert "alice" not in tokens[0]

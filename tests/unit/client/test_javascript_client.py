@@ -14,7 +14,6 @@ from tests.unit.api.fakes import (
     API_KEY,
     MODEL,
     SECRETS,
-   
     Api,
     FakeStreamService,
     break_connection,
@@ -88,9 +87,8 @@ async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeStr
         stream = await router.create_stream()
         await wait_until(lambda: not stream.readers)
         receipt = stream.info.receipt
-        stream_url = (
-            f"{router.url}/v1/streams/{receipt}?resume_token={sign_resume_token(SECRETS, verify_api_key(SECRETS, API_KEY), receipt)}"
-        )
+        resume_token = sign_resume_token(SECRETS, verify_api_key(SECRETS, API_KEY), receipt)
+        stream_url = f"{router.url}/v1/streams/{receipt}?resume_token={resume_token}"
         script = asyncio.create_task(
             run_script("browser.js", scenario="eventSource", url=routers[0].url, stream_url=stream_url)
         )

@@ -1,0 +1,106 @@
+"""The JSON bodies of the management API. An unknown field in a request is an error."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from nobleflow.protocol.ledger import (
+    MAX_CREDITS,
+    Amount,
+    ConcurrencyLimit,
+    Identifier,
+    ReceiptInfo,
+    Transfer,
+    TransferId,
+    WalletInfo,
+    WorkerAccount,
+)
+
+MAX_ITEMS = 1000
+"""Of a page or an enrolment. Encoding or signing them delays the process's streams by a few milliseconds."""
+
+ItemCount = Annotated[int, Meta(ge=1, le=MAX_ITEMS)]
+
+
+class RequestBody(Struct, forbid_unknown_fields=True):
+    pass
+
+
+class WalletBody(RequestBody):
+    wallet_id: Identifier
+    balance: Annotated[int, Meta(ge=0, le=MAX_CREDITS)] = 0
+
+
+class ConcurrencyLimitBody(RequestBody):
+    concurrency_limit: ConcurrencyLimit | None
+
+
+class DepositBody(RequestBody):
+    deposit_id: TransferId
+    amount: Amount
+
+
+class RefundBody(RequestBody):
+    refund_id: TransferId
+    amount: Amount
+
+
+class KeyBody(RequestBody):
+    key_id: Identifier | None = None
+
+
+class EnrollmentBody(RequestBody):
+    worker_ids: Annotated[list[Identifier], Meta(min_length=1, max_length=MAX_ITEMS)]
+
+
+class CredentialBody(RequestBody):
+    credential_id: Identifier | None = None
+
+
+class PayoutBody(RequestBody):
+    payout_id: TransferId
+    amount: Amount
+
+
+class ClawbackBody(RequestBody):
+    clawback_id: TransferId
+    amount: Amount
+
+
+class ManagedWallet(WalletInfo, array_like=False, tag=False):
+    pass
+
+
+class ManagedReceipt(ReceiptInfo, array_like=False):
+    pass
+
+
+class IssuedKey(Struct):
+    wallet_id: str
+    key_id: str
+    api_key: str
+
+
+class IssuedCredential(Struct):
+    worker_id: str
+    credential: str
+
+
+class Revoked(Struct):
+    is_revoked: bool
+
+
+class CredentialList(Struct):
+    credentials: list[IssuedCredential]
+
+
+class VolunteerList(Struct):
+    volunteers: list[WorkerAccount]
+
+
+class ManagedReceiptList(Struct):
+    receipts: list[ManagedReceipt]
+
+
+class TransferList(Struct):
+    transfers: list[Transfer]

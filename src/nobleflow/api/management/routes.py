@@ -1,0 +1,210 @@
+"""The operations of the management API. Each is safe to repeat, on any router, with the same ids."""
+
+from collections.abc import Callable
+
+from aiohttp import web
+from msgspec.structs import astuple
+
+from nobleflow.api.authentication import build_not_found_error
+from nobleflow.api.context import ApiContext
+from nobleflow.api.ledger_calls import LEDGER_TIMEOUT_SECONDS, call_ledger
+from nobleflow.api.management import documents
+from nobleflow.api.management.documents import ItemCount, ManagedReceipt, ManagedWallet
+from nobleflow.api.management.endpoint import Endpoint, Handler
+from nobleflow.protocol import ledger
+from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
+
+_SEARCH_TIMEOUT_SECONDS = 20.0
+
+ENDPOINTS: list[Endpoint] = []
+routes: list[web.RouteDef] = []
+
+
+def _add_endpoint(method: str, path: str) -> Callable[[Handler], Handler]:
+    def register_handler(handler: Handler) -> Handler:
+        ENDPOINTS.append(endpoint := Endpoint(method, path, handler))
+        routes.append(web.route(method.upper(), endpoint.path, endpoint.handle_request))
+        return handler
+
+    return register_handler
+
+
+# Wallets and keys.
+
+
+@_add_endpoint("post", "/wallets")
+async def create_wallet(context: ApiContext, body: documents.WalletBody) -> ManagedWallet:
+    """Create a wallet. An existing one is returned unchanged."""
+    await call_ledger(context, ledger.CreateWallets([body.wallet_id], body.balance))
+    return await _load_wallet(context, body.wallet_id)
+
+
+@_add_endpoint("get", "/wallets/{wallet_id}")
+async def get_managed_wallet(context: ApiContext, wallet_id: Identifier) -> ManagedWallet:
+    """Get a wallet."""
+    return await _load_wallet(context, wallet_id)
+
+
+@_add_endpoint("put", "/wallets/{wallet_id}/concurrency-limit")
+async def set_concurrency_limit(
+    context: ApiContext, wallet_id: Identifier, body: documents.ConcurrencyLimitBody
+) -> ManagedWallet:
+    """Limit a wallet's open streams. Null removes the limit."""
+    return await _change_wallet(context, ledger.SetConcurrencyLimit(wallet_id, body.concurrency_limit))
+
+
+@_add_endpoint("post", "/wallets/{wallet_id}/deposits")
+async def deposit_credits(context: ApiContext, wallet_id: Identifier, body: documents.DepositBody) -> ManagedWallet:
+    """Add credits, once for each deposit_id."""
+    return await _change_wallet(context, ledger.Deposit(wallet_id, body.deposit_id, body.amount))
+
+
+@_add_endpoint("post", "/wallets/{wallet_id}/refunds")
+async def refund_credits(context: ApiContext, wallet_id: Identifier, body: documents.RefundBody) -> ManagedWallet:
+    """Take available credits out of a wallet, once for each refund_id."""
+    return await _change_wallet(context, ledger.Refund(wallet_id, body.refund_id, body.amount))
+
+
+@_add_endpoint("post", "/wallets/{wallet_id}/keys")
+async def create_key(context: ApiContext, wallet_id: Identifier, body: documents.KeyBody) -> documents.IssuedKey:
+    """Create an API key. The same key_id gives the same key; the default is a random one."""
+    await _load_wallet(context, wallet_id)
+    key_id = body.key_id or generate_id("key")
+    if context.revocations.is_key_revoked(wallet_id, key_id):
+        raise RequestError("conflict", f"{key_id=} is revoked permanently")
+    return documents.IssuedKey(wallet_id, key_id, sign_api_key(context.secrets, wallet_id, key_id))
+
+
+@_add_endpoint("delete", "/wallets/{wallet_id}/keys/{key_id}")
+async def revoke_key(context: ApiContext, wallet_id: Identifier, key_id: Identifier) -> documents.Revoked:
+    """Revoke an API key permanently, and cancel its open streams."""
+    await call_ledger(context, ledger.RevokeKey(wallet_id, key_id))
+    return documents.Revoked(is_revoked=True)
+
+
+# Volunteers.
+
+
+@_add_endpoint("post", "/volunteers")
+async def enroll_volunteers(context: ApiContext, body: documents.EnrollmentBody) -> documents.CredentialList:
+    """Return the current credential of each worker id, new or not."""
+    if revoked_ids := [worker_id for worker_id in body.worker_ids if context.revocations.is_worker_revoked(worker_id)]:
+        raise RequestError("conflict", f"worker_ids={revoked_ids} are revoked permanently")
+    get_credential_id = context.revocations.get_credential_id
+    return documents.CredentialList(
+        [_issue_credential(context, id_, get_credential_id(id_)) for id_ in body.worker_ids]
+    )
+
+
+@_add_endpoint("get", "/volunteers")
+async def list_volunteers(
+    context: ApiContext, after: Identifier | None = None, limit: ItemCount = 100
+) -> documents.VolunteerList:
+    """List the workers that were ever paid or replaced, by id. `after` is the last id of the previous page."""
+    return documents.VolunteerList((await call_ledger(context, ledger.ListWorkerAccounts(after, limit))).accounts)
+
+
+@_add_endpoint("get", "/volunteers/{worker_id}")
+async def get_volunteer(context: ApiContext, worker_id: Identifier) -> WorkerAccount:
+    """Get a worker's earnings, which are 0 for an unknown one."""
+    return (await call_ledger(context, ledger.GetWorkerAccounts([worker_id]))).accounts[0]
+
+
+@_add_endpoint("delete", "/volunteers/{worker_id}")
+async def revoke_volunteer(context: ApiContext, worker_id: Identifier) -> documents.Revoked:
+    """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
+    await call_ledger(context, ledger.RevokeWorker(worker_id))
+    return documents.Revoked(is_revoked=True)
+
+
+@_add_endpoint("post", "/volunteers/{worker_id}/credentials")
+async def reissue_credential(
+    context: ApiContext, worker_id: Identifier, body: documents.CredentialBody
+) -> documents.IssuedCredential:
+    """Create a new credential and refuse the earlier ones, once for each credential_id. The default is a random one."""
+    credential_id = body.credential_id or generate_id("credential")
+    await call_ledger(context, ledger.ReissueCredential(worker_id, credential_id))
+    return _issue_credential(context, worker_id, credential_id)
+
+
+@_add_endpoint("post", "/volunteers/{worker_id}/payouts")
+async def pay_out_earnings(context: ApiContext, worker_id: Identifier, body: documents.PayoutBody) -> WorkerAccount:
+    """Take earnings out of the ledger, once for each payout_id."""
+    operation = ledger.WithdrawEarnings("payout", worker_id, body.payout_id, body.amount)
+    return (await call_ledger(context, operation)).accounts[0]
+
+
+@_add_endpoint("post", "/volunteers/{worker_id}/clawbacks")
+async def claw_back_earnings(context: ApiContext, worker_id: Identifier, body: documents.ClawbackBody) -> WorkerAccount:
+    """Move unpaid earnings to the operator's revenue, once for each clawback_id."""
+    operation = ledger.WithdrawEarnings("clawback", worker_id, body.clawback_id, body.amount)
+    return (await call_ledger(context, operation)).accounts[0]
+
+
+# Receipts and transfers.
+
+
+@_add_endpoint("get", "/receipts")
+async def list_receipts(
+    context: ApiContext,
+    wallet_id: Identifier | None = None,
+    worker_id: Identifier | None = None,
+    only_open: bool = False,
+    since: UnixSeconds = 0,
+    before: Receipt | None = None,
+    limit: ItemCount = 100,
+) -> documents.ManagedReceiptList:
+    """List receipts, the newest first. `before` is the last receipt of the previous page."""
+    operation = ledger.ListReceipts(wallet_id, only_open, before, limit, worker_id, since, _SEARCH_TIMEOUT_SECONDS)
+    page = await call_ledger(context, operation, _SEARCH_TIMEOUT_SECONDS + LEDGER_TIMEOUT_SECONDS)
+    return documents.ManagedReceiptList([ManagedReceipt(*astuple(info)) for info in page.receipts])
+
+
+@_add_endpoint("get", "/receipts/{receipt}")
+async def get_managed_receipt(context: ApiContext, receipt: Receipt) -> ManagedReceipt:
+    """Get any wallet's receipt."""
+    return await _load_receipt(context, receipt)
+
+
+@_add_endpoint("post", "/receipts/{receipt}/refund")
+async def refund_receipt(context: ApiContext, receipt: Receipt) -> ManagedWallet:
+    """Return a receipt's charge to its wallet, once. The worker keeps its pay."""
+    wallet_id = (await _load_receipt(context, receipt)).wallet_id
+    return await _change_wallet(context, ledger.RefundReceipt(wallet_id, receipt))
+
+
+@_add_endpoint("get", "/transfers")
+async def list_transfers(
+    context: ApiContext,
+    account_id: Identifier | None = None,
+    kind: TransferKind | None = None,
+    before: Sequence | None = None,
+    limit: ItemCount = 100,
+) -> documents.TransferList:
+    """List deposits, refunds, payouts and clawbacks, the newest first. `before` is the last sequence received."""
+    page = await call_ledger(context, ledger.ListTransfers(account_id, kind, before, limit))
+    return documents.TransferList(page.transfers)
+
+
+async def _load_wallet(context: ApiContext, wallet_id: str) -> ManagedWallet:
+    (wallet,) = (await call_ledger(context, ledger.GetWallets([wallet_id]))).wallets
+    if wallet is None:
+        raise RequestError("not_found", f"{wallet_id=} does not exist")
+    return ManagedWallet(*astuple(wallet))
+
+
+async def _change_wallet(context: ApiContext, operation: ledger.Operation[ledger.WalletInfo]) -> ManagedWallet:
+    return ManagedWallet(*astuple(await call_ledger(context, operation)))
+
+
+async def _load_receipt(context: ApiContext, receipt: str) -> ManagedReceipt:
+    (info,) = (await call_ledger(context, ledger.GetReceipts([receipt]))).receipts
+    if info is None:
+        raise build_not_found_error(receipt)
+    return ManagedReceipt(*astuple(info))
+
+
+def _issue_credential(context: ApiContext, worker_id: str, credential_id: str) -> documents.IssuedCredential:
+    return documents.IssuedCredential(worker_id, sign_worker_credential(context.secrets, worker_id, credential_id))
