@@ -95,9 +95,12 @@ async def test_reservation_whose_client_never_got_the_receipt_is_released(
     await probe.cluster.kill([leader])
     proxy.pass_new_frames()
 
-    await wait_until(lambda: list_receipts(probe))
+    await wait_until(lambda: any("took over a segment" in router.read_log() for router in probe.cluster.routers))
+    proxy.release_frames()
+    await asyncio.sleep(0.3)  # A late reservation must be refused.
+
     await probe.verify_balance(charged_count=0)
-    assert await list_receipts(probe) == [("settled", 0)]
+    assert await list_receipts(probe) == []
 
 
 async def test_router_replaces_a_stalled_ledger_link(start_probe: ProbeFactory, proxy: LedgerProxy) -> None:

@@ -29,16 +29,15 @@ def test_takeover_before_the_reservation_does_not_cancel_the_stream_of_a_waiting
 
 
 @pytest.mark.parametrize("is_background", [False, True])
-def test_request_whose_client_left_before_the_reservation_settles_at_no_charge(is_background):
+def test_request_whose_client_left_before_the_reservation_is_withdrawn(is_background):
     cluster = SimulatedCluster().start(3)
     client = open_stream_during_ledger_outage(cluster, is_background=is_background)
     client.response.close()
     cluster.advance_time(0.1)
     cluster.ledger.outage_started_at = None
 
-    cluster.advance_time(7)
+    cluster.advance_time(1)
 
-    [receipt] = cluster.ledger.list_accepted_receipts()
-    summary = cluster.query_stream(receipt)
-    assert (summary.end.reason, summary.token_count) == ("cancelled", 0)
+    assert cluster.ledger.list_accepted_receipts() == []
     assert cluster.ledger.count_open_reservations() == 0
+    assert not any(worker.list_jobs() for worker in cluster.workers)

@@ -26,7 +26,8 @@ class ConnectionObserver(Protocol):
 
     def resume_writing(self) -> None: ...
 
-    def handle_disconnect(self) -> None: ...
+    def handle_disconnect(self, *, is_by_client: bool) -> None:
+        """`is_by_client` is False if the connection timed out, or this server closed it."""
 
 
 class ClientConnection(web.RequestHandler):
@@ -91,11 +92,11 @@ class ClientConnection(web.RequestHandler):
 
     def eof_received(self) -> None:
         # The transport reports the loss only after it has flushed its buffer, which a stalled client prevents.
-        self._report_disconnect()
+        self._report_disconnect(is_by_client=True)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._open_connections.discard(self)
-        self._report_disconnect()
+        self._report_disconnect(is_by_client=isinstance(exc, ConnectionError))
         if self._is_close_delimited and exc is None:
             # The transport has flushed its buffer, and closes the socket after this call.
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _GRACEFUL_CLOSE)
@@ -115,7 +116,7 @@ class ClientConnection(web.RequestHandler):
     def reset(self) -> None:
         """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""
         self._is_close_delimited = False
-        self._report_disconnect()
+        self._report_disconnect(is_by_client=False)
         if self.transport is not None and not self.transport.is_closing():
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self.transport.abort()
@@ -145,9 +146,9 @@ class ClientConnection(web.RequestHandler):
         response.force_close()
         return response
 
-    def _report_disconnect(self) -> None:
+    def _report_disconnect(self, *, is_by_client: bool) -> None:
         if self.observer is not None:
-            self.observer.handle_disconnect()
+            self.observer.handle_disconnect(is_by_client=is_by_client)
 
 
 def get_connection(request: web.Request) -> ClientConnection:

@@ -93,7 +93,9 @@ class RequestSink:
         if self._reader is not None:
             self._reader.resume()
 
-    def handle_disconnect(self) -> None:
+    def handle_disconnect(self, *, is_by_client: bool) -> None:
+        if self._reader is not None:
+            self._reader.close(is_by_client=is_by_client)
         self._complete(ConnectionResetError("the client disconnected"))
 
     def _complete(self, error: Exception | None = None) -> None:

@@ -12,7 +12,10 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
     worker_count: int
     free_slot_count: int
     spare_slot_count: int
-    """Free slots that new requests may use: those beyond the headroom for handoffs."""
+    """Slots that new requests may use: the free and the unread ones, beyond the headroom for handoffs."""
+    preemptible_slot_count: int = 0
+    used_slot_count: int = 0
+    slot_count: int = 0
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):

@@ -30,6 +30,10 @@ class NewStream(Struct, kw_only=True, gc=False):
     request_hash: bytes = b""
     attributes: bytes = b""
     """Opaque data of the API encoding, kept as long as the tokens. It must not hold the prompt."""
+    is_buffered: bool = False
+    """The response is sent whole after the end, so until then the caller has neither text nor the receipt."""
+    cancels_on_close: bool = False
+    """OpenAI's protocol. `idempotency_key` is then at most a derived one."""
     vocabulary_digest: bytes = b""
     """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
 
@@ -93,5 +97,7 @@ class StreamSummary(Struct, array_like=True, gc=False):
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""
         if self.end is None or self.end.is_interrupted or not self.assignments:
             return None, 0
-        last_assignment = self.assignments[-1]
-        return last_assignment.worker_id, self.token_count - last_assignment.start_offset
+        worker_id = self.assignments[-1].worker_id
+        # A worker has several epochs, all in a row, only if it was preempted and then chosen again.
+        start_offset = next(entry.start_offset for entry in self.assignments if entry.worker_id == worker_id)
+        return worker_id, self.token_count - start_offset

@@ -16,7 +16,7 @@ from nobleflow.journal.storage import Storage, StorageCompletion
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
-from nobleflow.protocol.ledger import LedgerPort, ReserveResult
+from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share
@@ -28,15 +28,18 @@ from nobleflow.scheduling.own_health import STALL_SECONDS
 from nobleflow.scheduling.penalties import PenaltyTable
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.scheduling.remote_pools import RemotePoolCache
 from nobleflow.scheduling.search import SlotSearch
+from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import LeaderContext, StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.records import Intent
 from nobleflow.streams.segment_allocator import SegmentAllocator
-from nobleflow.streams.segments import SegmentTable
+from nobleflow.streams.segments import Segment, SegmentTable
 from nobleflow.streams.service import StreamService
 from nobleflow.streams.vocabularies import VocabularyCatalog, VocabularyMessage, VocabularyStorage
 
@@ -83,7 +86,9 @@ class RouterCore:
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(config, clock, outbox, {}, penalties)
         self._registry = WorkerRegistry(self._sessions, info, membership, random)
-        self._search = SlotSearch(self._registry, membership, outbox, random)
+        self._remote_pools = RemotePoolCache(membership)
+        self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
+        self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
         self._handoffs = HandoffContext(config, outbox, self._search, penalties, self._registry.count_workers, {})
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         context = LeaderContext(
@@ -95,15 +100,15 @@ class RouterCore:
             self.metrics,
             self._streams,
             self._reader_registry.readers,
-            self._handle_reserve_result,
             self._vocabularies,
         )
         self._table = SegmentTable(context, self)
-        self._dispatcher = StreamDispatcher(self._table)
+        self._dispatcher = StreamDispatcher(self._table, self._holds)
         self._allocator = SegmentAllocator(self._table, info, membership)
         self.stream_service = StreamService(
-            context, self._reader_registry, self._dispatcher, self._allocator, self._check_admission
+            context, self._reader_registry, self._dispatcher, self._holds, self._allocator, self._check_process
         )
+        self._admission = self.stream_service.admission
         self._sessions.receive_local_run = self._dispatcher.receive_run
         self._sessions.answer_claim = self.stream_service.answer_claim
         self.journal = self._table.journal = Journal(
@@ -140,6 +145,7 @@ class RouterCore:
         self.journal.handle_link_reset(process_id)
         self._allocator.handle_link_reset(process_id)
         self._registry.handle_link_reset(process_id, now)
+        self._holds.handle_link_reset(process_id, now)
         self._reader_registry.handle_link_reset(process_id, now)
         for stream in list(self._streams.values()):
             stream.handoff.handle_link_reset(process_id, now)
@@ -181,7 +187,10 @@ class RouterCore:
         for handoff in list(self._handoffs.watched):
             handoff.advance(now)
         self._deliver_local_messages()
+        self._remote_pools.clear()
         self._search.check_timeouts(now)
+        self._admission.check_timeouts(now)
+        self._holds.check_timeouts(read_at, now)
         if now >= self._next_stream_check_at:
             self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
             self._check_streams(read_at, now)
@@ -233,17 +242,14 @@ class RouterCore:
     def request_flush(self) -> None:
         self._host.request_flush()
 
-    def handle_opened_stream(self, leader: StreamLeader) -> None:
-        self.stream_service.handle_opened_stream(leader)
+    def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
+        self._admission.handle_committed_intent(segment, intent)
 
-    def handle_lost_segment(self, segment_id: SegmentId) -> None:
-        self.stream_service.handle_lost_segment(segment_id)
+    def handle_lost_segment(self, segment: Segment) -> None:
+        self._admission.handle_lost_segment(segment)
 
-    def _handle_reserve_result(self, receipt: str, result: ReserveResult) -> None:
-        self.stream_service.handle_reserve_result(receipt, result)
-
-    def _check_admission(self, model: str, now: float) -> RequestError | None:
-        """Refuse before anything is journaled or reserved."""
+    def _check_process(self) -> RequestError | None:
+        """Return why this process takes no new stream, if it does not."""
         if self._drain:
             return RequestError("unavailable", "this router is draining")
         if not self._allocator.has_quorum:
@@ -254,8 +260,6 @@ class RouterCore:
             return RequestError("unavailable", "the ledger is unreachable")
         if len(self._reader_registry.readers) > self._shedder.stream_limit:
             return RequestError("overloaded", "this router is at its CPU limit")
-        if not self._search.has_capacity(model, now):
-            return RequestError("overloaded", f"no worker of {model=} has a free slot")
         return None
 
     # Internals.
@@ -270,6 +274,7 @@ class RouterCore:
             segment.close_if_settled()
         self._batching_share = compute_batching_share(len(self._reader_registry.readers))
         self._sessions.token_hold_seconds = self._batching_share * self._config.max_token_hold_seconds
+        self._registry.slots.review_pools(self._remote_pools, now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS

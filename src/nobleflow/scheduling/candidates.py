@@ -106,6 +106,7 @@ class Candidates:
         if query != self._query or (self.is_search_exhausted(now) and self.attempts.clear_exclusions()):
             self._query, self._searched_since = query, now
             is_demand = self.attempts.failure_count < _MAX_DEMAND_FAILURES and query == SlotQuery(query.priority)
+            is_demand &= query.priority != Priority.RESUMPTION
             self._context.search.start_search(seeker, now, is_demand=is_demand)
 
     def cancel_search(self) -> None:
@@ -127,6 +128,7 @@ class Candidates:
             self._list_excluded_worker_ids(primary),
             query.max_first_token_seconds,
             query.needs_idle_worker,
+            stream.request.wallet_id,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:
@@ -160,9 +162,9 @@ class Candidates:
         return True
 
     def _list_excluded_worker_ids(self, primary: JobProxy | None) -> tuple[str, ...]:
-        """A replaced worker must earn nothing, so it never returns, unless the router itself took its slot."""
+        """A replaced worker must earn nothing, so it never returns. A preempted one is not replaced yet."""
         pairs = pairwise(self._stream.assignments)
-        worker_ids = [replaced.worker_id for replaced, successor in pairs if successor.cause != "preempted"]
+        worker_ids = [replaced.worker_id for replaced, successor in pairs if successor.worker_id != replaced.worker_id]
         if primary and primary.refusal != "preempted":
             worker_ids.append(primary.worker_id)
         return *worker_ids, *self.attempts.excluded_worker_ids, *(job.worker_id for job in self.jobs)

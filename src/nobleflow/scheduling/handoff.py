@@ -52,6 +52,7 @@ class Handoff:
         "_replaced",
         "_reviewed_offset",
         "_search_seconds",
+        "_slot_priority",
         "_stream",
     )
 
@@ -69,6 +70,7 @@ class Handoff:
         self._is_committing = False
         self._needed_since: float | None = None
         self._reviewed_offset = stream.next_offset
+        self._slot_priority = Priority.HANDOFF
         self._search_seconds = 0.0
         self._counted_at: float | None = None
 
@@ -79,6 +81,12 @@ class Handoff:
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
         self.advance(now)
+
+    def set_slot_priority(self, priority: Priority) -> None:
+        if priority != self._slot_priority:
+            self._slot_priority = priority
+            if self._primary:
+                self._primary.send_classify(priority)
 
     def handle_committed_assignment(self, now: float) -> None:
         assert self._primary is not None
@@ -169,6 +177,8 @@ class Handoff:
         if report.condition not in ("lost", "detached"):
             if not self._is_committing:
                 primary.synchronize_offset(report, now, needs_tokens=self._needed_since is not None)
+            if report.priority != self._slot_priority:
+                primary.send_classify(self._slot_priority)
             primary.renew_lease()
 
     def _is_primary_job(self, primary: JobProxy, report: JobReport) -> bool:
@@ -328,6 +338,9 @@ class Handoff:
             successor.worker_id, successor.report.prompt_token_count, cause, successor.decodes_since or now
         )
 
+    def _is_preempted(self) -> bool:
+        return self._primary is not None and self._primary.refusal == "preempted"
+
     def _describe_cause(self, state: State) -> str:
         primary = self._primary
         if primary is None:
@@ -342,6 +355,8 @@ class Handoff:
         """Return what to search for besides the jobs that may still deliver."""
         attempts = self._candidates.attempts
         jobs = self._candidates.list_responsive_jobs(now)
+        if self._is_preempted():
+            priority = Priority.RESUMPTION
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
         if self._stream.next_offset == 0 and attempts.is_prompt_invalid(is_search_exhausted=False):
@@ -369,7 +384,9 @@ class Handoff:
     def _count_search_time(self, rule: Rule, now: float) -> None:
         """Only time in which this process ran and no worker had accepted counts toward an interruption."""
         has_replacement = self._is_committing or any(job.is_accepted for job in self._candidates.jobs)
-        if has_replacement or not rule.is_timed or not self._stream.is_accepted:
+        # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
+        awaits_slot = self._is_preempted() and self._context.search.has_busy_workers(self._stream.request.model)
+        if has_replacement or awaits_slot or not rule.is_timed or not self._stream.is_accepted:
             self._search_seconds, self._counted_at = 0.0, None
             return
         if self._counted_at is not None:

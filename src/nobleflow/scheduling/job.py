@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from nobleflow.cluster.lease import SourceLease
+from nobleflow.scheduling.messages import Priority
 
 
 @dataclass(slots=True, eq=False)
@@ -36,6 +37,10 @@ class Job:
     """What it generated after its current prefix. They count only if its epoch starts exactly there."""
     has_early_tokens: bool = False
     """Also set by an early finish without a token."""
+    wallet_id: str = ""
+    priority: Priority | None = None
+    """Both are unknown for a restored job until its leader names them. It cannot be preempted meanwhile."""
+    classified_at: float = 0.0
 
     @property
     def is_prefilling(self) -> bool:

@@ -12,11 +12,13 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
 from nobleflow.scheduling.messages import (
     AssignJob,
+    ClassifyJob,
     Condition,
     ExtendJob,
     JobRefusal,
     JobReport,
     PrepareJob,
+    Priority,
     ReleaseJob,
     RenewJob,
     StopJob,
@@ -224,6 +226,9 @@ class JobProxy:
             self.send_assign(now)
         elif is_behind and needs_tokens:
             self.request_resend(now)
+
+    def send_classify(self, priority: Priority) -> None:
+        self._send(ClassifyJob(self._stream.receipt, self.worker_id, self._stream.request.wallet_id, priority))
 
     def renew_lease(self) -> None:
         self._send(RenewJob(self._stream.receipt, self.worker_id))

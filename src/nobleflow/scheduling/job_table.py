@@ -4,7 +4,7 @@ from typing import Literal
 
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport
+from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Priority
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
@@ -24,8 +24,28 @@ class JobTable:
             self._context.leased_jobs[job] = worker.worker_id
         if job.is_prefilling:
             self.enqueue_prefill(job, job.progress_at)
-        worker.used_slot_count += job.holds_slot
-        self._pool.update_free_slots(worker)
+        if job.holds_slot:
+            worker.used_slot_count += 1
+            worker.held_slot_count += not job.is_prepared
+            self._pool.add_job(job, worker)
+            self._pool.update_free_slots(worker)
+
+    def classify_job(self, job: Job, wallet_id: str, priority: Priority, now: float) -> None:
+        if (wallet_id, priority) == (job.wallet_id, job.priority):
+            return
+        if job.holds_slot:
+            self._pool.remove_job(job)
+        job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now
+        if job.holds_slot:
+            self._pool.add_job(job, self._worker)
+
+    def mark_prepared(self, job: Job, now: float) -> None:
+        """The held slot becomes firm, and its prefill moves ahead of those that are still only held."""
+        self._worker.prefilling_jobs.remove(job)
+        self._worker.held_slot_count -= 1
+        job.is_prepared = True
+        self.enqueue_prefill(job, now)
+        self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
     def remove_job(self, job: Job) -> None:
         self.release_slot(job)
@@ -38,8 +58,10 @@ class JobTable:
         if job.holds_slot:
             job.holds_slot = False
             worker.used_slot_count -= 1
+            worker.held_slot_count -= not job.is_prepared
+            self._pool.remove_job(job)
             self._pool.update_free_slots(worker)
-            if not worker.used_slot_count and not worker.detector.is_silent:
+            if worker.used_slot_count == worker.held_slot_count and not worker.detector.is_silent:
                 worker.detector.expect_report(worker.pings.idle_interval_seconds)
 
     def abandon_jobs(self, condition: Literal["lost", "detached"], now: float) -> None:
@@ -48,9 +70,11 @@ class JobTable:
             self.remove_job(job)
 
     def enqueue_prefill(self, job: Job, start_at: float) -> None:
-        if not self._worker.prefilling_jobs:
+        jobs = self._worker.prefilling_jobs
+        index = len(jobs) - job.is_prepared * self._worker.held_slot_count
+        if index == 0:
             self._worker.prefill_progress_at = start_at
-        self._worker.prefilling_jobs.append(job)
+        jobs.insert(index, job)
 
     def dequeue_prefill(self, job: Job) -> None:
         if job.is_prefilling:
@@ -85,6 +109,7 @@ class JobTable:
             job.decodes,
             job.has_early_tokens,
             refusal,
+            job.priority,
         )
         for process_id in job.lease.start_renewal(now):
             self._context.outbox.send(process_id, report)

@@ -23,10 +23,23 @@ JobRefusal = RefusalReason | Literal["preempted"]
 """Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot."""
 
 
+Denial = Literal["full", "above_share", "below_share", "queued"]
+"""Why a pool offers no slot. `below_share`: another wallet uses far more, so the next one is kept for this wallet."""
+
+
 class Priority(IntEnum):
+    """Of a request, and of a job's claim to its slot. A request may preempt a job with a greater value.
+
+    A job has ADMISSION until it is prepared, UNREAD while its stream has no reader, and otherwise HANDOFF.
+    """
+
     HANDOFF = 0
     FIRST_WORKER = 1
-    OPTIONAL = 2
+    RESUMPTION = 2
+    """A reader has returned to a stream that was preempted."""
+    ADMISSION = 3
+    UNREAD = 4
+    OPTIONAL = 5
     """The current worker is slow but alive, so only a spare slot is worth taking."""
 
 
@@ -39,6 +52,9 @@ class RequestSlot(RelayMessage, tag="s_request"):
     max_first_token_seconds: float | None = None
     """Set if the stream already has a slot, and only a quicker one is of use."""
     needs_idle_worker: bool = False
+    wallet_id: str = ""
+    avoids_prefill_queue: bool = False
+    """A slot behind long prefills is denied as `queued`, so that other pools are asked first."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
@@ -49,6 +65,7 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     first_token_seconds: float = 0.0
     is_disruptive: bool = False
     """The prefill would stall the worker's other streams for long."""
+    denial: Denial = "full"
 
 
 class PrepareJob(RelayMessage, tag="s_prepare"):
@@ -85,6 +102,15 @@ class RenewJob(RelayMessage, tag="s_renew"):
     worker_id: str
 
 
+class ClassifyJob(RelayMessage, tag="s_classify"):
+    """Repeated until the job's reports have that `priority`."""
+
+    receipt: str
+    worker_id: str
+    wallet_id: str
+    priority: Priority
+
+
 class StopJob(RelayMessage, tag="s_stop"):
     receipt: str
     worker_id: str
@@ -118,6 +144,7 @@ class JobReport(RelayMessage, tag="s_report"):
     decodes: bool = False
     has_early_tokens: bool = False
     refusal: JobRefusal | None = None
+    priority: Priority | None = None
 
 
 class RelayRun(RelayMessage, tag="s_run"):
@@ -136,5 +163,7 @@ class QuarantineWorker(RelayMessage, tag="s_quarantine"):
     cause: str
 
 
-RegistryMessage = RequestSlot | PrepareJob | ExtendJob | AssignJob | RenewJob | StopJob | ReleaseJob | QuarantineWorker
+RegistryMessage = (
+    RequestSlot | PrepareJob | ExtendJob | AssignJob | RenewJob | ClassifyJob | StopJob | ReleaseJob | QuarantineWorker
+)
 LeaderMessage = OfferSlot | JobReport | RelayRun

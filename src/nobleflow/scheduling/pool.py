@@ -5,6 +5,9 @@ from math import inf
 from nobleflow.cluster.interface import PoolLoad
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
+from nobleflow.scheduling.fair_share import WalletShares
+from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
@@ -18,8 +21,13 @@ class WorkerPool:
         self.workers: list[WorkerState] = []
         self.slot_count = 0
         self.free_slot_count = 0
+        self.used_slot_count = 0
+        self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
+        self.shares = WalletShares()
+        self.keeps_newcomer_slot = False
+        """One pool of the fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
         self.demand_count = 0
-        """Streams led by this process that were admitted or lost their worker, and hold no slot yet."""
+        """Streams led by this process that have lost their worker and hold no slot yet."""
         self.starved_until = -inf
         """A handoff of another process found no slot here, so admission pauses to let one become free."""
         self.slow_step_seconds = inf
@@ -39,13 +47,40 @@ class WorkerPool:
         self.free_slot_count += free_slot_count - worker.free_slot_count
         worker.free_slot_count = free_slot_count
 
-    def count_spare_slots(self, now: float) -> int:
-        """Return the free slots beyond the handoff headroom and the demand; negative if those exceed them."""
-        spare_count = self.free_slot_count - self.demand_count - int(self.slot_count * self._config.headroom_share)
+    def add_job(self, job: Job, worker: WorkerState) -> None:
+        """`job` holds a slot. Its wallet and priority must not change until `remove_job`."""
+        self.used_slot_count += 1
+        if job.priority in self.preemptible_jobs:
+            self.preemptible_jobs[job.priority][job] = worker
+        if job.priority not in (None, Priority.UNREAD):
+            self.shares.add_job(job, worker)
+
+    def remove_job(self, job: Job) -> None:
+        self.used_slot_count -= 1
+        if job.priority in self.preemptible_jobs:
+            del self.preemptible_jobs[job.priority][job]
+        if job.priority not in (None, Priority.UNREAD):
+            self.shares.remove_job(job)
+
+    def count_preemptible_slots(self, priority: Priority) -> int:
+        return sum(len(jobs) for job_priority, jobs in self.preemptible_jobs.items() if job_priority > priority)
+
+    def count_spare_slots(self, now: float, priority: Priority = Priority.ADMISSION) -> int:
+        """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
+        spare_count = self.free_slot_count + self.count_preemptible_slots(priority) - self.demand_count
+        if priority >= Priority.ADMISSION:
+            spare_count -= int(self.slot_count * self._config.headroom_share)
         return min(spare_count, 0) if now < self.starved_until else spare_count
 
     def get_load(self, now: float) -> PoolLoad:
-        return PoolLoad(len(self.workers), self.free_slot_count, max(0, self.count_spare_slots(now)))
+        return PoolLoad(
+            len(self.workers),
+            self.free_slot_count,
+            max(0, self.count_spare_slots(now)),
+            self.count_preemptible_slots(Priority.HANDOFF),
+            self.used_slot_count,
+            self.slot_count,
+        )
 
     def rank_workers(self) -> None:
         """Choose the reserve, and the step time that counts as slow, from the speeds measured so far."""

@@ -22,23 +22,21 @@ from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import (
     AssignJob,
+    ClassifyJob,
     ExtendJob,
-    OfferSlot,
     PrepareJob,
-    Priority,
     QuarantineWorker,
     RegistryMessage,
     ReleaseJob,
     RequestSlot,
     StopJob,
 )
-from nobleflow.scheduling.placement import is_disruptive, select_worker
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.session import WorkerSession
+from nobleflow.scheduling.slot_allocator import SlotAllocator
 from nobleflow.scheduling.worker_state import WorkerState
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
-_STARVATION_SECONDS = 1.0
 _MOVE_AFTER_SEARCH_SECONDS = 0.8
 """Longer than an election, so a leader that stays unreachable from here is beyond a partition."""
 _MOVE_INTERVAL_SECONDS = 1.0
@@ -65,7 +63,7 @@ class WorkerRegistry:
         self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
-        self.is_draining = False
+        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, random)
 
     # Connections.
 
@@ -124,7 +122,7 @@ class WorkerRegistry:
 
     def move_all_workers(self, now: float) -> None:
         """Send every worker to another router. Close the connections of those that have no job to carry along."""
-        self.is_draining = True
+        self.slots.is_draining = True
         urls = [url for url in self._router_urls if url != self._info.worker_url]
         for session in list(self.sessions.values()):
             if not session.worker.jobs:
@@ -152,30 +150,6 @@ class WorkerRegistry:
 
     # Slots and jobs.
 
-    def hold_slot(self, request: RequestSlot, leader_id: ProcessId, now: float) -> OfferSlot | None:
-        """Hold a slot for the stream, or return None if the pool has no suitable one."""
-        pool = self.pools.get(request.model)
-        if pool is None or self.is_draining:
-            return None
-        is_remote = leader_id != self._info.process_id
-        if not pool.free_slot_count:
-            if is_remote and request.priority == Priority.HANDOFF:
-                pool.starved_until = now + _STARVATION_SECONDS
-            return None
-        if request.priority == Priority.OPTIONAL and pool.count_spare_slots(now) <= 0:
-            return None
-        worker = select_worker(pool.workers, request, self._config, self._random, now)
-        if worker is None:
-            return None
-        seconds = worker.predict_first_token_seconds(request.context_token_count, now)
-        if request.max_first_token_seconds is not None and seconds > request.max_first_token_seconds:
-            return None
-        offer = OfferSlot(
-            request.receipt, worker.worker_id, seconds, is_disruptive(worker, request.context_token_count)
-        )
-        self.sessions[worker.worker_id].hold_slot(request, leader_id, now)
-        return offer
-
     def count_workers(self, model: str) -> int:
         """Count those of every live process."""
         loads = (peer.load.pools.get(model) for peer in self._membership.list_peers() if peer.is_alive)
@@ -184,9 +158,9 @@ class WorkerRegistry:
 
     def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
-            offer = self.hold_slot(message, sender_id, now)
-            if offer or message.max_first_token_seconds is None:
-                self._context.outbox.send(sender_id, offer or OfferSlot(message.receipt, None))
+            offer = self.slots.hold_slot(message, sender_id, now)
+            if offer.worker_id or message.max_first_token_seconds is None:
+                self._context.outbox.send(sender_id, offer)
             return
         session = self.sessions.get(message.worker_id)
         if isinstance(message, QuarantineWorker):
@@ -215,6 +189,8 @@ class WorkerRegistry:
                 session.extend_job(job, message, now)
             elif isinstance(message, AssignJob):
                 session.assign_job(job, message, now)
+            elif isinstance(message, ClassifyJob):
+                session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job, worker_id in list(self._context.leased_jobs.items()):

@@ -1,15 +1,15 @@
 """Finds slots for the streams that this process leads: in its own pools first, then in every other pool."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import inf
 from random import Random
 from typing import Protocol
 
-from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.scheduling.remote_pools import RemotePoolCache
 
 _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = 0.25
@@ -17,7 +17,7 @@ _SWEEP_SECONDS = 4.0
 """A search that finds no advertised slot asks every pool within this time, because gossip can be stale."""
 _MAX_SWEEP_INTERVAL_SECONDS = 0.2
 _OPTIONAL_INTERVAL_SECONDS = 0.5
-_CONGESTION_SECONDS = 0.25
+_AGE_CLASS_SECONDS = 0.25
 _COMPARED_POOL_COUNT = 4
 
 
@@ -39,41 +39,23 @@ class _Search:
     awaits_advertised_offer: bool = False
 
 
-@dataclass(slots=True)
-class _RemotePools:
-    """The live pools of one model in other processes."""
-
-    process_ids: list[ProcessId] = field(default_factory=list)
-    free_slot_counts: dict[ProcessId, int] = field(default_factory=dict)
-    spare_slot_count: int = 0
-
-
 class SlotSearch:
-    def __init__(self, registry: WorkerRegistry, membership: MembershipView, outbox: Outbox, random: Random) -> None:
+    def __init__(self, registry: WorkerRegistry, remote_pools: RemotePoolCache, outbox: Outbox, random: Random) -> None:
         self._registry = registry
-        self._membership = membership
+        self._remote_pools = remote_pools
         self._outbox = outbox
         self._random = random
         self._searches: dict[str, _Search] = {}
-        self._remote_pools: dict[str, _RemotePools] = {}
         self._denied_until: dict[ProcessId, float] = {}
         self._has_new_searches = False
 
-    def has_capacity(self, model: str, now: float) -> bool:
-        """Return whether a new stream can expect a slot at once, without taking one that a handoff needs."""
-        local_spare_count = self._registry.pools[model].count_spare_slots(now)
-        if local_spare_count > 0:
-            return True
-        is_congested = any(
-            search.is_demand
-            and search.request.model == model
-            and search.request.priority != Priority.OPTIONAL
-            and now - search.started_at > _CONGESTION_SECONDS
-            for search in self._searches.values()
-        )
-        return not is_congested and local_spare_count + self._get_remote_pools(model).spare_slot_count > 0
+    def has_busy_workers(self, model: str) -> bool:
+        """Return whether any stream in the cluster holds a slot of `model`, which it will free when it ends."""
+        local_pool = self._registry.pools.get(model)
+        loads = self._remote_pools.get_pools(model).loads.values()
+        return bool(local_pool and local_pool.used_slot_count) or any(load.used_slot_count for load in loads)
 
-    def add_demand(self, model: str, count: int) -> None:
+    def _add_demand(self, model: str, count: int) -> None:
         if pool := self._registry.pools.get(model):
             pool.demand_count += count
 
@@ -82,18 +64,20 @@ class SlotSearch:
         request = seeker.build_slot_request()
         self.cancel_search(request.receipt)
         self._searches[request.receipt] = _Search(seeker, request, now, self._random.getrandbits(30), is_demand)
-        self.add_demand(request.model, int(is_demand))
+        self._add_demand(request.model, int(is_demand))
         self._has_new_searches = True
         self._outbox.request_flush()
 
     def cancel_search(self, receipt: str) -> None:
         if (search := self._searches.pop(receipt, None)) and search.is_demand:
-            self.add_demand(search.request.model, -1)
+            self._add_demand(search.request.model, -1)
 
     def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:
         """Return False if the offer holds a slot that no search needs."""
         search = self._searches.get(offer.receipt)
         if offer.worker_id is None:
+            if search and search.request.priority == Priority.RESUMPTION:
+                return True  # The wallet's share was the limit, so the pool may still have a slot for a handoff.
             self._denied_until[sender_id] = now + _DENIAL_MEMORY_SECONDS
             if search and search.awaits_advertised_offer:
                 self._request_remote_slot(search, now)
@@ -105,7 +89,7 @@ class SlotSearch:
         return True
 
     def request_quicker_slots(self, request: RequestSlot) -> None:
-        process_ids = list(self._get_remote_pools(request.model).free_slot_counts)
+        process_ids = list(self._remote_pools.get_pools(request.model).slot_weights)
         for process_id in self._random.sample(process_ids, min(len(process_ids), _COMPARED_POOL_COUNT)):
             self._outbox.send(process_id, request)
 
@@ -114,7 +98,6 @@ class SlotSearch:
             self._place_searches(now)
 
     def check_timeouts(self, now: float) -> None:
-        self._remote_pools.clear()
         if self._searches:
             self._place_searches(now)
 
@@ -123,43 +106,31 @@ class SlotSearch:
         for search in sorted(self._searches.values(), key=_rank_search):
             if search.request.priority == Priority.OPTIONAL and now < search.next_request_at:
                 continue
-            if offer := self._registry.hold_slot(search.request, self._outbox.local_id, now):
+            offer = self._registry.slots.hold_slot(search.request, self._outbox.local_id, now)
+            if offer.worker_id is not None:
                 self.cancel_search(search.request.receipt)
                 search.seeker.use_slot(self._outbox.local_id, offer, now)
             elif now >= search.next_request_at:
                 self._request_remote_slot(search, now)
 
     def _request_remote_slot(self, search: _Search, now: float) -> None:
-        pools = self._get_remote_pools(search.request.model)
-        advertised_ids = [id_ for id_ in pools.free_slot_counts if now >= self._denied_until.get(id_, -inf)]
+        pools = self._remote_pools.get_pools(search.request.model)
+        advertised_ids = [id_ for id_ in pools.slot_weights if now >= self._denied_until.get(id_, -inf)]
         is_optional = search.request.priority == Priority.OPTIONAL
         search.awaits_advertised_offer = bool(advertised_ids) and not is_optional
         if advertised_ids:
-            [process_id] = self._random.choices(advertised_ids, [pools.free_slot_counts[id_] for id_ in advertised_ids])
+            [process_id] = self._random.choices(advertised_ids, [pools.slot_weights[id_] for id_ in advertised_ids])
             interval_seconds = _OFFER_TIMEOUT_SECONDS
-        elif pools.process_ids:
+        elif pools.loads:
             search.sweep_index += 1
-            process_id = pools.process_ids[search.sweep_index % len(pools.process_ids)]
-            interval_seconds = min(_SWEEP_SECONDS / len(pools.process_ids), _MAX_SWEEP_INTERVAL_SECONDS)
+            process_id = list(pools.loads)[search.sweep_index % len(pools.loads)]
+            interval_seconds = min(_SWEEP_SECONDS / len(pools.loads), _MAX_SWEEP_INTERVAL_SECONDS)
         else:
             return
         search.next_request_at = now + (_OPTIONAL_INTERVAL_SECONDS if is_optional else interval_seconds)
         self._outbox.send(process_id, search.request)
 
-    def _get_remote_pools(self, model: str) -> _RemotePools:
-        pools = self._remote_pools.get(model)
-        if pools is None:
-            pools = self._remote_pools[model] = _RemotePools()
-            for peer in self._membership.list_peers():
-                load = peer.load.pools.get(model)
-                if peer.is_alive and load and load.worker_count:
-                    pools.process_ids.append(peer.info.process_id)
-                    pools.spare_slot_count += load.spare_slot_count
-                    if load.free_slot_count:
-                        pools.free_slot_counts[peer.info.process_id] = load.free_slot_count
-        return pools
-
 
 def _rank_search(search: _Search) -> tuple[int, float, int]:
     """Older searches come first, but those of about the same age go by length."""
-    return search.request.priority, search.started_at // _CONGESTION_SECONDS, -search.request.context_token_count
+    return search.request.priority, search.started_at // _AGE_CLASS_SECONDS, -search.request.context_token_count

@@ -21,7 +21,7 @@ from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.job_table import JobTable
-from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, RelayRun, RequestSlot
+from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRun, RequestSlot
 from nobleflow.scheduling.monitor import WorkerMonitor
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
@@ -105,9 +105,8 @@ class WorkerSession:
             if worker.prefilling_jobs:
                 step_seconds = max(step_seconds, worker.predict_chunk_seconds())
             detector.expect_step(step_seconds, now)
-        detector.expect_report(
-            REPORT_INTERVAL_SECONDS if worker.used_slot_count else worker.pings.idle_interval_seconds
-        )
+        is_busy = worker.used_slot_count > worker.held_slot_count
+        detector.expect_report(REPORT_INTERVAL_SECONDS if is_busy else worker.pings.idle_interval_seconds)
 
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
@@ -161,12 +160,18 @@ class WorkerSession:
 
     def hold_slot(self, request: RequestSlot, leader_id: int, now: float) -> None:
         lease = SourceLease(request.receipt, self._context.outbox.local_id, leader_id, now)
-        self.jobs.add_job(Job(request.receipt, lease, max(1, request.context_token_count), now))
+        job = Job(request.receipt, lease, max(1, request.context_token_count), now, wallet_id=request.wallet_id)
+        job.priority = Priority.ADMISSION if request.priority == Priority.ADMISSION else Priority.HANDOFF
+        self.jobs.add_job(job)
+
+    def preempt_job(self, job: Job, now: float) -> None:
+        self.jobs.send_report(job, now, "lost", "preempted")
+        self.stop_job(job, now)
 
     def prepare_job(self, job: Job, command: PrepareJob, now: float) -> None:
         if job.is_prepared:
             return
-        job.is_prepared = True
+        self.jobs.mark_prepared(job, now)
         job.progress_at = now
         job.prefix_token_count = len(command.prefix_token_ids)
         request = msgspec.Raw(command.generation_request)
@@ -212,7 +217,7 @@ class WorkerSession:
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
         self.jobs.remove_job(job)
-        if job.is_stalled or (detector.is_overdue and not self.worker.used_slot_count):
+        if job.is_stalled or (detector.is_overdue and self.worker.used_slot_count == self.worker.held_slot_count):
             detector.is_overdue = False
             self._start_quarantine("no_progress", now)
         elif job.has_sent_last_token:

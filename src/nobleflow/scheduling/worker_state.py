@@ -22,6 +22,7 @@ class WorkerState:
         "estimates",
         "free_slot_count",
         "has_given_notice",
+        "held_slot_count",
         "is_in_reserve",
         "jobs",
         "pings",
@@ -46,6 +47,8 @@ class WorkerState:
         self.prefill_progress_at = now
         """When the running prefill chunk began, as seen from here."""
         self.used_slot_count = 0
+        self.held_slot_count = 0
+        """The used slots whose job is not prepared, so that the worker does not know of it."""
         self.free_slot_count = 0
         """Slots that may be offered now. The pool maintains it."""
         self.backoff_until = self.slow_until = -inf
@@ -56,11 +59,13 @@ class WorkerState:
     def is_slow(self) -> bool:
         return self.slow_until > -inf
 
-    def count_usable_slots(self) -> int:
+    @property
+    def is_usable(self) -> bool:
         detector = self.detector
-        if detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf:
-            return 0
-        return max(0, self.slot_count - self.used_slot_count)
+        return not (detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf)
+
+    def count_usable_slots(self) -> int:
+        return max(0, self.slot_count - self.used_slot_count) if self.is_usable else 0
 
     def get_condition(self, job: Job) -> Condition:
         if job.has_sent_last_token and not self.detector.is_silent:
@@ -77,7 +82,7 @@ class WorkerState:
 
     def predict_chunk_seconds(self) -> float:
         """Return the duration of the running prefill chunk, or 0."""
-        if not self.prefilling_jobs:
+        if not self.prefilling_jobs or not self.prefilling_jobs[0].is_prepared:
             return 0.0
         job = self.prefilling_jobs[0]
         end_position = min(job.context_token_count, job.prefill_position + self.estimates.chunk_tokens)

@@ -6,6 +6,7 @@ from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, ReleaseJob, StopJob
+from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.state import decode_archived_stream
@@ -25,7 +26,8 @@ class _ExpiredError(Exception):
 
 
 class StreamDispatcher:
-    def __init__(self, table: SegmentTable) -> None:
+    def __init__(self, table: SegmentTable, holds: SlotHolds) -> None:
+        self._holds = holds
         self._table = table
         self._context = table.context
         self._streams = table.context.streams
@@ -52,12 +54,16 @@ class StreamDispatcher:
         if isinstance(message, RelayRun):
             self.receive_run(message.receipt, message.worker_id, message.run, now)
             return
+        if self._holds.receive_message(registry_id, message, now):
+            return
         leader = self._streams.get(message.receipt)
         if isinstance(message, JobReport):
             if leader:
                 leader.handoff.receive_report(registry_id, message, now)
             elif self.can_answer(message.receipt):
                 self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
+            elif self._knows_every_stream(message.receipt):  # The job is of a request that was not accepted.
+                self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, 0))
             elif registry_id == self._context.outbox.local_id:
                 self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
         elif not self._context.handoffs.search.receive_offer(registry_id, message, now):
@@ -67,7 +73,7 @@ class StreamDispatcher:
         leader = self._streams.get(message.receipt)
         if isinstance(message, Unsubscribe):
             if leader:
-                leader.receive_unsubscribe(message.reader_id, now)
+                leader.receive_unsubscribe(message, now)
         elif leader is None:
             self._answer_from_copy(process_id, message)
         elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):
@@ -76,6 +82,11 @@ class StreamDispatcher:
             leader.receive_subscribe(process_id, message, now)
         else:
             leader.receive_query(process_id, message)
+
+    def _knows_every_stream(self, receipt: str) -> bool:
+        segment_id = parse_receipt(receipt).segment_id
+        segment = self._table.segments.get(segment_id)
+        return segment.is_leading if segment else self._table.journal.get_phase(segment_id) == "closed"
 
     def _receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None

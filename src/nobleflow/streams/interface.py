@@ -35,8 +35,8 @@ class ReaderControl(Protocol):
 
     def resume(self) -> None: ...
 
-    def close(self) -> None:
-        """The client is gone. Idempotent; the sink gets no further call."""
+    def close(self, *, is_by_client: bool = False) -> None:
+        """Idempotent; the sink gets no further call. `is_by_client`: it closed the connection, which did not fail."""
 
 
 class StreamServicePort(Protocol):
@@ -44,6 +44,9 @@ class StreamServicePort(Protocol):
 
     def create_stream(self, request: NewStream, sink: StreamSink) -> ReaderControl:
         """Start a stream, or attach from offset 0 to the one that the idempotency key names."""
+
+    def rejoin_stream(self, receipt: str, request: NewStream, sink: StreamSink) -> ReaderControl:
+        """Read from offset 0 the stream that an earlier attempt of `request` created."""
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
 

@@ -1,4 +1,4 @@
-"""One stream at its leader, from the committed OPEN to the committed SETTLED.
+"""One stream at its leader, from its proposed ACCEPT to the committed SETTLED.
 
 It proposes records, and acts on the outside world only when they commit. The whole object is discarded with the
 leadership, and a new leader builds its own from the committed state alone.
@@ -8,22 +8,25 @@ import logging
 from array import array
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ModelConfig
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.ledger import LedgerPort, Reserve, ReserveResult, Settle, SettleResult
-from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
+from nobleflow.protocol.ledger import LedgerPort, Settle, SettleResult
+from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream, StreamEnd
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.handoff import Handoff, HandoffContext
+from nobleflow.scheduling.messages import Priority
+from nobleflow.streams.caller import REATTACHMENT_SECONDS, Caller
 from nobleflow.streams.config import StreamConfig
-from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe
+from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
 from nobleflow.streams.output_check import OutputCheck
-from nobleflow.streams.records import Accept, Assign, End, Record, Reject, Settled, Tokens
+from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled, Tokens
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.stop_strings import StopMatcher
 from nobleflow.streams.subscriptions import RunReceiver, Subscriptions, build_update
@@ -31,15 +34,14 @@ from nobleflow.streams.vocabularies import VocabularyCatalog
 
 logger = logging.getLogger(__name__)
 
-_FIRST_READER_TIMEOUT_SECONDS = 5.0
-"""Longer than a reader registry keeps a request waiting, so a client that is still connected can reach a new leader."""
-
 
 class RecordSink(Protocol):
     is_forced: bool
     """An operator closes the segment, whose journal may have lost committed entries."""
 
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
+
+    def call_when_proposed(self, callback: Callable[[], None]) -> None: ...
 
 
 @dataclass(slots=True)
@@ -54,16 +56,18 @@ class LeaderContext:
     metrics: StreamMetrics
     streams: dict[str, "StreamLeader"]
     local_readers: Mapping[int, RunReceiver]
-    handle_reserve_result: Callable[[str, ReserveResult], None]
     vocabularies: VocabularyCatalog
 
 
 class StreamLeader:
     __slots__ = (
+        "_caller",
         "_cancel_queries",
         "_context",
+        "_finish_reason",
+        "_has_consumer",
         "_is_active",
-        "_is_receipt_unknown",
+        "_lends_slot_at",
         "_live_readers",
         "_longest_stall_seconds",
         "_output_check",
@@ -100,8 +104,12 @@ class StreamLeader:
         self._cancel_queries: dict[int, ProcessId] = {}
         self._writer_id = state.assignments[-1].worker_id if state.epoch else None
         self._is_active = True
-        self._is_receipt_unknown = False
-        """No reader has subscribed since the reservation, and no idempotency key can reveal the receipt."""
+        self._caller = Caller(state)
+        self._has_consumer = False
+        self._lends_slot_at = now + REATTACHMENT_SECONDS
+        """The readers of an inherited stream are still reconnecting."""
+        self._finish_reason: DoneReason | InterruptionReason | None = None
+        """Of a buffered answer that is complete, but not delivered."""
         self._started_at = self._unread_since = now
         self.last_token_at: float | None = None
         self._longest_stall_seconds = 0.0
@@ -138,16 +146,25 @@ class StreamLeader:
 
     # Lifecycle.
 
+    def propose_acceptance(self, max_tokens: int) -> None:
+        """Start a new stream, for which the ledger has reserved `max_tokens`."""
+        self._segment.append_record(self.state.opening, len(self.request.generation_request))
+        self._segment.append_record(Accept(self._stream_index, max_tokens))
+        self.max_tokens = max_tokens
+        self._lends_slot_at = self._started_at
+        self._register()
+
     def start(self) -> None:
         """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
-        self._context.streams[self.receipt] = self.state.listener = self
-        self._load_vocabulary()
-        if self.state.info is None:
-            self._reserve_credits()
-        elif self.state.end is not None:
+        self._register()
+        if self.state.end is not None:
             self._settle_credits()
         else:
             self._start_generation(self._started_at)
+
+    def _register(self) -> None:
+        self._context.streams[self.receipt] = self.state.listener = self
+        self._load_vocabulary()
 
     def stop(self) -> None:
         """The stream has left memory, or this process no longer leads it."""
@@ -166,6 +183,12 @@ class StreamLeader:
             case Accept():
                 metrics.accepted_stream_count += 1
                 self._subscriptions.publish_update(state.info, 0, None)
+                if not self._subscriptions.has_open_reader:
+                    self._caller.handle_missed_receipt()
+                elif not self.request.is_buffered:
+                    self._acknowledge_receipt()
+            case Acknowledge() if self.request.is_buffered:
+                self._subscriptions.publish_update(state.info, state.token_count, None)
             case Assign():
                 if record.epoch > 1:
                     increment_count(metrics.handoff_counts, record.cause)
@@ -183,7 +206,7 @@ class StreamLeader:
                 for request_id, process_id in self._cancel_queries.items():
                     self._context.outbox.send(process_id, QueryResult(request_id, state.build_summary()))
                 self._settle_credits()
-            case Reject() | Settled():
+            case Settled():
                 self.stop()
 
     def check_timeouts(self, read_at: float, now: float) -> None:
@@ -192,11 +215,8 @@ class StreamLeader:
         self._subscriptions.remove_expired(read_at)
         self._update_journaling(now)
         self.handoff.check_timeouts(read_at, now)
-        is_unread = self.max_tokens and not self.is_journaling
-        if self._is_receipt_unknown and now - self._unread_since > _FIRST_READER_TIMEOUT_SECONDS:
-            self.end_stream("cancelled")
-        elif is_unread and now - self._unread_since > self._context.config.resume_window_seconds:
-            self.end_stream("abandoned")
+        if not self._has_consumer:
+            self._end_unread_stream(now)
 
     def _load_vocabulary(self) -> bool:
         log, request = self.state.token_log, self.state.opening.request
@@ -224,44 +244,48 @@ class StreamLeader:
             self._update_journaling(now)
 
     def end_stream(self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0) -> None:
-        if not self.is_ending:
+        if self.is_ending:
+            return
+        if self._caller.awaits_whole_answer and reason in ("stop", "length"):
+            self._finish_reason = self._finish_reason or reason
+            self._deliver_whole_answer()
+        else:
             self.is_ending = True
             self._segment.append_record(End(self._stream_index, reason, prompt_token_count))
-            self._update_journaling(self._context.clock.monotonic())
+        self._update_journaling(self._context.clock.monotonic())
+
+    def _deliver_whole_answer(self, remote_offset: int | None = None) -> None:
+        """Charge a buffered answer only when a reader holds all of it, and send END and the response together.
+
+        Were the response to wait for the commit, a crash in between would charge for an answer that nobody got. A
+        remote reader's process may be dead, so it counts only as it renews its lease at `remote_offset`.
+        """
+        state = self.state
+        if self.is_ending or not self._finish_reason or state.token_count < self.next_offset:
+            return
+        if remote_offset == state.token_count or self._subscriptions.has_live_local_reader:
+            self.is_ending = True
+            self._segment.append_record(End(self._stream_index, self._finish_reason))
+            end = StreamEnd(self._finish_reason, state.token_count, state.prompt_token_count)
+            self._segment.call_when_proposed(partial(self._subscriptions.publish_update, None, end.token_count, end))
 
     # Money.
-
-    def _reserve_credits(self) -> None:
-        request = self.state.opening.request
-        operation = Reserve(
-            self.receipt,
-            request.wallet_id,
-            request.key_id,
-            request.max_tokens,
-            request.is_max_tokens_default,
-            request.idempotency_key,
-            request.request_hash,
-            request.replaces_idempotency_key,
-        )
-        self._context.ledger.reserve(operation, self._receive_reserve_result)
-
-    def _receive_reserve_result(self, result: ReserveResult) -> None:
-        if not self._is_active:
-            return
-        self._context.handle_reserve_result(self.receipt, result)
-        if result.status != "reserved":
-            self._segment.append_record(Reject(self._stream_index))
-            return
-        self.max_tokens = result.reserved
-        self._segment.append_record(Accept(self._stream_index, result.reserved))
-        self._is_receipt_unknown = self._subscriptions.is_empty and self.state.opening.request.idempotency_key is None
-        self._unread_since = self._context.clock.monotonic()
-        self._start_generation(self._unread_since)
 
     def _settle_credits(self) -> None:
         self._context.metrics.pending_settlement_count += 1
         summary = self.state.build_summary()
-        operation = Settle(self.receipt, summary.token_count, *summary.get_payment(), summary.info.wallet_id)
+        assert summary.end is not None, f"receipt={self.receipt} is settled before its end"
+        payee_id, amount = summary.get_payment()
+        last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
+        operation = Settle(
+            self.receipt,
+            summary.token_count,
+            payee_id,
+            amount,
+            summary.info.wallet_id,
+            end_reason=summary.end.reason,
+            replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
+        )
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult) -> None:
@@ -276,7 +300,9 @@ class StreamLeader:
 
     def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
         state = self.state
-        if state.info is None:
+        # Until ACKNOWLEDGE commits, an END may discard the tokens of a buffered request, so no client may see them.
+        is_withheld = self.request.is_buffered and not (request.is_buffered or state.is_acknowledged or state.end)
+        if state.info is None or is_withheld:
             update = ReaderUpdate(request.reader_id, None, None, 0, None)
         elif self._vocabulary is None:
             self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
@@ -291,31 +317,55 @@ class StreamLeader:
         sent_count = request.next_offset + (len(update.run.token_ids) if update.run else 0)
         is_live = not request.is_paused and sent_count >= state.token_count
         self._subscriptions.renew(process_id, request.reader_id, now, is_live=is_live)
-        self._is_receipt_unknown = False
+        self._caller.handle_reader(is_buffered=request.is_buffered)
+        if state.info and not request.is_buffered:
+            self._acknowledge_receipt()
+        self._deliver_whole_answer(request.next_offset)
         self._update_journaling(now)
 
-    def receive_unsubscribe(self, reader_id: int, now: float) -> None:
-        self._subscriptions.remove(reader_id)
+    def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
+        self._subscriptions.remove(request.reader_id)
         self._update_journaling(now)
+        if request.cancels and not self._has_consumer:
+            self._caller.handle_cancelling_close()
+            self._end_unread_stream(now)
 
     def receive_query(self, process_id: ProcessId, query: Query) -> None:
         if self.state.info is None:
             return
+        if query.wallet_id is not None and self.request.is_background and not query.cancels:
+            self._acknowledge_receipt()
+            self._update_journaling(self._context.clock.monotonic())
         if query.cancels and self.state.end is None:
             self._cancel_queries[query.request_id] = process_id
             self.end_stream("cancelled")
         else:
             self._context.outbox.send(process_id, QueryResult(query.request_id, self.state.build_summary()))
 
+    def _acknowledge_receipt(self) -> None:
+        if not self._caller.is_acknowledged and not self.is_ending:
+            self._caller.is_acknowledged = True
+            self._segment.append_record(Acknowledge(self._stream_index))
+            if self._finish_reason:
+                self.end_stream(self._finish_reason)
+
+    def _end_unread_stream(self, now: float) -> None:
+        if reason := self._caller.choose_end(now - self._unread_since, self._context.config.resume_window_seconds):
+            self.end_stream(reason)
+
     def _update_journaling(self, now: float) -> None:
-        """Billing follows the reader: without one, tokens stay at the worker and no replacement is sought."""
+        """Billing follows the reader: without one, tokens stay at the worker, whose slot any request may take."""
         self._live_readers = self._subscriptions.list_live_readers()
-        has_consumer = self.state.opening.request.is_background or not self._subscriptions.is_empty
-        is_journaling = has_consumer and self.max_tokens > 0 and not (self.is_ending or self._is_receipt_unknown)
+        has_consumer = self._caller.consumes_without_reader or not self._subscriptions.is_empty
+        if has_consumer != self._has_consumer:
+            self._has_consumer, self._unread_since = has_consumer, now
+        if not self.is_ending:
+            lends_slot = not has_consumer and now >= self._lends_slot_at
+            self.handoff.set_slot_priority(Priority.UNREAD if lends_slot else Priority.HANDOFF)
+        is_journaling = has_consumer and not (self.is_ending or self._finish_reason)
         if is_journaling == self.is_journaling:
             return
         self.is_journaling = is_journaling
-        self._unread_since = now
         if is_journaling:
             self.last_token_at = now if self.next_offset else None
         self.handoff.set_needs_tokens(is_journaling, now)
@@ -384,3 +434,5 @@ class StreamLeader:
             run = self.state.token_log.read_run(self._vocabulary, offset, MAX_ANSWER_TOKENS)
             for reader in self._live_readers:
                 reader.receive_run(run)
+        if self._finish_reason:
+            self._deliver_whole_answer()

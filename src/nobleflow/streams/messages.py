@@ -25,11 +25,15 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     is_paused: bool
     is_replay_granted: bool = False
     """Otherwise the answer carries only a backlog of up to SHORT_BACKLOG_TOKENS."""
+    is_buffered: bool = False
+    """The reader's client sees nothing before the end."""
 
 
 class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
     receipt: str
     reader_id: int
+    cancels: bool = False
+    """The client closed a request that has `cancels_on_close`."""
 
 
 class Query(RelayMessage, tag="r_query"):

@@ -41,7 +41,7 @@ class StreamMetrics(Struct):
     handoff_stall: Histogram = field(default_factory=Histogram)
     """The same, for the streams that were handed off."""
     first_token: Histogram = field(default_factory=Histogram)
-    """The time from a stream's OPEN to its first token, at its leader."""
+    """The time from a stream's reservation to its first token, at its leader."""
 
 
 def increment_count(counts: dict[str, int], label: str) -> None:

@@ -52,6 +52,8 @@ class Reader:
         "_owner_wallet_id",
         "_receipt",
         "_wallet_id",
+        "cancels_on_close",
+        "is_buffered",
         "is_closed",
         "is_started",
         "lease",
@@ -72,6 +74,8 @@ class Reader:
         self._created_at = context.clock.monotonic()
         self._idle_check_count = 0
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
+        self.is_buffered = self.cancels_on_close = False
+        """As in NewStream, for the reader of a request that creates a stream or repeats its creation."""
         context.readers[reader_id] = self
 
     def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
@@ -108,9 +112,10 @@ class Reader:
             self._is_paused = False
             self.subscribe(self._context.clock.monotonic())
 
-    def close(self) -> None:
+    def close(self, *, is_by_client: bool = False) -> None:
         if not self.is_closed and self.lease is not None and self.lease.source_id is not None:
-            self._context.outbox.send(self.lease.source_id, Unsubscribe(self._receipt, self.reader_id))
+            message = Unsubscribe(self._receipt, self.reader_id, is_by_client and self.cancels_on_close)
+            self._context.outbox.send(self.lease.source_id, message)
         self._unregister()
 
     # The source's messages.
@@ -146,7 +151,8 @@ class Reader:
             self._replay_run(update.run)
         if self.is_closed:
             return
-        if update.end and self._next_offset == update.end.token_count:
+        # A buffered reader is beyond the end if END discarded the tokens.
+        if update.end and self._next_offset >= update.end.token_count:
             self._unregister()
             self.sink.end(update.end)
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
@@ -219,6 +225,7 @@ class Reader:
             not self.is_started,
             is_paused,
             self._is_replay_granted,
+            self.is_buffered,
         )
 
     def _unregister(self) -> None:

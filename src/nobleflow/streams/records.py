@@ -10,8 +10,15 @@ class StreamRecord(Struct, array_like=True, gc=False):
     stream_index: int
 
 
-class Open(StreamRecord, tag=1):
+class Intent(StreamRecord, tag=9):
     """Commits before the ledger is called, so every reservation has an owner that survives a crash."""
+
+    receipt: str
+    wallet_id: str
+
+
+class Open(StreamRecord, tag=1):
+    """Proposed together with ACCEPT, so only an accepted request is stored. In journal format 1 it was the intent."""
 
     receipt: str
     created_at: int
@@ -24,7 +31,11 @@ class Accept(StreamRecord, tag=2):
 
 
 class Reject(StreamRecord, tag=3):
-    """The ledger reserved nothing."""
+    """The ledger reserved nothing, or the reservation was withdrawn."""
+
+
+class Acknowledge(StreamRecord, tag=10):
+    """The caller of a background or buffered request has the receipt, so it pays for what is journaled."""
 
 
 class Assign(StreamRecord, tag=4):
@@ -65,7 +76,7 @@ class Settled(StreamRecord, tag=7):
     pass
 
 
-Record = Open | Accept | Reject | Assign | TextTokens | Tokens | End | Settled
+Record = Intent | Open | Accept | Reject | Acknowledge | Assign | TextTokens | Tokens | End | Settled
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode

@@ -5,9 +5,8 @@ from math import inf
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.journal.interface import Member
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, ProcessId, build_receipt
-from nobleflow.protocol.streams import NewStream
 from nobleflow.streams.followers import select_followers
-from nobleflow.streams.records import Open
+from nobleflow.streams.records import Intent
 from nobleflow.streams.segments import Segment, SegmentTable
 
 _FOLLOWER_REVIEW_SECONDS = 1.0
@@ -28,18 +27,13 @@ class SegmentAllocator:
     def has_quorum(self) -> bool:
         return self._followers is not None
 
-    def open_stream(self, request: NewStream, now: float) -> str:
-        """Propose the stream's OPEN and return its receipt. Requires `has_quorum`."""
-        context = self._table.context
+    def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
+        """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
         segment = self._get_segment(now)
         stream_index = self._next_stream_index
         self._next_stream_index += 1
-        receipt = build_receipt(segment.segment_id, stream_index, request.wallet_id)
-        segment.uncommitted_open_count += 1
-        segment.append_record(
-            Open(stream_index, receipt, int(context.clock.time()), request), len(request.generation_request)
-        )
-        return receipt
+        segment.allocated_receipt_count += 1
+        return segment, Intent(stream_index, build_receipt(segment.segment_id, stream_index, wallet_id), wallet_id)
 
     def seal_segment(self) -> None:
         if self._segment:

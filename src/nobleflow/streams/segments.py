@@ -1,12 +1,14 @@
 """The segments that this process is a member of: their streams, and the batches of those that it leads."""
 
 import logging
+from collections.abc import Callable
 from typing import Protocol
 
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.ledger import ReserveResult, WithdrawReservation
 from nobleflow.streams.leader import LeaderContext, StreamLeader
-from nobleflow.streams.records import Record, encode_records
+from nobleflow.streams.records import Intent, Open, Record, Reject, encode_records
 from nobleflow.streams.state import StreamState, apply_entry
 
 logger = logging.getLogger(__name__)
@@ -17,9 +19,9 @@ _MAX_ENTRY_BYTES = 256 << 10
 class SegmentEvents(Protocol):
     def request_flush(self) -> None: ...
 
-    def handle_opened_stream(self, leader: StreamLeader) -> None: ...
+    def handle_committed_intent(self, segment: "Segment", intent: Intent) -> None: ...
 
-    def handle_lost_segment(self, segment_id: SegmentId) -> None: ...
+    def handle_lost_segment(self, segment: "Segment") -> None: ...
 
 
 class Segment:
@@ -29,11 +31,15 @@ class Segment:
         self.segment_id = segment_id
         self._table = table
         self.streams: dict[int, StreamState] = {}
+        self.intents: dict[int, Intent] = {}
         self.is_leading = False
+        self._lost_leadership_count = 0
         self.is_forced = False
         self.accepts_streams = False
         """Only the process that opened the segment places streams in it, so stream indexes are never reused."""
-        self.uncommitted_open_count = 0
+        self.allocated_receipt_count = 0
+        """Receipts whose INTENT has not committed, and may still be proposed."""
+        self._proposal_callbacks: list[Callable[[], None]] = []
         self._records: list[Record] = []
         self._size_bytes = 0
         self._entries: list[bytes] = []
@@ -47,42 +53,70 @@ class Segment:
         if self._size_bytes > _MAX_ENTRY_BYTES:
             self._cut_entry()
 
+    def call_when_proposed(self, callback: Callable[[], None]) -> None:
+        """Call back in the flush that sends the appended records to the followers, unless the leadership ends."""
+        self._proposal_callbacks.append(callback)
+
     def propose_entries(self) -> None:
         if self._records:
             self._cut_entry()
         for entry in self._entries:
             self._table.journal.propose_entry(self.segment_id, entry)
         self._entries.clear()
+        while self._proposal_callbacks:
+            self._proposal_callbacks.pop()()
+
+    def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
+        """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
+        state = self.streams[opening.stream_index] = StreamState(opening)
+        leader = StreamLeader(self._table.context, self, state)
+        leader.propose_acceptance(max_tokens)
+        return leader
+
+    def withdraw_intent(self, intent: Intent) -> None:
+        """Needs no record first: only the leader that proposed an INTENT has its request, so no other can accept it."""
+        lost_leadership_count = self._lost_leadership_count
+
+        def reject_intent(_: ReserveResult) -> None:
+            if self._lost_leadership_count == lost_leadership_count:
+                self.append_record(Reject(intent.stream_index))
+
+        self._table.context.ledger.reserve(WithdrawReservation(intent.receipt, intent.wallet_id), reject_intent)
 
     def close_if_settled(self) -> None:
-        is_settled = not (self.accepts_streams or self.streams or self.uncommitted_open_count)
+        is_settled = not (self.accepts_streams or self.streams or self.intents or self.allocated_receipt_count)
         if self.is_leading and is_settled and not self._is_closing:
             self._is_closing = True
             self._table.journal.close_segment(self.segment_id)
 
     def start_leading(self) -> None:
         self.is_leading = True
-        for stream in self.streams.values():
-            StreamLeader(self._table.context, self, stream).start()
+        for index, stream in self.streams.items():
+            if stream.info is None:
+                self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
+            else:
+                StreamLeader(self._table.context, self, stream).start()
+        for intent in self.intents.values():
+            self.withdraw_intent(intent)
 
     def stop_leading(self) -> None:
         self.is_leading = self.accepts_streams = self._is_closing = False
         for stream in self.streams.values():
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.stop()
-        self._records, self._entries = [], []
-        self._size_bytes = self.uncommitted_open_count = 0
+        self._records, self._entries, self._proposal_callbacks = [], [], []
+        self._size_bytes = self.allocated_receipt_count = 0
+        self._lost_leadership_count += 1
+
+    def handle_committed_intent(self, intent: Intent) -> None:
+        if self.is_leading:
+            self.allocated_receipt_count -= 1
+            self._table.events.handle_committed_intent(self, intent)
 
     def handle_opened_stream(self, stream: StreamState) -> None:
-        if self.is_leading:
-            self.uncommitted_open_count -= 1
-            leader = StreamLeader(self._table.context, self, stream)
-            leader.start()
-            self._table.events.handle_opened_stream(leader)
-        else:
-            # A follower that lacks the vocabulary fetches it now, while the leader is still there.
-            opening = stream.opening
-            self._table.context.vocabularies.find_vocabulary(opening.receipt, opening.request.model, stream.token_log)
+        """A follower that lacks the vocabulary fetches it now, while the leader is still there."""
+        opening = stream.opening
+        self._table.context.vocabularies.find_vocabulary(opening.receipt, opening.request.model, stream.token_log)
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)
@@ -138,8 +172,9 @@ class SegmentTable:
         segment.start_leading()
 
     def stop_leading(self, segment_id: SegmentId) -> None:
-        self.get_segment(segment_id).stop_leading()
-        self.events.handle_lost_segment(segment_id)
+        segment = self.get_segment(segment_id)
+        segment.stop_leading()
+        self.events.handle_lost_segment(segment)
 
     def release_segment(self, segment_id: SegmentId) -> None:
         self.segments.pop(segment_id, None)

@@ -8,8 +8,10 @@ from msgspec import Struct
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.records import (
     Accept,
+    Acknowledge,
     Assign,
     End,
+    Intent,
     Open,
     Record,
     Reject,
@@ -50,13 +52,14 @@ decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
 
 
 class StreamState:
-    """OPEN, then REJECT, or ACCEPT, any ASSIGN and TOKENS, END and SETTLED."""
+    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN and TOKENS, END and SETTLED. REJECT may come in place of ACCEPT."""
 
     __slots__ = (
         "assignments",
         "end",
         "epoch",
         "info",
+        "is_acknowledged",
         "listener",
         "opening",
         "prompt_token_count",
@@ -66,6 +69,7 @@ class StreamState:
     def __init__(self, opening: Open) -> None:
         self.opening = opening
         self.info: StreamInfo | None = None
+        self.is_acknowledged = False
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
@@ -77,11 +81,17 @@ class StreamState:
     def token_count(self) -> int:
         return len(self.token_log.token_ids)
 
+    @property
+    def awaits_acknowledgement(self) -> bool:
+        """Journal format 1 has no ACKNOWLEDGE, so a token also counts as one for a background stream."""
+        request = self.opening.request
+        return not self.is_acknowledged and (request.is_buffered or (request.is_background and not self.token_count))
+
     def build_summary(self, *, is_settled: bool = False) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
         return StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled)
 
-    def apply_record(self, record: Accept | Assign | End) -> None:
+    def apply_record(self, record: Accept | Acknowledge | Assign | End) -> None:
         assert self.end is None and (self.info is None) == isinstance(record, Accept), (
             f"receipt={self.opening.receipt}: {record} is out of order"
         )
@@ -98,6 +108,8 @@ class StreamState:
                     request.stop,
                     request.attributes,
                 )
+            case Acknowledge():
+                self.is_acknowledged = True
             case Assign():
                 assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
                 self.epoch = record.epoch
@@ -106,11 +118,23 @@ class StreamState:
                     Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
                 )
             case End():
+                if self.awaits_acknowledgement and record.reason not in ("stop", "length"):
+                    self._discard_tokens()
                 self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
                 self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
 
+    def _discard_tokens(self) -> None:
+        """No caller has seen them or ever will, so they are neither delivered nor charged."""
+        self.token_log = TokenLog(self.token_log.vocabulary_digest)
+        self.assignments = [msgspec.structs.replace(entry, start_offset=0) for entry in self.assignments]
+
 
 class SegmentObserver(Protocol):
+    intents: dict[int, Intent]
+    """Those without an OPEN or a REJECT."""
+
+    def handle_committed_intent(self, intent: Intent) -> None: ...
+
     def handle_opened_stream(self, stream: StreamState) -> None: ...
 
     def archive_stream(self, stream_index: int, data: bytes) -> None: ...
@@ -131,9 +155,18 @@ def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: Segme
                 stream.token_log.append_text_lines(record.line)
             if stream.listener is not None:
                 stream.listener.handle_committed_tokens(record.offset)
+        elif isinstance(record, Intent):
+            observer.intents[record.stream_index] = record
+            observer.handle_committed_intent(record)
         elif isinstance(record, Open):
-            stream = streams[record.stream_index] = StreamState(record)
-            observer.handle_opened_stream(stream)
+            observer.intents.pop(record.stream_index, None)
+            if record.stream_index not in streams:  # The member that proposed it has built the state already.
+                stream = streams[record.stream_index] = StreamState(record)
+                observer.handle_opened_stream(stream)
+        elif isinstance(record, Reject):
+            observer.intents.pop(record.stream_index, None)
+            rejected = streams.pop(record.stream_index, None)
+            assert not (rejected and rejected.info), f"{record} follows the stream's acceptance"
         else:
             _apply_transition(streams, record, observer)
 
@@ -141,11 +174,8 @@ def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: Segme
 def _apply_transition(streams: dict[int, StreamState], record: Record, observer: SegmentObserver) -> None:
     stream = streams[record.stream_index]
     match record:
-        case Accept() | Assign() | End():
+        case Accept() | Acknowledge() | Assign() | End():
             stream.apply_record(record)
-        case Reject():
-            assert stream.info is None, f"receipt={stream.opening.receipt} is rejected after its acceptance"
-            del streams[record.stream_index]
         case Settled():
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
             log = stream.token_log

@@ -29,7 +29,7 @@ def build_update(
     request: Subscribe, info: StreamInfo, token_log: TokenLog, vocabulary: Vocabulary, end: StreamEnd | None
 ) -> ReaderUpdate | Refusal:
     # A deposed leader may lack tokens that the client has, so an open stream refuses only an impossible offset.
-    offset_limit = end.token_count if end else info.max_tokens
+    offset_limit = end.token_count if end and not request.is_buffered else info.max_tokens
     if request.next_offset > offset_limit:
         message = f"after={request.next_offset - 1} must be less than the stream's {offset_limit} tokens"
         return Refusal(request.reader_id, "invalid", message)
@@ -72,6 +72,18 @@ class Subscriptions:
     @property
     def is_empty(self) -> bool:
         return not self._subscriptions
+
+    @property
+    def has_open_reader(self) -> bool:
+        """A local reader may have closed while its `Unsubscribe` is still queued."""
+        return any(
+            entry.process_id != self._outbox.local_id or reader_id in self._local_readers
+            for reader_id, entry in self._subscriptions.items()
+        )
+
+    @property
+    def has_live_local_reader(self) -> bool:
+        return any(entry.live_reader and id_ in self._local_readers for id_, entry in self._subscriptions.items())
 
     def renew(self, process_id: ProcessId, reader_id: int, now: float, *, is_live: bool) -> None:
         """Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""

@@ -104,6 +104,8 @@ class SimulatedCluster:
             "led streams": sum(len(core._streams) + abs(core.metrics.pending_settlement_count) for core in cores),
             "readers": sum(len(core._reader_registry.readers) for core in cores),
             "handoffs": sum(len(core._handoffs.watched) + len(core._sessions.leased_jobs) for core in cores),
+            "requests": sum(len(core._admission.pending_requests) + len(core._holds.holds) for core in cores),
+            "shares": sum(pool.shares.wallet_count + abs(pool.used_slot_count) for pool in pools),
             "demand": sum(abs(pool.demand_count) for pool in pools),
             "registry jobs": sum(len(w.jobs) + len(w.prefilling_jobs) for pool in pools for w in pool.workers),
             "used slots": sum(abs(worker.used_slot_count) for pool in pools for worker in pool.workers),

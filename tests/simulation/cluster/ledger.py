@@ -58,7 +58,7 @@ class LedgerLink:
     def reserve(self, operation, callback):
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
-    settle = reserve
+    settle = read_wallets = reserve
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger

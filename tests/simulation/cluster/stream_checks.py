@@ -3,7 +3,7 @@
 import codecs
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
-from itertools import accumulate
+from itertools import accumulate, groupby, pairwise
 
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import StreamSummary
@@ -78,7 +78,9 @@ def check_wallets(cluster, streams):
         for response in client.responses:
             assert requests.get(response.receipt, client.request) == client.request, f"{client.request} got another's"
         if client.error:
-            assert client.receipt is None, f"{client.receipt}: {client.error}"
+            # An SDK's repeat of a chat completion is a new request if closing the first one cancelled it.
+            may_repeat = client.request.is_sdk and client.request.api == "chat" and not client.request.idempotency_key
+            assert client.receipt is None or may_repeat, f"{client.receipt}: {client.error}"
             assert client.error.code in ("overloaded", "insufficient_balance"), client.error
 
 
@@ -156,7 +158,12 @@ def _check_text(stream, text, expected_text, *, is_complete):
 
 def _check_authors(cluster, stream):
     epochs = stream.list_epochs()
-    assert len({assignment.worker_id for assignment, _ in epochs}) == len(epochs), "a worker returned"
+    worker_ids = [worker_id for worker_id, _ in groupby(assignment.worker_id for assignment, _ in epochs)]
+    assert len(set(worker_ids)) == len(worker_ids), "a replaced worker returned"
+    for (earlier, _), (later, _) in pairwise(epochs):
+        assert earlier.worker_id != later.worker_id or later.cause == "preempted", f"{later} replaces itself"
+    if not stream.token_ids and not stream.request.is_streaming:
+        return  # The END of an undelivered answer has discarded the tokens that the jobs' prefixes hold.
     assert epochs or not stream.token_ids
     for assignment, end_offset in epochs:
         prefix = stream.token_ids[: assignment.start_offset]
@@ -176,7 +183,8 @@ def _check_payment(cluster, stream):
     expected_record = ("settled", stream.request.wallet_id, len(stream.token_ids))
     assert (record.state, record.wallet_id, record.charged) == expected_record, record
     is_paid = last is not None and not stream.end.is_interrupted
-    expected_amount = len(stream.token_ids) - last.start_offset if is_paid else 0
+    own_epochs = [(entry, end) for entry, end in stream.list_epochs() if is_paid and entry.worker_id == last.worker_id]
+    expected_amount = sum(end_offset - entry.start_offset for entry, end_offset in own_epochs)
     assert record.paid == expected_amount and (not expected_amount or record.worker_id == last.worker_id), record
     for worker in cluster.workers:
         for receipt, epoch, status, amount in worker.claim_results:

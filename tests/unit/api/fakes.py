@@ -86,7 +86,7 @@ class FakeReader:
         self.is_paused = False
         asyncio.get_running_loop().call_soon(self.send_backlog)
 
-    def close(self) -> None:
+    def close(self, *, is_by_client: bool = False) -> None:
         self._is_closed = True
         if self in self._stream.readers:
             self._stream.readers.remove(self)
@@ -136,6 +136,9 @@ class FakeStreamService:
         elif stream.request.request_hash != request.request_hash:
             return _refuse_reader(sink, RequestError("idempotency_conflict", "another request has this key"))
         return self.read_stream(stream.info.receipt, request.wallet_id, 0, sink)
+
+    def rejoin_stream(self, receipt: str, request: NewStream, sink: StreamSink) -> Any:
+        return self.read_stream(receipt, request.wallet_id, 0, sink)
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Any:
         stream = self._find_stream(receipt)

@@ -28,6 +28,8 @@ class AnswerSink(RequestSink):
 
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end
+        if not end.token_count:  # An answer that ends early is discarded, and not charged.
+            self._texts.clear()
         super().end(end)
 
     def get_text(self) -> str:
@@ -53,7 +55,7 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
 
 
 def build_early_end_error(request: web.Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
-    """Return an error that the SDKs do not retry: the delivered tokens are charged, and a retry's would be too."""
+    """Return an error that the SDKs do not retry, because the cause is not a router's."""
     context_tokens = get_model(request.app[CONTEXT_KEY], info.model).context_tokens
     if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens:
         message = f"the prompt has {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"

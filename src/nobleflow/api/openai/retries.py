@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
-from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, build_reader_opener, query_stream
+from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
@@ -29,13 +29,16 @@ def choose_idempotency_key(request: web.Request, api_key: ApiKey, body: msgspec.
     return f"sdk-{digest.hexdigest()[:32]}"
 
 
-async def choose_reader_opener(request: web.Request, new_stream: NewStream) -> ReaderOpener:
+async def choose_reader_opener(request: web.Request, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
     """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
     stream_service = request.app[CONTEXT_KEY].stream_service
+    if not new_stream.is_background:
+        new_stream.is_buffered = not is_streaming
+        new_stream.cancels_on_close = "Idempotency-Key" not in request.headers
     if not _uses_derived_key(request):
         return partial(stream_service.create_stream, new_stream)
     if request.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
-        return build_reader_opener(request, receipt, new_stream.wallet_id)
+        return partial(stream_service.rejoin_stream, receipt, new_stream)
     return partial(stream_service.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
 
 
@@ -53,6 +56,7 @@ async def _find_usable_stream(request: web.Request, new_stream: NewStream) -> st
         if error.code == "expired":
             return None
         raise
-    if summary.end is not None and summary.end.reason in ("cancelled", "abandoned"):
+    end = summary.end
+    if end is not None and (end.reason in ("cancelled", "abandoned") or (end.is_interrupted and not end.token_count)):
         return None
     return sink.info.receipt

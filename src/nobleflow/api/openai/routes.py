@@ -43,7 +43,7 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
         max_tokens=body.max_completion_tokens or body.max_tokens,
         idempotency_key=choose_idempotency_key(request, api_key, body),
     )
-    open_reader = await choose_reader_opener(request, new_stream)
+    open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
     if body.stream:
         includes_usage = bool(body.stream_options and body.stream_options.include_usage)
         encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
@@ -84,7 +84,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         idempotency_key=choose_idempotency_key(request, api_key, body),
         attributes=msgspec.msgpack.encode(ResponseAttributes(body.temperature, body.top_p, body.metadata)),
     )
-    open_reader = await choose_reader_opener(request, new_stream)
+    open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)

@@ -56,9 +56,13 @@ def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView
     has_epoch_list = stream.read is not None and stream.read.stream_view is not None
     if not has_epoch_list and end.reason != "stop" and view and view.paid_worker_id != last_epoch.worker_id:
         return Settlement(end.token_count, None, 0)
+    # A worker that was preempted and then chosen again was not replaced.
+    first_own_epoch = last_epoch
+    while replaced_epochs and replaced_epochs[-1].worker_id == last_epoch.worker_id:
+        first_own_epoch = replaced_epochs.pop()
     if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
         return Settlement(end.token_count, None, 0)
-    return Settlement(end.token_count, last_epoch.worker_id, end.token_count - last_epoch.start_offset)
+    return Settlement(end.token_count, last_epoch.worker_id, end.token_count - first_own_epoch.start_offset)
 
 
 def _check_receipt(stream: StreamHistory, view: ReceiptView, expected: Settlement) -> None:

@@ -1,0 +1,144 @@
+"""Decides who gets a slot of this process's workers. It is the only authority on them, so none is promised twice."""
+
+from collections.abc import Mapping
+from random import Random
+
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
+from nobleflow.scheduling.placement import is_disruptive, is_eligible, select_worker
+from nobleflow.scheduling.pool import WorkerPool
+from nobleflow.scheduling.remote_pools import RemotePoolCache
+from nobleflow.scheduling.session import WorkerSession
+from nobleflow.scheduling.worker_state import WorkerState
+
+UNREAD_JOB_TIMEOUT_SECONDS = 10.0
+"""How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
+_STARVATION_SECONDS = 1.0
+_RESERVED_SHARE_PER_WALLET = 0.002
+
+
+class SlotAllocator:
+    def __init__(
+        self,
+        config: SchedulingConfig,
+        local_id: ProcessId,
+        pools: Mapping[str, WorkerPool],
+        sessions: Mapping[str, WorkerSession],
+        random: Random,
+    ) -> None:
+        self._config = config
+        self._local_id = local_id
+        self._pools = pools
+        self._sessions = sessions
+        self._random = random
+        self.is_draining = False
+
+    def hold_slot(
+        self, request: RequestSlot, leader_id: ProcessId, now: float, *, may_preempt: bool = True
+    ) -> OfferSlot:
+        """Hold a slot for the stream, or return an offer without a worker."""
+        pool = self._pools.get(request.model)
+        if pool is None or self.is_draining:
+            return OfferSlot(request.receipt, None)
+        # The requests that a wallet can cause at will are subject to its share.
+        is_shared = request.priority in (Priority.RESUMPTION, Priority.ADMISSION) or request.needs_idle_worker
+        if is_shared:
+            if denial := self.check_share(request.model, request.wallet_id, _get_share_priority(request), now):
+                return OfferSlot(request.receipt, None, denial=denial)
+        elif request.priority == Priority.OPTIONAL and pool.count_spare_slots(now, Priority.OPTIONAL) <= 0:
+            return OfferSlot(request.receipt, None)
+        # The slot for a newcomer must be a free one, because the reader of an unread job may return.
+        kept_count = is_shared and pool.keeps_newcomer_slot and bool(pool.preemptible_jobs[Priority.UNREAD])
+        has_free_slot = pool.free_slot_count > kept_count
+        worker = select_worker(pool.workers, request, self._config, self._random, now) if has_free_slot else None
+        victim = None
+        if worker is None and may_preempt and request.max_first_token_seconds is None:
+            victim, worker = self._select_victim(pool, request, now)
+        if worker is None:
+            if request.priority == Priority.HANDOFF and leader_id != self._local_id and not pool.free_slot_count:
+                pool.starved_until = now + _STARVATION_SECONDS
+            return OfferSlot(request.receipt, None)
+        if is_shared and self._blocks_reserved_slots(pool, worker, request, now):
+            return OfferSlot(request.receipt, None, denial="above_share")
+        if request.avoids_prefill_queue and worker.predict_queue_seconds(now) > self._config.max_first_token_seconds:
+            return OfferSlot(request.receipt, None, denial="queued")
+        seconds = worker.predict_first_token_seconds(request.context_token_count, now)
+        if request.max_first_token_seconds is not None and seconds > request.max_first_token_seconds:
+            return OfferSlot(request.receipt, None)
+        session = self._sessions[worker.worker_id]
+        if victim:
+            session.preempt_job(victim, now)
+        offer = OfferSlot(
+            request.receipt, worker.worker_id, seconds, is_disruptive(worker, request.context_token_count)
+        )
+        session.hold_slot(request, leader_id, now)
+        return offer
+
+    def check_share(self, model: str, wallet_id: str, priority: Priority, now: float) -> Denial | None:
+        """Record the wallet's demand, and return why it gets no slot here, if it does not."""
+        pool = self._pools[model]
+        usage = pool.shares.compute_usage(wallet_id)
+        pool.shares.record_request(wallet_id, usage, now)
+        if self._count_slots_within_share(pool, wallet_id, usage, priority, now) > 0:
+            return None
+        dominant_usage = pool.shares.get_dominant_usage(pool.slot_count)
+        if dominant_usage >= usage + 2:
+            return "below_share"
+        return "above_share" if dominant_usage or pool.count_spare_slots(now, priority) > 0 else "full"
+
+    def review_pools(self, remote_pools: RemotePoolCache, now: float) -> None:
+        """Call it a few times a second."""
+        for model, pool in self._pools.items():
+            pool.shares.refresh_heaviest_wallet()
+            sizes = [(load.slot_count, id_) for id_, load in remote_pools.get_pools(model).loads.items()]
+            fleet_slot_count = pool.slot_count + sum(slot_count for slot_count, _ in sizes)
+            is_largest = all(size < (pool.slot_count, self._local_id) for size in sizes)
+            pool.keeps_newcomer_slot = is_largest and round(fleet_slot_count * self._config.headroom_share) > 0
+            for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
+                if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
+                    self._sessions[worker.worker_id].preempt_job(job, now)
+
+    def _count_slots_within_share(
+        self, pool: WorkerPool, wallet_id: str, usage: float, priority: Priority, now: float
+    ) -> int:
+        spare_count = pool.count_spare_slots(now, priority)
+        if not usage or spare_count <= 0:
+            return spare_count
+        wallet_count = max(pool.shares.count_lighter_wallets(wallet_id, usage, now), pool.keeps_newcomer_slot)
+        if not wallet_count:
+            return spare_count
+        reserved_count = wallet_count * max(1, int(pool.slot_count * _RESERVED_SHARE_PER_WALLET))
+        return spare_count - reserved_count - pool.shares.count_blocked_slots(self._config.max_first_token_seconds)
+
+    def _blocks_reserved_slots(self, pool: WorkerPool, worker: WorkerState, request: RequestSlot, now: float) -> bool:
+        """A long prefill makes all free slots of its worker useless, so it must fit the wallet's share with them."""
+        prefill_seconds = worker.estimates.predict_prefill_seconds(0, request.context_token_count)
+        if prefill_seconds <= self._config.max_first_token_seconds:
+            return False
+        usage = pool.shares.compute_usage(request.wallet_id)
+        priority = _get_share_priority(request)
+        slot_count = self._count_slots_within_share(pool, request.wallet_id, usage, priority, now)
+        return slot_count < min(worker.free_slot_count, pool.count_spare_slots(now, priority))
+
+    def _select_victim(
+        self, pool: WorkerPool, request: RequestSlot, now: float
+    ) -> tuple[Job, WorkerState] | tuple[None, None]:
+        """Return a job of the lowest priority below the request's, on the worker that would respond first."""
+
+        def predict_seconds(victim: tuple[Job, WorkerState]) -> float:
+            return victim[1].predict_first_token_seconds(request.context_token_count, now)
+
+        for priority in sorted(pool.preemptible_jobs, reverse=True):
+            if priority > request.priority:
+                jobs = pool.preemptible_jobs[priority].items()
+                victims = [(job, worker) for job, worker in jobs if worker.is_usable and is_eligible(worker, request)]
+                if victims:
+                    return min(victims, key=predict_seconds)
+        return None, None
+
+
+def _get_share_priority(request: RequestSlot) -> Priority:
+    """A stream that exchanges its slot for an idle worker gets no more than its admission could have."""
+    return Priority.ADMISSION if request.needs_idle_worker else request.priority

@@ -1,0 +1,242 @@
+"""Carries each request for a new stream to its acceptance or refusal. See journal/admission.md.
+
+    refuse from memory -> hold a slot -> commit INTENT -> reserve credits -> propose OPEN and ACCEPT
+
+Each step costs more than the one before, and only the last stores the prompt. A request that fails at any step, or
+whose client leaves, keeps nothing: no slot, no credits and no idempotency key.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
+from functools import partial
+
+from nobleflow.protocol.errors import ErrorCode, RequestError
+from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
+from nobleflow.protocol.streams import NewStream
+from nobleflow.scheduling.messages import Priority, RequestSlot
+from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.streams.leader import LeaderContext
+from nobleflow.streams.metrics import increment_count
+from nobleflow.streams.reader import Reader
+from nobleflow.streams.records import Intent, Open, Reject
+from nobleflow.streams.segment_allocator import SegmentAllocator
+from nobleflow.streams.segments import Segment
+from nobleflow.streams.wallet_precheck import WalletPrecheck
+
+MAX_KEY_LOOKUPS_PER_WALLET = 256
+"""In flight from one process, for requests that are refused unless they repeat an accepted one."""
+
+_LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
+    "idempotency_conflict": ("idempotency_conflict", "the Idempotency-Key was used for a different request"),
+    "insufficient_balance": ("insufficient_balance", "the wallet's available balance is less than max_tokens"),
+    "concurrency_limit": ("concurrency_limit", "the wallet has reached its limit of open streams"),
+    "unauthorized": ("unauthorized", "the API key is revoked or its wallet does not exist"),
+    "invalid": ("invalid", "the ledger refused the request's values"),
+    "too_old": ("unavailable", "the request reached the ledger too late, or this router's clock is wrong"),
+    "withdrawn": ("unavailable", "this router lost the journal's quorum"),
+}
+_WALLET_REFUSALS = ("insufficient_balance", "concurrency_limit", "unauthorized")
+
+
+class _Step(Enum):
+    HOLDING = auto()
+    JOURNALING = auto()
+    RESERVING = auto()
+    RESERVED = auto()
+    """The hold was lost meanwhile, and another is sought."""
+
+
+@dataclass(slots=True)
+class _PendingRequest:
+    request: NewStream
+    reader: Reader
+    segment: Segment
+    intent: Intent
+    step: _Step = _Step.HOLDING
+    reserved_credits: int = 0
+
+
+class Admission:
+    """Implements HoldListener."""
+
+    def __init__(
+        self,
+        context: LeaderContext,
+        holds: SlotHolds,
+        allocator: SegmentAllocator,
+        check_process: Callable[[], RequestError | None],
+        attach_reader: Callable[[Reader, str], None],
+    ) -> None:
+        """`check_process` returns why this process takes no new stream, if it does not."""
+        self._context = context
+        self._holds = holds
+        self._allocator = allocator
+        self._check_process = check_process
+        self._attach_reader = attach_reader
+        self._precheck = WalletPrecheck(context.ledger)
+        self._lookup_counts: Counter[str] = Counter()
+        self.pending_requests: dict[str, _PendingRequest] = {}
+        holds.listener = self
+
+    def admit_request(self, request: NewStream, reader: Reader) -> None:
+        if request.wallet_id in self._precheck.refused_wallet_ids and self._check_process() is None:
+            self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
+        else:
+            self._hold_slot(request, reader)
+
+    def check_timeouts(self, now: float) -> None:
+        self._precheck.refused_wallet_ids.remove_expired(now)
+        for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
+            self._abort_request(pending)
+
+    def handle_lost_segment(self, segment: Segment) -> None:
+        """The segment's next leader withdraws the reservations."""
+        for pending in [pending for pending in self.pending_requests.values() if pending.segment is segment]:
+            self._remove_request(pending)
+            self._fail_request(pending.reader, RequestError(*_LEDGER_REFUSALS["withdrawn"]))
+
+    # The steps.
+
+    def _receive_precheck(self, request: NewStream, reader: Reader, refusal: ReserveStatus | None) -> None:
+        if refusal is not None:
+            self._precheck.refused_wallet_ids.add(request.wallet_id, self._context.clock.monotonic())
+            self._refuse_new_request(request, reader, RequestError(*_LEDGER_REFUSALS[refusal]))
+        elif not reader.is_closed:
+            self._hold_slot(request, reader)
+
+    def _hold_slot(self, request: NewStream, reader: Reader) -> None:
+        now = self._context.clock.monotonic()
+        if error := self._check_process():
+            self._refuse_new_request(request, reader, error)
+        elif self._holds.is_denial_certain(request.model, request.wallet_id, now):
+            self._refuse_new_request(request, reader, _describe_denial(request.model))
+        else:
+            segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
+            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent)
+            slot_request = RequestSlot(
+                intent.receipt,
+                request.model,
+                request.prompt_token_estimate,
+                Priority.ADMISSION,
+                excluded_worker_ids=(),
+                wallet_id=request.wallet_id,
+                avoids_prefill_queue=True,
+            )
+            self._holds.start_hold(slot_request, now)
+
+    def handle_denial(self, receipt: str) -> None:
+        pending = self.pending_requests[receipt]
+        self._abort_request(pending)
+        error = _describe_denial(pending.request.model)
+        if pending.step is _Step.RESERVED:
+            self._fail_request(pending.reader, error)
+        else:
+            self._refuse_new_request(pending.request, pending.reader, error)
+
+    def handle_hold(self, receipt: str, now: float) -> None:
+        pending = self.pending_requests[receipt]
+        if pending.step is _Step.HOLDING:
+            pending.step = _Step.JOURNALING
+            pending.segment.append_record(pending.intent)
+        elif pending.step is _Step.RESERVED:
+            self._accept_request(pending, now)
+
+    def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
+        pending = self.pending_requests.get(intent.receipt)
+        if pending is None:
+            segment.append_record(Reject(intent.stream_index))
+            return
+        pending.step = _Step.RESERVING
+        request = pending.request
+        operation = Reserve(
+            intent.receipt,
+            request.wallet_id,
+            request.key_id,
+            request.max_tokens,
+            request.is_max_tokens_default,
+            request.idempotency_key,
+            request.request_hash,
+            request.replaces_idempotency_key,
+            model=request.model,
+            created_at=int(self._context.clock.time()),
+        )
+        self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))
+
+    def _receive_reserve_result(self, receipt: str, result: ReserveResult) -> None:
+        pending, now = self.pending_requests.get(receipt), self._context.clock.monotonic()
+        if pending is None:
+            return
+        if result.status == "reserved":
+            pending.step, pending.reserved_credits = _Step.RESERVED, result.reserved
+            self._accept_request(pending, now)
+            return
+        # The ledger stores its answer, so a refusal is final before its record commits.
+        self._remove_request(pending)
+        pending.segment.append_record(Reject(pending.intent.stream_index))
+        if result.status in _WALLET_REFUSALS:
+            self._precheck.refused_wallet_ids.add(pending.request.wallet_id, now)
+        self._answer_request(pending.reader, result)
+
+    def _accept_request(self, pending: _PendingRequest, now: float) -> None:
+        context, receipt = self._context, pending.intent.receipt
+        if pending.reader.is_closed:
+            self._abort_request(pending)
+        elif slot := self._holds.take_slot(receipt):
+            del self.pending_requests[receipt]
+            opening = Open(pending.intent.stream_index, receipt, int(context.clock.time()), pending.request)
+            leader = pending.segment.accept_stream(opening, pending.reserved_credits)
+            leader.handoff.use_slot(*slot, now)
+            local_id = context.outbox.local_id
+            leader.receive_subscribe(local_id, pending.reader.bind_stream(receipt, local_id, now), now)
+
+    # Refusals.
+
+    def _abort_request(self, pending: _PendingRequest) -> None:
+        """An INTENT that is still on its way is rejected when it commits."""
+        self._remove_request(pending)
+        if pending.step is _Step.HOLDING:
+            pending.segment.allocated_receipt_count -= 1
+        elif pending.step is not _Step.JOURNALING:
+            pending.segment.withdraw_intent(pending.intent)
+
+    def _remove_request(self, pending: _PendingRequest) -> None:
+        del self.pending_requests[pending.intent.receipt]
+        self._holds.release_hold(pending.intent.receipt)
+
+    def _refuse_new_request(self, request: NewStream, reader: Reader, error: RequestError) -> None:
+        """A repeat needs neither a slot nor credits, and a refusal would hide a stream that is already billed."""
+        wallet_id, key = request.wallet_id, request.idempotency_key
+        if key is None or request.replaces_idempotency_key or error.code in ("unavailable", "unauthorized"):
+            self._fail_request(reader, error)
+        elif self._lookup_counts[wallet_id] == MAX_KEY_LOOKUPS_PER_WALLET:
+            message = f"the wallet has {MAX_KEY_LOOKUPS_PER_WALLET} unanswered requests on this router"
+            self._fail_request(reader, RequestError("overloaded", message))
+        else:
+            self._lookup_counts[wallet_id] += 1
+            lookup = FindIdempotencyKey(wallet_id, key, request.request_hash)
+            self._context.ledger.reserve(lookup, partial(self._receive_lookup, wallet_id, reader, error))
+
+    def _receive_lookup(self, wallet_id: str, reader: Reader, error: RequestError, result: ReserveResult) -> None:
+        self._lookup_counts[wallet_id] -= 1
+        if not self._lookup_counts[wallet_id]:
+            del self._lookup_counts[wallet_id]
+        if result.status == "unknown_key":
+            self._fail_request(reader, error)
+        else:
+            self._answer_request(reader, result)
+
+    def _answer_request(self, reader: Reader, result: ReserveResult) -> None:
+        if result.earlier_receipt is not None:
+            self._attach_reader(reader, result.earlier_receipt)
+        else:
+            self._fail_request(reader, RequestError(*_LEDGER_REFUSALS[result.status]))
+
+    def _fail_request(self, reader: Reader, error: RequestError) -> None:
+        increment_count(self._context.metrics.refusal_counts, error.code)
+        reader.fail(error)
+
+
+def _describe_denial(model: str) -> RequestError:
+    return RequestError("overloaded", f"no worker of {model=} has a free slot within the wallet's share")

@@ -1,0 +1,324 @@
+"""A stream is accepted only with a slot, a refusal costs almost nothing, and no wallet shuts out the others."""
+
+from collections import Counter
+
+import pytest
+
+from nobleflow.protocol.ledger import Deposit
+from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
+
+SLOT_COUNT = 32
+OTHER_WALLET_ID = "other"
+ENDLESS = {"answer_length": 10_000, "max_tokens": 10_000}
+
+
+def create_cluster(worker_count=8, slot_count=4, **options):
+    """The default fleet is that of `nobleflow dev`, with slower workers."""
+    cluster = SimulatedCluster(**options).start()
+    cluster.checker.disk_search_interval = 1000
+    cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
+    for index in range(worker_count):
+        router = cluster.routers[index % len(cluster.routers)]
+        cluster.add_worker(router=router, slot_count=slot_count, decode_tokens_per_second=5)
+    cluster.advance_time(2)
+    return cluster
+
+
+def count_outcomes(clients):
+    return Counter(client.end.reason if client.end else client.error and client.error.code for client in clients)
+
+
+def wait_for_answers(cluster, clients):
+    cluster.run_until(lambda: all(client.receipt or client.error for client in clients), step_seconds=0.01)
+    return [client for client in clients if client.receipt]
+
+
+def count_stored_bytes(cluster):
+    return sum(len(data) for router in cluster.routers for disk in router.disks for data in disk.files.values())
+
+
+class RequestLoops:
+    """Clients that each send the next request `pause_seconds` after the previous one has finished."""
+
+    def __init__(self, cluster, loop_count, pause_seconds=0.2, **fields):
+        self.clients = []
+        self.is_running = True
+        self._cluster = cluster
+        self._pause_seconds = pause_seconds
+        self._fields = fields
+        for _ in range(loop_count):
+            self._continue_loop(None)
+
+    def count_open_streams(self):
+        return sum(bool(client.receipt) and not client.is_finished for client in self.clients)
+
+    def _continue_loop(self, client):
+        if self.is_running:
+            if client is None or client.is_finished:
+                client = self._cluster.open_stream(**self._fields)
+                self.clients.append(client)
+            delay_seconds = self._cluster.random.uniform(0.5, 1.5) * self._pause_seconds
+            self._cluster.events.schedule(delay_seconds, self._continue_loop, client)
+
+
+def send_in_sequence(cluster, request_count, **fields):
+    clients = []
+    for _ in range(request_count):
+        clients.append(cluster.open_stream(wallet_id=OTHER_WALLET_ID, **{"answer_length": 1, **fields}))
+        cluster.run_until(lambda: clients[-1].is_finished, step_seconds=0.01)
+    return clients
+
+
+@pytest.mark.parametrize(("router_count", "process_count"), [(3, 1), (5, 1), (3, 2)])
+def test_burst_beyond_the_fleet_is_refused_and_none_is_interrupted(router_count, process_count):
+    cluster = create_cluster(router_count=router_count, process_count=process_count)
+    clients = [cluster.open_stream(answer_length=70) for _ in range(100)]
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    # The last slot is kept for another wallet.
+    assert count_outcomes(clients) == {"stop": SLOT_COUNT - 1, "overloaded": 100 - SLOT_COUNT + 1}
+    assert max(client.token_times[0] - client.accepted_at for client in clients if client.end) < 1
+
+
+def test_one_wallet_gets_every_slot_of_a_small_fleet_through_one_router():
+    cluster = create_cluster(worker_count=3)
+    clients = [cluster.open_stream(router=cluster.routers[0], **ENDLESS) for _ in range(13)]
+
+    assert len(wait_for_answers(cluster, clients)) == 12
+
+
+def test_request_finds_a_slot_that_gossip_has_not_advertised_yet():
+    cluster = create_cluster(worker_count=1, slot_count=1)
+
+    clients = send_in_sequence(cluster, 20, router=cluster.routers[1], answer_length=3)
+
+    assert count_outcomes(clients) == {"stop": 20}
+
+
+def test_backlog_of_a_ledger_outage_is_not_accepted_beyond_the_fleet():
+    cluster = create_cluster(worker_count=3, slot_count=2, router_count=5)
+    cluster.ledger.outage_started_at = cluster.events.now
+    clients = [cluster.open_stream(answer_length=70, idempotency_key=f"key{index}") for index in range(40)]
+    cluster.advance_time(8)
+
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), timeout_seconds=60)
+
+    assert count_outcomes(clients) == {"stop": 6, "overloaded": 34}
+    assert len(cluster.checker.check_final_state()) == 6
+
+
+def test_handoff_takes_the_slot_that_is_held_for_a_request():
+    cluster = create_cluster(worker_count=2, slot_count=1)
+    running = cluster.open_stream(answer_length=20)
+    cluster.run_until(lambda: running.token_ids)
+    worker = cluster.get_assigned_worker(running)
+    cluster.ledger.outage_started_at = cluster.events.now
+    waiting = cluster.open_stream(answer_length=20)
+    cluster.advance_time(0.5)
+
+    worker.drop()
+    cluster.advance_time(1)
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: running.is_finished and not cluster.ledger.count_open_reservations())
+
+    assert (running.end.reason, waiting.error.code) == ("stop", "overloaded")
+    assert running.get_longest_stall() < 0.6
+
+
+def test_held_slot_does_not_make_its_idle_worker_a_suspect():
+    cluster = create_cluster(worker_count=1, slot_count=1)
+    cluster.ledger.outage_started_at = cluster.events.now
+    client = cluster.open_stream(router=cluster.routers[1], answer_length=3)
+    cluster.advance_time(3)
+
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: client.is_finished)
+
+    assert (client.end, len(client.responses)) == (("stop", 3), 1)
+
+
+@pytest.mark.parametrize("answer_length", [10, 10_000])
+@pytest.mark.parametrize("floods_one_router", [False, True])
+def test_flooding_wallet_does_not_shut_out_another(answer_length, floods_one_router):
+    cluster = create_cluster()
+    router = cluster.routers[0] if floods_one_router else None
+    flood = RequestLoops(cluster, 60, router=router, answer_length=answer_length, max_tokens=answer_length)
+    cluster.advance_time(1)
+    assert flood.count_open_streams() == SLOT_COUNT - 1
+
+    assert count_outcomes(send_in_sequence(cluster, 30)) == {"stop": 30}
+
+
+def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
+    cluster = create_cluster()
+    RequestLoops(cluster, 50, answer_length=8)
+    cluster.advance_time(1)
+    other = RequestLoops(cluster, 10, wallet_id=OTHER_WALLET_ID, answer_length=8)
+
+    cluster.advance_time(12)
+
+    outcomes = count_outcomes(other.clients)
+    assert outcomes["stop"] >= 40 and not outcomes["overloaded"]
+
+
+def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares():
+    cluster = create_cluster()
+    fast = RequestLoops(cluster, 40, 0.1, router=cluster.routers[0], answer_length=10)
+    slow = RequestLoops(cluster, 25, 0.5, router=cluster.routers[1], wallet_id=OTHER_WALLET_ID, answer_length=10)
+
+    cluster.advance_time(12)
+
+    fast_count, slow_count = (count_outcomes(loops.clients)["stop"] for loops in (fast, slow))
+    assert 0.67 < slow_count / fast_count < 1.5
+
+
+def test_prefill_counts_toward_the_share():
+    cluster = create_cluster()
+    prompts = [cluster.open_stream(answer_length=1, max_tokens=1, prompt_length=30_000) for _ in range(12)]
+    wait_for_answers(cluster, prompts)
+    cluster.advance_time(1)
+
+    assert sum(not worker.agent.jobs for worker in cluster.workers) >= 1
+    clients = send_in_sequence(cluster, 6)
+
+    assert count_outcomes(clients) == {"stop": 6}
+    assert max(client.ended_at - client.responses[0].opened_at for client in clients) < 1
+
+
+def test_empty_wallet_holds_no_slot_and_stores_no_prompt():
+    cluster = create_cluster(worker_count=1, slot_count=1)
+    cluster.ledger.create_wallet("empty", 0)
+    stored_bytes = count_stored_bytes(cluster)
+    first = cluster.open_stream(wallet_id="empty", api="chat", answer_length=1, prompt_length=100_000)
+    cluster.advance_time(0.5)
+    assert first.error.code == "insufficient_balance"
+    assert count_stored_bytes(cluster) - stored_bytes <= 1024 + 1024  # The refusal, and its segment's first records.
+
+    flood = RequestLoops(cluster, 30, 0.05, wallet_id="empty", answer_length=1)
+    cluster.advance_time(0.5)
+    row_count = len(cluster.ledger.state.receipts)
+    clients = send_in_sequence(cluster, 20)
+
+    assert count_outcomes(clients) == {"stop": 20}
+    assert count_outcomes(flood.clients)["insufficient_balance"] > 1000
+    assert len(cluster.ledger.state.receipts) == row_count + 20
+
+
+def test_deposit_takes_effect_at_once_after_a_refusal():
+    cluster = create_cluster(worker_count=3)
+    cluster.ledger.create_wallet("empty", 0)
+    fields = {"router": cluster.routers[0], "wallet_id": "empty", "answer_length": 1, "max_tokens": 5}
+    assert not wait_for_answers(cluster, [cluster.open_stream(**fields)])
+
+    cluster.ledger.apply_operation(Deposit("empty", "payment", 50))
+
+    assert len(wait_for_answers(cluster, [cluster.open_stream(**fields) for _ in range(10)])) == 10
+
+
+def test_repeated_request_needs_neither_credits_nor_a_slot():
+    cluster = create_cluster(worker_count=1, slot_count=2)
+    cluster.ledger.create_wallet("small", 200)
+    router = cluster.routers[0]
+    first = cluster.open_stream(router=router, wallet_id="small", answer_length=50, idempotency_key="key")
+    wait_for_answers(cluster, [first])
+    assert not wait_for_answers(cluster, [cluster.open_stream(router=router, wallet_id="small", answer_length=1)])
+    wait_for_answers(cluster, [cluster.open_stream(**ENDLESS)])
+
+    repeats = wait_for_answers(cluster, [cluster.send_request(first.request, router) for router in cluster.routers])
+
+    assert [client.receipt for client in repeats] == [first.receipt] * 3
+
+
+def fill_with_unread_streams(cluster, stream_count, wallet_id=WALLET_ID):
+    clients = [cluster.open_stream(wallet_id=wallet_id, **ENDLESS) for _ in range(stream_count)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients), step_seconds=0.01)
+    for client in clients:
+        client.disconnect()
+    cluster.advance_time(0.02)
+    return clients
+
+
+def test_streams_without_a_reader_make_no_request_wait():
+    cluster = create_cluster()
+    fill_with_unread_streams(cluster, SLOT_COUNT - 1)
+
+    clients = [cluster.open_stream(wallet_id=OTHER_WALLET_ID, answer_length=3) for _ in range(SLOT_COUNT - 1)]
+    cluster.advance_time(0.1)
+
+    assert all(client.receipt for client in clients)
+    cluster.run_until(lambda: all(client.token_ids for client in clients), timeout_seconds=1.5)
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_stream_without_a_reader_leaves_its_worker_and_can_return_to_it(router_index):
+    cluster = create_cluster(worker_count=1, slot_count=1)
+    [worker] = cluster.workers
+    client = cluster.open_stream(router=cluster.routers[router_index], answer_length=80)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+
+    cluster.advance_time(UNREAD_JOB_TIMEOUT_SECONDS - 1)
+    assert worker.agent.jobs
+    cluster.advance_time(2)
+    assert not worker.agent.jobs
+
+    client.connect()
+    cluster.run_until(lambda: client.is_finished)
+    assert client.end == ("stop", 80)
+    assert [entry.cause for entry in cluster.query_stream(client.receipt).assignments] == ["first", "preempted"]
+
+
+def test_reader_that_returns_soon_keeps_its_worker_while_other_slots_are_free():
+    cluster = create_cluster(worker_count=3, slot_count=1)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=80)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    cluster.advance_time(1)
+
+    send_in_sequence(cluster, 1, router=cluster.routers[0])
+    client.connect()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert len(cluster.query_stream(client.receipt).assignments) == 1
+
+
+def test_returning_reader_waits_for_the_slot_that_was_lent_and_is_not_interrupted():
+    cluster = create_cluster(worker_count=1, slot_count=1)
+    [returning] = fill_with_unread_streams(cluster, 1)
+    [borrower] = wait_for_answers(cluster, [cluster.open_stream(wallet_id=OTHER_WALLET_ID, answer_length=100)])
+
+    returning.connect()
+    cluster.run_until(lambda: borrower.is_finished)
+    token_count = len(returning.token_ids)
+    cluster.advance_time(1)
+
+    assert borrower.end == ("stop", 100)
+    assert returning.end is None and len(returning.token_ids) > token_count
+
+
+def test_wallet_cannot_exceed_its_share_by_leaving_and_returning():
+    cluster = create_cluster()
+    returning = fill_with_unread_streams(cluster, 20)
+    assert len(wait_for_answers(cluster, [cluster.open_stream(**ENDLESS) for _ in range(40)])) == SLOT_COUNT - 1
+    for client in returning:
+        client.connect()
+    cluster.advance_time(1)
+
+    assert count_outcomes(send_in_sequence(cluster, 10)) == {"stop": 10}
+
+
+def test_takeover_does_not_lend_the_slots_of_readers_that_are_reconnecting():
+    cluster = create_cluster(worker_count=0)
+    cluster.add_worker(router=cluster.routers[1], slot_count=2, decode_tokens_per_second=5)
+    cluster.advance_time(2)
+    clients = [cluster.open_stream(router=cluster.routers[0], answer_length=25) for _ in range(2)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    flood = RequestLoops(cluster, 5, 0.05, router=cluster.routers[1], wallet_id=OTHER_WALLET_ID, **ENDLESS)
+
+    cluster.routers[0].kill(is_power_loss=True)
+    cluster.advance_time(2.5)
+
+    assert flood.count_open_streams() == 0

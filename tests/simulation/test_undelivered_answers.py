@@ -1,0 +1,228 @@
+"""A caller that got neither text nor a receipt pays nothing, and closing a keyless OpenAI request cancels it."""
+
+import pytest
+
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
+
+WHOLE_ANSWER = {"api": "chat", "is_streaming": False}
+
+
+def get_wallet_amounts(cluster):
+    """Return the charged and the reserved credits."""
+    wallet = cluster.ledger.state.wallets[WALLET_ID]
+    return WALLET_BALANCE - wallet.balance, wallet.reserved
+
+
+def isolate_first_router(cluster):
+    for other_id in ("router1", "router2"):
+        cluster.network.blocked_links += [("router0", other_id), (other_id, "router0")]
+
+
+def create_cluster():
+    """No worker is connected to the first router, which the tests kill."""
+    cluster = SimulatedCluster().start()
+    for router in cluster.routers[1:]:
+        cluster.add_worker(router=router)
+    cluster.advance_time(1.5)
+    return cluster
+
+
+@pytest.mark.parametrize("api", ["chat", "responses"])
+@pytest.mark.parametrize("fields", [{}, {"is_sdk": True}, {"idempotency_key": "key"}])
+@pytest.mark.parametrize("delay_seconds", [0.1, 4])
+def test_repeat_of_a_whole_answer_that_timed_out_is_charged_once(api, fields, delay_seconds):
+    cluster = create_cluster()
+    client = cluster.open_stream(api=api, is_streaming=False, answer_length=50, **fields)
+    cluster.advance_time(1)
+    client.disconnect()
+    cluster.advance_time(delay_seconds)
+
+    client.connect()
+    cluster.run_until(lambda: not cluster.describe_remaining_work().keys() & {"clients", "reservations"}, 10)
+
+    assert client.end == ("stop", 50)
+    assert get_wallet_amounts(cluster) == (50, 0)
+    cluster.checker.check_final_state()
+
+
+@pytest.mark.parametrize(
+    ("fields", "release_seconds"), [({}, 0.5), ({"is_sdk": True}, 3), ({"idempotency_key": "k"}, 301)]
+)
+def test_caller_that_leaves_before_its_whole_answer_pays_nothing(fields, release_seconds):
+    cluster = create_cluster()
+    client = cluster.open_stream(answer_length=50, **WHOLE_ANSWER, **fields)
+    cluster.advance_time(1)
+
+    client.disconnect()
+    cluster.advance_time(release_seconds)
+
+    assert get_wallet_amounts(cluster) == (0, 0)
+    assert cluster.ledger.state.earnings == {}
+    [stream] = cluster.checker.check_final_state()
+    assert stream.token_ids == []
+
+
+def test_interrupted_whole_answer_is_free():
+    cluster = create_cluster()
+    client = cluster.open_stream(answer_length=50, **WHOLE_ANSWER)
+    cluster.advance_time(1)
+
+    for worker in cluster.workers:
+        worker.drop()
+    cluster.advance_time(12)
+
+    assert (client.response.status, client.end.reason) == (502, "no_replacement")
+    assert get_wallet_amounts(cluster) == (0, 0)
+
+
+def test_whole_answer_that_another_request_streams_is_charged_for_what_was_streamed():
+    cluster = create_cluster()
+    fields = {"api": "chat", "answer_length": 50, "idempotency_key": "key"}
+    first = cluster.open_stream(is_streaming=False, **fields)
+    cluster.advance_time(1)
+    first.disconnect()
+    second = cluster.open_stream(**fields)
+    cluster.run_until(lambda: second.token_times)
+
+    second.cancel()
+    cluster.advance_time(1)
+
+    token_count = cluster.query_stream(second.receipt).token_count
+    assert token_count >= 15 and get_wallet_amounts(cluster) == (token_count, 0)
+
+
+def list_kill_delays(fields, is_reached):
+    """Return the times since the request at which `is_reached(client)` is about to hold, or has just begun to."""
+    cluster = create_cluster()
+    started_at = cluster.events.now
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    cluster.run_until(lambda: is_reached(client), step_seconds=0.0005)
+    return [cluster.events.now - started_at + 0.001 * step for step in range(-12, 3)]
+
+
+def run_until_kill(fields, delay_seconds):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    cluster.advance_time(delay_seconds)
+    cluster.routers[0].kill()
+    return cluster, client
+
+
+@pytest.mark.parametrize("retries", [False, True])
+def test_whole_answer_is_charged_exactly_if_it_arrives_whenever_its_router_is_killed(retries):
+    fields = {"answer_length": 5, **WHOLE_ANSWER}
+    charges = set()
+    for delay_seconds in list_kill_delays(fields, lambda client: client.end):
+        cluster, client = run_until_kill(fields, delay_seconds)
+        client.is_connected = retries
+
+        cluster.advance_time(5)
+
+        assert get_wallet_amounts(cluster) == (5 if client.end else 0, 0), f"{delay_seconds=}"
+        charges.add(get_wallet_amounts(cluster)[0])
+    assert charges == ({5} if retries else {0, 5})
+
+
+def test_background_stream_is_charged_only_if_its_receipt_arrives_whenever_its_router_is_killed():
+    fields = {"answer_length": 5, "is_background": True}
+    charges = set()
+    for delay_seconds in list_kill_delays(fields, lambda client: client.receipt):
+        cluster, client = run_until_kill(fields, max(delay_seconds, 0))
+        client.is_connected = False
+        cluster.advance_time(2)
+        if client.receipt:
+            client.connect(cluster.routers[1])
+
+        cluster.advance_time(5)
+
+        assert get_wallet_amounts(cluster)[0] == (5 if client.receipt else 0), f"{delay_seconds=}"
+        charges.add(get_wallet_amounts(cluster)[0])
+    assert charges == {0, 5}
+
+
+def test_background_stream_continues_without_a_reader_after_a_takeover_before_its_first_token():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5, prompt_length=3000, is_background=True)
+    cluster.advance_time(0.3)
+    client.disconnect()
+
+    cluster.routers[0].kill()
+    cluster.advance_time(8)
+
+    assert get_wallet_amounts(cluster) == (5, 0)
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+@pytest.mark.parametrize("idempotency_key", [None, "key"])
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_request_that_got_503_in_a_ledger_outage_leaves_nothing_behind(is_background, idempotency_key, changes_leader):
+    cluster = create_cluster()
+    cluster.ledger.outage_started_at = cluster.events.now
+    fields = {"answer_length": 10, "is_background": is_background, "idempotency_key": idempotency_key}
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    client.is_connected = False
+    cluster.advance_time(5)
+    assert client.response.status == 503
+    if changes_leader:
+        isolate_first_router(cluster)
+        cluster.advance_time(2)
+
+    cluster.ledger.outage_started_at = None
+    cluster.advance_time(1)
+
+    assert get_wallet_amounts(cluster) == (0, 0)
+    client.connect(cluster.routers[1])
+    cluster.run_until(lambda: client.is_finished)
+    assert client.end == ("stop", 10)
+
+
+@pytest.mark.parametrize("api", ["chat", "responses"])
+@pytest.mark.parametrize("is_sdk", [False, True])
+def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk):
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("small", 1500)
+    fields = {"wallet_id": "small", "api": api, "is_sdk": is_sdk, "max_tokens": None}
+    stopped = cluster.open_stream(answer_length=1000, **fields)
+    cluster.run_until(lambda: stopped.token_times)
+
+    stopped.disconnect()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 0.4)
+    following = cluster.open_stream(answer_length=5, **fields)
+    cluster.run_until(lambda: following.is_finished)
+
+    assert (cluster.query_stream(stopped.receipt).end.reason, following.end) == ("cancelled", ("stop", 5))
+
+
+@pytest.mark.parametrize("fields", [{"api": "native"}, {"api": "chat", "idempotency_key": "key"}])
+def test_closing_another_request_is_not_a_cancel(fields):
+    cluster = create_cluster()
+    client = cluster.open_stream(answer_length=50, **fields)
+    cluster.run_until(lambda: client.token_times)
+
+    client.disconnect()
+    cluster.advance_time(6)
+    client.connect()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 50)
+
+
+@pytest.mark.parametrize("event", ["resumes_soon", "reads_elsewhere", "router_dies", "network_fails"])
+def test_keyless_openai_stream_is_not_cancelled_unless_its_client_stops(event):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api="responses", answer_length=199)
+    cluster.run_until(lambda: client.token_times)
+    if event == "reads_elsewhere":
+        other_reader = type(client)(cluster, client.request, client.receipt)
+        other_reader.connect(cluster.routers[1])
+        cluster.advance_time(0.5)
+    if event == "router_dies":
+        cluster.routers[0].kill()
+
+    client.disconnect(is_half_open=event == "network_fails")
+    cluster.advance_time({"resumes_soon": 1.5, "network_fails": 12}.get(event, 6))
+    client.connect(cluster.routers[1])
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 199)
