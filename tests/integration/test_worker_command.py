@@ -54,7 +54,7 @@ def list_events(worker, name):
     return [event for event in events if event["event"] == name]
 
 
-async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: ClusterFactory) -> None:
+async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: ClusterFactory, start_worker) -> None:
     cluster: LocalCluster = await start_cluster(worker_count=1)
     [worker] = cluster.workers
     async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
@@ -66,6 +66,11 @@ async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: C
     worker.send_signal(signal.SIGINT)
     assert await worker.wait_for_exit() == 0
     assert list_events(worker, "status")[-1]["earned_credits"] == 12
+
+    credential = sign_worker_credential(cluster.secrets, worker.node_id)
+    next_run = await start_worker("--router", cluster.worker_urls[0], credential=credential)
+    while "Lifetime: 12 credits earned, 0 paid out." not in (line := await read_line(next_run)):
+        assert line
 
 
 async def test_exit_during_an_answer_prints_its_pay(start_cluster: ClusterFactory) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, Welcome
+from nobleflow.protocol.worker import ClaimStatus, Earnings, Welcome
 from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 
@@ -42,6 +42,18 @@ class ClaimAnswered(Event, tag="claim"):
         if self.status == "fenced":
             return f"Earned nothing for {self.receipt}: it was handed off or interrupted."
         return f"The routers no longer store {self.receipt}; the ledger has any pay for it."
+
+
+class LifetimeEarnings(Event, tag="lifetime"):
+    """The ledger's totals, over all runs."""
+
+    earned: int
+    paid_out: int
+    clawed_back: int
+
+    def describe(self) -> str:
+        clawback = f", {self.clawed_back:,} clawed back" if self.clawed_back else ""
+        return f"Lifetime: {self.earned:,} credits earned, {self.paid_out:,} paid out{clawback}."
 
 
 class Departing(Event, tag="departing"):
@@ -99,6 +111,7 @@ class StatusObserver(WorkerObserver):
         self.rejection_message: str | None = None
         self._print_event = print_event
         self._is_outage_reported = False
+        self._earnings: Earnings | None = None
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._is_outage_reported = False
@@ -111,6 +124,11 @@ class StatusObserver(WorkerObserver):
 
     def handle_rejected(self, message: str) -> None:
         self.rejection_message = message
+
+    def handle_earnings(self, earnings: Earnings) -> None:
+        if earnings != self._earnings:
+            self._earnings = earnings
+            self._print_event(LifetimeEarnings(earnings.earned, earnings.paid_out, earnings.clawed_back))
 
     def handle_job_removed(self, job: Job) -> None:
         self.totals.generated_token_count += len(job.token_ids)
