@@ -41,6 +41,12 @@ class ApiServer:
     def connection_count(self) -> int:
         return len(self._connections)
 
+    def has_unfinished_response(self) -> bool:
+        return any(
+            connection.is_busy or (connection.transport is not None and connection.transport.get_write_buffer_size())
+            for connection in self._connections
+        )
+
     async def start(self, listener: socket.socket, ssl_context: ssl.SSLContext | None = None) -> None:
         """Serve on `listener`, a bound TCP socket."""
         await self._runner.setup()

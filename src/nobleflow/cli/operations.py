@@ -69,7 +69,7 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
 def drain_router(
     admin: AdminAccess,
     router_id: Annotated[str | None, typer.Argument(help="Default: the router at --router-url.")] = None,
-    timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the router to exit.")] = 60,
+    timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the router to exit.")] = 3660,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -90,7 +90,9 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     drain_delay_seconds: Annotated[float, Meta(ge=0)] = 0.0
     """How long a drain first only fails /readyz, so that a load balancer stops sending before requests are refused."""
     drain_timeout_seconds: Duration = 30.0
-    """The time after which a draining router exits anyway."""
+    """The time that a draining router has to move its streams, its workers and the clients that can resume."""
+    drain_answer_timeout_seconds: Duration = 3600.0
+    """How long it then serves the open answers of OpenAI clients, which cannot resume, before it exits anyway."""
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     """The lowest level that is logged: debug, info, warning or error."""
 

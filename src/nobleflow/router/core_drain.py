@@ -21,7 +21,9 @@ class Drain:
         self._started_at = now
 
     def is_complete(self) -> bool:
-        return not (self._table.list_led_segments() or self._registry.sessions or self._reader_registry.readers)
+        """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
+        has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
+        return not (self._table.list_led_segments() or self._registry.sessions or has_resumable_reader)
 
     def advance(self, now: float) -> None:
         elapsed_seconds = now - self._started_at

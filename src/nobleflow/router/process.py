@@ -182,7 +182,7 @@ class RouterProcess:
 
         await self._drain_requested.wait()
         is_drained = await self._drain(worker_server)
-        self._api_server.stop_accepting()
+        is_drained &= await self._finish_responses()
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
@@ -214,6 +214,19 @@ class RouterProcess:
             logger.warning("drain timed out", extra={"drain_timeout_seconds": self._config.drain_timeout_seconds})
             return False
         logger.info("drain completed")
+        return True
+
+    async def _finish_responses(self) -> bool:
+        """The client port closes first, so that DNS and proxies without health checks select another router."""
+        self._api_server.stop_accepting()
+        timeout_seconds = self._config.drain_answer_timeout_seconds
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                while self._api_server.has_unfinished_response():
+                    await asyncio.sleep(FINAL_SEND_SECONDS)
+        except TimeoutError:
+            logger.warning("drain cut open answers", extra={"drain_answer_timeout_seconds": timeout_seconds})
+            return False
         return True
 
     def _apply_revocations(self, revocations: Revocations) -> None:

@@ -15,7 +15,7 @@ from nobleflow.router.security import load_security
 from nobleflow.router.supervisor import Supervisor
 
 EXIT_TIMEOUT_SECONDS = 5.0
-"""The time that a process gets, after drain_timeout_seconds, before the supervisor kills it."""
+"""The time that a process gets, after the timeouts of its drain, before the supervisor kills it."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +33,7 @@ def run_router(config: RouterConfig) -> int:
             # With SO_REUSEPORT alone, a second router on the same port would silently take half the connections.
             create_listener(config.host, port, reserved_descriptors=0).close()
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
-        stop_timeout_seconds = config.drain_timeout_seconds + EXIT_TIMEOUT_SECONDS
+        stop_timeout_seconds = config.drain_timeout_seconds + config.drain_answer_timeout_seconds + EXIT_TIMEOUT_SECONDS
         process_indexes = directory.list_process_indexes(config.processes)
         return Supervisor(process_indexes, partial(_run_process, config), stop_timeout_seconds).run()
 

@@ -32,7 +32,8 @@ def convert_refusal(error: RequestError) -> OpenAiError:
     if isinstance(error, UnknownModelError):
         return OpenAiError(404, "model_not_found", error.message, error.parameter)
     if isinstance(error, ContextLengthError):
-        # LiteLLM matches on this phrase, and LangChain on the code.
-        message = f"This model's maximum context length is {error.context_tokens} tokens: {error.message}"
-        return OpenAiError(400, "context_length_exceeded", message, error.parameter)
+        # LiteLLM matches on this phrase, and LangChain on the code in the message.
+        code = "context_length_exceeded"
+        message = f"This model's maximum context length is {error.context_tokens} tokens ({code}): {error.message}"
+        return OpenAiError(400, code, message, error.parameter)
     return OpenAiError(ERROR_STATUSES[error.code], error.code, error.message, error.parameter)

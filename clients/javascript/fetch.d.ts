@@ -1,0 +1,11 @@
+export interface FetchOptions {
+  /** Without `/v1`. They are tried in this order. */
+  routerUrls: string | string[];
+  /** The silence after which a stream moves to the next router. Default: 2000. */
+  idleTimeoutMs?: number;
+  /** The time without progress after which a request fails. Default: 60000. */
+  retryTimeoutMs?: number;
+}
+
+/** Returns a `fetch` for OpenAI clients whose requests continue on another router when theirs fails. */
+export function createFetch(options: FetchOptions): typeof fetch;

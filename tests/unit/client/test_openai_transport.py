@@ -1,0 +1,131 @@
+"""The transport for the OpenAI SDK and the JavaScript fetch, against responses that are cut at chosen points."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator
+
+import openai
+import pytest
+
+from nobleflow.client.openai import create_async_http_client, create_http_client
+from nobleflow.protocol.errors import RequestError
+from tests.javascript import run_script
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService
+
+TEXTS = ["The", " 潮", "", " E", "N", 'O "sequence_number":9\n\n', " E"]
+UNUSED_BASE_URL = "http://127.0.0.1:1/v1"
+
+
+def create_sdk(urls: list[str], **options: float) -> openai.AsyncOpenAI:
+    http_client = create_async_http_client(urls, **options)
+    return openai.AsyncOpenAI(api_key=API_KEY, base_url=UNUSED_BASE_URL, http_client=http_client, max_retries=0)
+
+
+async def run_javascript_readers(urls: list[str], *readers: str) -> list[dict]:
+    parameters = {"urls": urls, "api_key": API_KEY, "model": MODEL.name, "resumes": True}
+    return (await run_script("applications.js", readers=readers, **parameters))[1:]
+
+
+@contextlib.asynccontextmanager
+async def serve_truncating_proxy(router: Api, step_bytes: int) -> AsyncIterator[list[str]]:
+    """Yield URLs of a proxy that closes each response `step_bytes` later than the last, with a normal end of body."""
+    byte_limits = itertools.count(0, step_bytes)
+
+    async def forward_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        router_reader, router_writer = await asyncio.open_connection("127.0.0.1", router.port)
+        head = await reader.readuntil(b"\r\n\r\n")
+        body_bytes = int(head.lower().partition(b"content-length:")[2].partition(b"\r")[0] or 0)
+        head = head.replace(b"HTTP/1.1", b"HTTP/1.0").replace(b"keep-alive", b"close")
+        router_writer.write(head + await reader.readexactly(body_bytes))
+        writer.write((await router_reader.read())[: next(byte_limits)])
+        writer.close()
+        router_writer.close()
+
+    async with await asyncio.start_server(forward_request, "127.0.0.1", 0) as server:
+        # A client waits only after all of its routers have failed.
+        yield [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"] * 1000
+
+
+@pytest.mark.parametrize("api", ["chat", "responses"])
+async def test_python_events_are_the_same_wherever_responses_are_cut(
+    gateway: FakeStreamService, routers: list[Api], api: str
+) -> None:
+    async def read_events(urls: list[str]) -> list:
+        options = {"stream": True, "extra_headers": {"Idempotency-Key": "key"}, "extra_body": {"stop": "END"}}
+        async with create_sdk(urls) as sdk:
+            if api == "chat":
+                events = await sdk.chat.completions.create(**REQUEST, stream_options={"include_usage": True}, **options)
+            else:
+                events = await sdk.responses.create(model=MODEL.name, input="Hello", **options)
+            return [event async for event in events]
+
+    gateway.set_answer(*TEXTS)
+    gateway.max_run_length = 1
+    async with serve_truncating_proxy(routers[0], 7) as urls:
+        assert await read_events(urls) == await read_events([routers[1].url])
+    assert len(gateway.streams) == 1
+
+
+async def test_javascript_text_is_the_same_wherever_responses_are_cut(
+    gateway: FakeStreamService, routers: list[Api]
+) -> None:
+    gateway.set_answer(*TEXTS)
+    gateway.max_run_length = 1
+    readers = ["sdk chat", "sdk responses", "sdk whole"]
+    async with serve_truncating_proxy(routers[0], 3) as urls:
+        records = await run_javascript_readers(urls, *readers)
+    for reader in readers:
+        assert "".join(record["text"] for record in records if record["reader"] == reader) == "".join(TEXTS)
+    assert len(gateway.streams) == len(readers)
+
+
+async def test_closing_a_stream_cancels_it_unless_the_caller_can_resume(
+    gateway: FakeStreamService, routers: list[Api]
+) -> None:
+    def close_synchronous_stream() -> None:
+        with openai.OpenAI(api_key=API_KEY, base_url=UNUSED_BASE_URL, http_client=create_http_client(urls)) as sdk:
+            chunks = sdk.chat.completions.create(**REQUEST, stream=True)
+            next(chunks)
+            chunks.close()
+
+    gateway.set_answer("a", end_reason=None)
+    urls = [router.url for router in routers]
+    await asyncio.to_thread(close_synchronous_stream)
+    assert await run_javascript_readers(urls, "stop") == []
+    async with create_sdk(urls) as sdk:
+        for options in ({}, {"background": True}, {"extra_headers": {"Idempotency-Key": "key"}}):
+            async with await sdk.responses.create(model=MODEL.name, input="Hello", stream=True, **options) as events:
+                await anext(events)
+    assert [stream.end and stream.end.reason for stream in gateway.streams] == ["cancelled"] * 3 + [None] * 2
+
+
+async def test_final_errors_reach_the_caller(gateway: FakeStreamService, routers: list[Api]) -> None:
+    urls = [router.url for router in routers]
+    gateway.set_answer("a", end_reason="no_replacement")
+    records = await run_javascript_readers(urls, "sdk chat", "sdk responses", "sdk whole")
+    assert ["no worker was found" in record["message"] for record in records if "error" in record] == [True] * 3
+    async with create_sdk(urls, retry_timeout_seconds=0) as sdk:
+        with pytest.raises(openai.InternalServerError, match="no worker was found"):
+            await sdk.chat.completions.create(**REQUEST)
+        with pytest.raises(openai.APIError, match="no worker was found"):
+            [event async for event in await sdk.responses.create(model=MODEL.name, input="Hello", stream=True)]
+        with pytest.raises(openai.NotFoundError, match="does not exist"):
+            await sdk.chat.completions.create(**REQUEST | {"model": "other"})
+        assert len(gateway.streams) == 5
+
+        gateway.set_answer("a", end_reason=None)
+        for code in ("unavailable", "expired"):
+            gateway.refusal = None
+            chunks = await sdk.chat.completions.create(**REQUEST, stream=True)
+            gateway.refusal = RequestError(code, "refused")
+            gateway.streams[-1].fail_readers()
+            with pytest.raises(openai.APIConnectionError) as failure:
+                [chunk async for chunk in chunks]
+            assert code in str(failure.value.__cause__)
+
+
+async def test_callers_timeout_bounds_a_request_that_does_not_stream(routers: list[Api]) -> None:
+    async with create_sdk([router.url for router in routers]) as sdk:
+        with pytest.raises(openai.APITimeoutError):
+            await sdk.chat.completions.create(**REQUEST, timeout=0.2)
