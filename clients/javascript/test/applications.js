@@ -1,13 +1,16 @@
 // Popular OpenAI clients, used as their manuals show. All given readers run at once, and each part of an answer is
 // printed as a JSON line. Mirrors tests/integration/applications.py.
 
-import { createOpenAI } from "@ai-sdk/openai";
-import { ChatOpenAI } from "@langchain/openai";
-import { generateText, streamText } from "ai";
 import { createFetch } from "nobleflow/fetch";
 import OpenAI from "openai";
 
 const { readers, urls, api_key: apiKey, model, max_tokens: maxTokens, resumes } = JSON.parse(process.argv[2]);
+// These take seconds to load.
+const importFor = (library, name) => (readers.some((reader) => reader.startsWith(library)) ? import(name) : {});
+const { createOpenAI } = await importFor("vercel", "@ai-sdk/openai");
+const { generateText, streamText } = await importFor("vercel", "ai");
+const { ChatOpenAI } = await importFor("langchain", "@langchain/openai");
+
 const prompt = "Tell me about tides.";
 const messages = [{ role: "user", content: prompt }];
 const createOptions = () => ({ apiKey, baseURL: `${urls[0]}/v1`, fetch: resumes ? createFetch({ routerUrls: urls }) : undefined });
