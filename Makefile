@@ -5,8 +5,9 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check 
 TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
 # The tests start hundreds of interpreters, which must not compile the package again each time.
 unexport PYTHONDONTWRITEBYTECODE
+FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
 
-.PHONY: demo dev test lint format install lock clean
+.PHONY: demo dev test lint format install fastpath lock clean
 
 demo: .venv/installed
 	@$(BIN)/nobleflow demo
@@ -21,16 +22,22 @@ lint: .venv/installed-dev
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
+	$(BIN)/clang-format --dry-run --Werror $(FAST_PATH_SOURCES)
 
 format: .venv/installed-dev
 	$(BIN)/ruff check --fix
 	$(BIN)/ruff format
+	$(BIN)/clang-format -i $(FAST_PATH_SOURCES)
 
 # Everything that the tests need.
 install: .venv/installed-dev
 	scripts/install-postgres
 	scripts/install-test-tools
 	npm ci --prefix clients/javascript --no-audit --no-fund
+	$(MAKE) fastpath
+
+# `nobleflow bench` with its native module, which needs a C++20 compiler and OpenSSL 3's headers.
+fastpath: .venv/installed-fastpath
 
 # Keeps the locked versions that still fit pyproject.toml. `make lock LOCK_ARGUMENTS=--upgrade` takes the newest.
 lock: | $(BIN)/python
@@ -52,3 +59,7 @@ $(BIN)/python:
 .venv/installed-dev: pyproject.toml requirements.lock | $(BIN)/python
 	$(PIP_INSTALL) --editable '.[postgres,dev]'
 	@touch $@ .venv/installed
+
+.venv/installed-fastpath: $(FAST_PATH_SOURCES) tools/fastpath/CMakeLists.txt | .venv/installed
+	$(PIP_INSTALL) ./tools/fastpath
+	@touch $@

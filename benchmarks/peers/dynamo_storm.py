@@ -18,8 +18,7 @@ from benchmarks.peers.client import stream_completion
 from benchmarks.peers.dynamo_deployment import DynamoDeployment
 from benchmarks.peers.processes import ProcessGroup
 from benchmarks.peers.storm_records import FleetPlan, JobEvent, compute_digest
-from nobleflow.bench.load.client import RequestPlan
-from nobleflow.bench.schedule import Schedule, WorkerFaultEvent, build_schedule
+from nobleflow.bench.schedule import RequestPlan, Schedule, WorkerFaultEvent, build_schedule
 from nobleflow.bench.workload import UNAFFECTED, Workload
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.worker.simulated_text import VOCABULARY_SIZE

@@ -87,3 +87,5 @@ async def test_each_extra_runs_its_commands_and_names_the_missing_extras(source,
     await install("nobleflow[bench,postgres]", "--no-compile")
     await run_program(python, "-c", "import nobleflow.bench.report.plot, nobleflow.ledger.node.supervisor")
     assert "Not installed" not in (await run_program(program, "--help")).stdout
+    result = await run_program(program, "bench", CHECKOUT / "workloads/low-load.toml", expected_code=2)
+    assert result.stderr.endswith("pip install ./tools/fastpath\n")

@@ -14,24 +14,27 @@ network delay; a worker's are taken at its agent. Tokens are stored as fingerpri
 
 import os
 import zlib
-from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
 import msgspec
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 HISTORY_FORMAT_VERSION = 1
 PARTITION_COUNT = 32
 FINGERPRINT_BYTES = 2
+LATE_THRESHOLD_SECONDS = 0.02
 
 Behaviour = Literal["normal", "duplicate", "resume", "abandon", "cancel", "slow"]
-ResponseOutcome = Literal["ended", "error", "disconnected", "closed", "idle_timeout", "malformed", "unfinished"]
+ResponseOutcome = Literal[
+    "ended", "error", "disconnected", "closed", "idle_timeout", "malformed", "unfinished", "superseded"
+]
 """`ended`: an end marker. `error`: an HTTP error or an error event. `disconnected`: the client left on purpose.
-`closed`: the connection was refused, reset or closed first. `unfinished`: the run ended first."""
+`closed`: the connection was refused, reset or closed first. `unfinished`: the run ended first.
+`superseded`: the client hedged, and kept the other connection."""
 
 _BYTES_PER_READER = 32 << 20
 
@@ -283,7 +286,7 @@ class LoadSample(Record, tag="load"):
     max_lag_seconds: float
     """The longest delay of the event loop. Silences and stalls in this second may be too long by that much."""
     late_seconds: float
-    """For how long the event loop was more than 20 ms behind."""
+    """For how long the event loop was more than LATE_THRESHOLD_SECONDS behind."""
     cpu_seconds: float
     local_error_count: int = 0
     """Connections that failed for lack of ports, file descriptors or memory on the load host."""
@@ -306,12 +309,12 @@ class ServerSample(Record, tag="server"):
 GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample
 
 
-def compute_fingerprints(token_ids: Sequence[int]) -> bytes:
+def compute_fingerprints(token_ids: ArrayLike) -> bytes:
     return np.asarray(token_ids, np.int64).astype("<u2").tobytes()
 
 
-def compute_prompt_digest(token_ids: Sequence[int]) -> int:
-    return zlib.crc32(array("I", token_ids))
+def compute_prompt_digest(token_ids: ArrayLike) -> int:
+    return zlib.crc32(np.asarray(token_ids, "<u4").data)
 
 
 def get_partition_index(receipt: str) -> int:

@@ -12,13 +12,13 @@ from nobleflow.bench.report.figures import Report, build_report
 from nobleflow.bench.report.files import write_report_files
 from nobleflow.bench.report.measurements import load_measurements
 from nobleflow.bench.server_monitor import MonitoredNode
-from nobleflow.bench.settings import RunSettings, read_cluster_description
+from nobleflow.bench.settings import ClientApi, RunSettings, read_cluster_description
 from nobleflow.bench.workload import Workload
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 
 
 async def run_on_local_cluster(
-    workload_name: str, workload: Workload, scale: float, config: ClusterConfig, options: HostOptions
+    workload_name: str, workload: Workload, scale: float, api: ClientApi, config: ClusterConfig, options: HostOptions
 ) -> None:
     print_status(f"starting {config.router_count} routers and the {config.ledger} ledger in {config.directory}")
     async with LocalCluster(config) as cluster:
@@ -28,6 +28,7 @@ async def run_on_local_cluster(
             scale=scale,
             cluster=read_cluster_description(cluster.cluster_file),
             secrets=cluster.secrets,
+            api=api,
         )
         servers = (*cluster.routers, *cluster.ledger_nodes)
         nodes = [MonitoredNode(node, node.kind, node.data_directory) for node in servers]

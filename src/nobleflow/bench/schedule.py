@@ -7,7 +7,7 @@ import hashlib
 import math
 import zlib
 from dataclasses import dataclass, field
-from typing import Any, get_args
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 from numpy.random import Generator
@@ -48,6 +48,23 @@ REQUEST_DTYPE = np.dtype(
     ]
 )
 """`delay_seconds` is that of the duplicate or the resume. For `position`, see `get_position_index`."""
+
+
+class RequestPlan(NamedTuple):
+    """One row of REQUEST_DTYPE."""
+
+    request_index: int
+    arrival_time: float
+    position: float
+    wallet_index: int
+    prompt_token_count: int
+    answer_token_count: int
+    max_tokens: int
+    rtt_seconds: float
+    behaviour_index: int
+    trigger_offset: int
+    delay_seconds: float
+    resets: bool
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,7 @@
 import hashlib
 import ssl
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -16,6 +16,8 @@ from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets
 
 DRAIN_TIMEOUT_SECONDS = 300.0
+
+ClientApi = Literal["native", "chat"]
 
 
 class BenchError(Exception):
@@ -71,6 +73,7 @@ class RunSettings(Struct, kw_only=True):
     scale: float
     cluster: ClusterDescription
     secrets: Secrets
+    api: ClientApi
 
     @property
     def router_ids(self) -> list[str]:
@@ -82,7 +85,7 @@ class RunSettings(Struct, kw_only=True):
 
     def compute_digest(self) -> str:
         """Return a hash of everything that determines the schedule."""
-        inputs = (self.workload, self.scale, self.router_ids, self.ledger_ids)
+        inputs = (self.workload, self.scale, self.api, self.router_ids, self.ledger_ids)
         return hashlib.sha256(msgspec.json.encode(inputs)).hexdigest()
 
     def create_ledger_client(self) -> LedgerClient:

@@ -91,6 +91,7 @@ class Clients(Section, frozen=True):
     cancel_share: Share
     slow_share: Share
     slow_tokens_per_s: Positive
+    hedge_after_s: Positive | None = None
 
     def __post_init__(self) -> None:
         total = self.duplicate_share + self.resume_share + self.abandon_share + self.cancel_share + self.slow_share
@@ -105,6 +106,7 @@ class WorkerClass(Section, frozen=True):
     prefill_tokens_per_s: Annotated[float, Meta(ge=1, le=1e6)]
     decode_tokens_per_s: Annotated[float, Meta(ge=0.1, le=1e6)]
     declared_speed_factor: Annotated[float, Meta(ge=0.1, le=100)] = 1.0
+    standby_slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
 
 
 class Fleet(Section, frozen=True):

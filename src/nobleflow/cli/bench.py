@@ -1,6 +1,7 @@
 """`nobleflow bench` and its companions. Imports of numpy and matplotlib are deferred for `--help`."""
 
 import contextlib
+import importlib.util
 import math
 import os
 import re
@@ -13,7 +14,7 @@ from typing import Annotated, Any
 
 import typer
 
-from nobleflow.bench.settings import BenchError, RunSettings, read_cluster_description
+from nobleflow.bench.settings import BenchError, ClientApi, RunSettings, read_cluster_description
 from nobleflow.bench.topology import describe_cluster
 from nobleflow.bench.workload import Workload, WorkloadError, override_workload, read_workload
 from nobleflow.cli.common import CommandError, ExitCode, JsonOption, print_json, print_table, split_list
@@ -28,6 +29,7 @@ app = typer.Typer()
 
 WorkloadArgument = Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See workloads/README.md.")]
 ScaleOption = Annotated[float, typer.Option(help="Multiplies the request rate, the fleet, the wallets and the faults.")]
+ApiOption = Annotated[ClientApi, typer.Option(help="Clients create streams with the native API or Chat Completions.")]
 ReportOption = Annotated[
     Path | None, typer.Option(help="Write the JSON report here, with a .png and a .npz beside it.")
 ]
@@ -57,6 +59,7 @@ class _Run:
 def run_bench(
     workload_file: WorkloadArgument,
     scale: ScaleOption = 0.01,
+    api: ApiOption = "native",
     routers: Annotated[int, typer.Option(help="Number of routers.")] = 3,
     processes_per_router: Annotated[int, typer.Option(help="Processes of each router.")] = 1,
     ledger: Annotated[LedgerKind, typer.Option(help="One SQLite node, or three PostgreSQL nodes.")] = "sqlite",
@@ -73,6 +76,7 @@ def run_bench(
     router_option: RouterOptionsOption = None,
 ) -> None:
     """Run a workload and its faults on a new local cluster, check the history and report the figures."""
+    _require_fast_path()
     from nobleflow.bench.host import HostOptions
     from nobleflow.bench.node_faults import needs_disk_faults, needs_network_faults
     from nobleflow.bench.run import run_on_local_cluster
@@ -93,12 +97,13 @@ def run_bench(
             disk_faults=any(map(needs_disk_faults, faults)),
         )
         options = HostOptions(history_directory=run.history_directory, process_count=load_processes)
-        run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, config, options))
+        run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, api, config, options))
         for log_file in config.directory.glob("logs/*.log"):
             shutil.move(log_file, run.log_directory)
         shutil.rmtree(config.directory)
         _report_run(
             run,
+            api=api,
             routers=routers,
             processes_per_router=processes_per_router,
             ledger=ledger,
@@ -113,6 +118,7 @@ def run_bench_host(
     workload_file: WorkloadArgument,
     cluster_file: Annotated[Path, typer.Option(help="The cluster's description, in the format of cluster.json.")],
     scale: ScaleOption = 0.01,
+    api: ApiOption = "native",
     host_index: Annotated[int, typer.Option(min=0, help="Host 0 coordinates, checks and reports.")] = 0,
     host_count: Annotated[int, typer.Option(min=1, help="Number of hosts that run this command.")] = 1,
     load_host_count: Annotated[int | None, typer.Option(min=1, help="Only the first N hosts generate load.")] = None,
@@ -130,6 +136,7 @@ def run_bench_host(
     load_processes: LoadProcessesOption = None,
 ) -> None:
     """Run one host's share of a workload against a cluster on any machines. See docs/benchmarking.md."""
+    _require_fast_path()
     from nobleflow.bench.host import HostOptions
     from nobleflow.bench.run import run_as_host
 
@@ -143,6 +150,7 @@ def run_bench_host(
             workload=run.workload,
             scale=scale,
             cluster=cluster,
+            api=api,
             secrets=read_secrets(Path(cluster.secrets_file)),
         )
         if print_faults:
@@ -161,6 +169,7 @@ def run_bench_host(
         if host_index == 0:
             _report_run(
                 run,
+                api=api,
                 routers=len(cluster.routers),
                 ledger_nodes=len(cluster.ledger),
                 tls=bool(cluster.tls_ca_file),
@@ -253,6 +262,14 @@ def _open_run(
         raise ConfigError(str(error)) from error
     except (BenchError, ClusterError, LedgerError, LedgerUnavailableError, OSError) as error:
         raise CommandError(str(error)) from error
+
+
+def _require_fast_path() -> None:
+    if importlib.util.find_spec("bench_fastpath") is None:
+        raise ConfigError(
+            "the load generator's native module is not installed. It needs a C++20 compiler and OpenSSL 3's headers "
+            "(Debian: g++ libssl-dev). In a checkout of Nobleflow, run: pip install ./tools/fastpath"
+        )
 
 
 def _report_run(run: _Run, **parameters: object) -> None:

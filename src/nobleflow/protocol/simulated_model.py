@@ -13,7 +13,7 @@ _WORDS = (
     "quiet bright distant silver golden gentle narrow ancient patient warm clear deep slowly softly again always "
     "café naïve jalapeño smörgåsbord façade Zürich São 東京 море θάλασσα"
 )
-_TEXTS = [f" {word}" for word in _WORDS.split()] + [",", ",", ",", ",", ";", " —"]
+WORD_TEXTS = [f" {word}" for word in _WORDS.split()] + [",", ",", ",", ",", ";", " —"]
 TWO_TOKEN_CHARACTERS = (" 🌊", " 🌙", " ⛵", " 🦉", " 𝄞")
 
 WORD_TOKEN_COUNT = 128_000
@@ -24,7 +24,7 @@ CONTROL_TOKEN_ID = FIRST_CHARACTER_TOKEN_ID + 2 * len(TWO_TOKEN_CHARACTERS)
 
 @cache
 def get_simulated_vocabulary() -> Vocabulary:
-    words = islice(cycle(text.encode() for text in _TEXTS), WORD_TOKEN_COUNT)
+    words = islice(cycle(text.encode() for text in WORD_TEXTS), WORD_TOKEN_COUNT)
     characters = [character.encode() for character in TWO_TOKEN_CHARACTERS]
     halves = [half for character in characters for half in (character[:-1], character[-1:])]
     return pack_vocabulary([*words, *(bytes([value]) for value in range(256)), *halves, b""])

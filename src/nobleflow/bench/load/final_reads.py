@@ -9,9 +9,11 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.bench.history import ReceiptView, ResponseRecord, StreamRead, StreamView, WalletRead
-from nobleflow.bench.load.client import is_retryable, send_cancel
+from nobleflow.bench.load.client import send_cancel
 from nobleflow.bench.load.context import LoadContext
-from nobleflow.bench.load.response import Response, build_resume_request
+from nobleflow.bench.load.native_api import build_resume_request
+from nobleflow.bench.load.reader import is_retryable
+from nobleflow.bench.load.response import Request, Response, ResponseListener
 
 CONCURRENT_READ_COUNT = 32
 RETRY_DELAY_SECONDS = 0.25
@@ -33,21 +35,13 @@ class _Wallet(Struct):
     available: int
 
 
-class _Readback:
-    """A ResponseListener that only waits for the outcome."""
-
+class _Readback(ResponseListener):
     def __init__(self) -> None:
         self.outcome: asyncio.Future[ResponseRecord] = asyncio.get_running_loop().create_future()
 
-    def handle_receipt(self, receipt: str) -> None:
-        pass
-
-    def handle_tokens(self, end_offset: int, token_count: int, now: float) -> None:
-        pass
-
-    def handle_outcome(self, record: ResponseRecord) -> None:
+    def handle_outcome(self, response: Response) -> None:
         if not self.outcome.done():
-            self.outcome.set_result(record)
+            self.outcome.set_result(response.record)
 
 
 async def read_wallet(context: LoadContext, wallet_id: str, initial_balance: int, *, is_final: bool) -> WalletRead:
@@ -140,8 +134,8 @@ class FinalReader:
 
     async def _read_back(self, receipt: str, api_key: str) -> ResponseRecord:
         context, readback = self._context, _Readback()
-        request = build_resume_request(api_key, receipt, 0)
-        response = Response(context, readback, context.choose_router(), request, method="resume")
+        request = Request("resume", build_resume_request(api_key, receipt, 0))
+        response = Response(context, readback, context.choose_router(), request)
         timer = context.timers.call_later(SETTLEMENT_TIMEOUT_SECONDS, lambda: response.finish("unfinished"))
         try:
             return await readback.outcome

@@ -18,15 +18,15 @@ from numpy.typing import NDArray
 
 from nobleflow.bench.coordinator import CoordinatorClient, CoordinatorLink, Progress
 from nobleflow.bench.history import HistoryWriter, LoadSample
-from nobleflow.bench.load.client import Client, RequestPlan
-from nobleflow.bench.load.context import LoadContext, resolve_router
+from nobleflow.bench.load.client import Client
+from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.final_reads import FinalReader, SeenStream, read_wallet
-from nobleflow.bench.load.timers import TimerGroup, TimerWheel
 from nobleflow.bench.load.worker import SimulatedWorker
-from nobleflow.bench.schedule import WorkerPlan, build_wallet_id
+from nobleflow.bench.schedule import RequestPlan, WorkerPlan, build_wallet_id
 from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSettings
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.router.huge_pages import maintain_huge_pages
 
 CONNECTIONS_PER_SECOND = 400
 CONNECT_TIMEOUT_SECONDS = 120.0
@@ -63,22 +63,17 @@ def run_load_process(plan: ProcessPlan) -> None:
 
 async def _run_plan(plan: ProcessPlan) -> None:
     asyncio.get_running_loop().set_exception_handler(_exit_on_exception)
-    settings, wheel = plan.settings, TimerWheel()
+    settings = plan.settings
     request_timeout = aiohttp.ClientTimeout(total=settings.workload.clients.idle_timeout_s)
-    tls_context = settings.cluster.create_tls_context()
-    connector = aiohttp.TCPConnector(limit=0, ssl=tls_context or True)
+    connector = aiohttp.TCPConnector(limit=0, ssl=settings.cluster.create_tls_context() or True)
     async with (
         aiohttp.ClientSession(timeout=request_timeout, connector=connector) as session,
         CoordinatorClient(plan.coordinator, plan.name) as coordinator,
         asyncio.TaskGroup() as task_group,
     ):
         context = LoadContext(
-            settings=settings,
-            routers=[resolve_router(entry) for entry in settings.cluster.routers],
-            tls_context=tls_context,
+            settings,
             history=HistoryWriter(plan.history_directory, plan.name),
-            wheel=wheel,
-            timers=TimerGroup(wheel),
             session=session,
             task_group=task_group,
             random=Random(f"{settings.workload.seed} {plan.name}"),
@@ -111,6 +106,7 @@ class _LoadProcess:
 
     async def run(self) -> None:
         context, coordinator = self._context, self._coordinator
+        context.start_task(maintain_huge_pages())
         await self._connect_workers()
         context.start_time = await coordinator.wait_for_start()
         for worker in self._workers:
@@ -127,7 +123,7 @@ class _LoadProcess:
         balances = self._plan.initial_balances
         await reader.read_wallets((self._get_wallet_id(index), balance) for index, balance in balances.items())
         await self._read_earnings()
-        context.wheel.close()
+        context.reactor.close()
         for worker in self._workers:
             worker.close()
             context.history.write_global_record(worker.record)
@@ -195,23 +191,23 @@ class _LoadProcess:
     async def _sample_load(self) -> None:
         context = self._context
         await self._sleep_until(0)
-        context.wheel.take_lag()
+        context.reactor.take_lag()
         previous_cpu_seconds = time.process_time()
         for second in itertools.count(1):
             await self._sleep_until(second)
             if os.getppid() != self._parent_pid:
                 raise BenchError("the host process has exited")
-            max_lag_seconds, late_seconds = context.wheel.take_lag()
+            max_lag_seconds, late_seconds = context.reactor.take_lag()
             cpu_seconds = time.process_time()
             sample = LoadSample(
                 self._plan.name,
                 context.get_time(),
-                context.token_count,
+                context.token_counter.take_count(),
                 max_lag_seconds,
                 late_seconds,
                 cpu_seconds - previous_cpu_seconds,
                 context.counts.pop("local_errors", 0),
             )
-            context.token_count, previous_cpu_seconds = 0, cpu_seconds
+            previous_cpu_seconds = cpu_seconds
             context.history.write_global_record(sample)
             context.start_task(self._coordinator.send_progress(Progress(sample, len(self._clients), context.counts)))

@@ -1,283 +1,209 @@
-"""One client connection: it sends a request and records everything that comes back, without deduplication."""
+"""One client connection: it sends a request and records everything that comes back, without deduplication.
 
-import asyncio
-import errno
-import re
-import socket
+Correct token events go from the socket to the TokenLog in native code. This class gets the other bytes.
+"""
+
+import sys
 import time
-from array import array
 from functools import partial
-from typing import Literal, Protocol, cast
+from typing import Literal, NamedTuple
 
-import aiofastnet
 import msgspec
-from msgspec import Struct
+import numpy as np
+from bench_fastpath import ResponseSocket, TokenLog
+from numpy.typing import NDArray
 
-from nobleflow.bench.history import EndMarker, ResponseOutcome, ResponseRecord, TokenSpan, compute_fingerprints
-from nobleflow.bench.load.context import LoadContext, Router
+from nobleflow.bench.history import EndMarker, ResponseOutcome, ResponseRecord, TokenSpan
+from nobleflow.bench.load import native_api
+from nobleflow.bench.load.chat_api import ChatDecoder
+from nobleflow.bench.load.context import HALF_OPEN_SECONDS, LoadContext
 from nobleflow.bench.load.event_stream import EventStreamParser
-from nobleflow.bench.load.sockets import HALF_OPEN_SECONDS, drop_incoming_packets, reset_connection
-from nobleflow.bench.load.timers import TICKS_PER_SECOND
+from nobleflow.bench.load.events import Accepted, End, Event, EventDecoder, Failure, Tokens
+from nobleflow.bench.load.reactor import TICK_SECONDS
+from nobleflow.bench.settings import RouterEntry
+from nobleflow.protocol.generation import MAX_ANSWER_TOKENS
 
 SLOW_RECEIVE_BUFFER_BYTES = 4096
-
-_LOCAL_ERROR_NUMBERS = (errno.EADDRNOTAVAIL, errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
-_match_single_token_event = re.compile(rb"[0-9a-f]+\r\nevent: tokens\nid: (\d+)\ndata: ([^\n]+)\n\n\r\n").fullmatch
+NO_OFFSET = sys.maxsize
 
 
-class _Tokens(Struct, gc=False):
-    offset: int
-    token_ids: list[int]
-    texts: list[str]
+class Request(NamedTuple):
+    method: Literal["create", "resume"]
+    data: bytes
+    next_offset: int = 0
 
 
-class _Accepted(Struct):
-    receipt: str
+class ResponseListener:
+    """Subclasses override what they need."""
 
+    watched_offset = NO_OFFSET
+    """`handle_tokens` may be left out for an event that ends before this offset."""
 
-class _Done(Struct):
-    token_count: int
-    reason: str
+    def handle_success(self, response: "Response") -> None:
+        """The status 200 arrived."""
 
+    def handle_receipt(self, receipt: str) -> None:
+        pass
 
-class _ErrorDetail(Struct):
-    code: str
+    def handle_tokens(self, end_offset: int, token_count: int) -> None:
+        pass
 
-
-class _Error(Struct):
-    error: _ErrorDetail
-    token_count: int = 0
-
-
-_decode_tokens = msgspec.json.Decoder(_Tokens).decode
-
-
-class ResponseListener(Protocol):
-    def handle_receipt(self, receipt: str) -> None: ...
-
-    def handle_tokens(self, end_offset: int, token_count: int, now: float) -> None: ...
-
-    def handle_outcome(self, record: ResponseRecord) -> None:
+    def handle_outcome(self, response: "Response") -> None:
         """The last call."""
 
 
-def build_create_request(api_key: str, idempotency_key: str, body: bytes) -> bytes:
-    return (
-        f"POST /v1/streams HTTP/1.1\r\nHost: nobleflow\r\nAuthorization: Bearer {api_key}\r\n"
-        f"Idempotency-Key: {idempotency_key}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
-    ).encode() + body
+def find_longest_gap(times: NDArray[np.float64]) -> tuple[float, float]:
+    """Return the longest interval between consecutive `times`, and its end. Both are 0 if there is none."""
+    gaps = np.diff(times)
+    index = int(gaps.argmax()) if len(gaps) else None
+    return (0.0, 0.0) if index is None or gaps[index] <= 0 else (float(gaps[index]), float(times[index + 1]))
 
 
-def build_resume_request(api_key: str, receipt: str, next_offset: int) -> bytes:
-    target = f"/v1/streams/{receipt}" + (f"?after={next_offset - 1}" if next_offset else "")
-    return f"GET {target} HTTP/1.1\r\nHost: nobleflow\r\nAuthorization: Bearer {api_key}\r\n\r\n".encode()
-
-
-class Response(asyncio.Protocol):
-    __slots__ = (
-        "_connect_task",
-        "_context",
-        "_end_offset",
-        "_is_at_boundary",
-        "_is_slow",
-        "_last_token_at",
-        "_listener",
-        "_longest_silence_seconds",
-        "_parser",
-        "_received_at",
-        "_request",
-        "_span_offset",
-        "_token_ids",
-        "_transport",
-        "record",
-    )
-
+class Response:
     def __init__(
         self,
         context: LoadContext,
         listener: ResponseListener,
-        router: Router,
-        request: bytes,
+        router: RouterEntry,
+        request: Request,
         *,
-        method: Literal["create", "resume"],
-        next_offset: int = 0,
         is_slow: bool = False,
+        is_counted: bool = False,
     ) -> None:
+        """With `is_counted`, the tokens count toward the run's throughput."""
+        self.router = router
+        self.record = ResponseRecord(
+            router_id=router.id, method=request.method, next_offset=request.next_offset, sent_at=context.get_time()
+        )
         self._context = context
         self._listener: ResponseListener | None = listener
-        self._request = request
         self._is_slow = is_slow
-        self._is_at_boundary = False
-        self._last_token_at: float | None = None
-        self._longest_silence_seconds = 0.0
+        self._log = TokenLog(context.event_parser, context.token_counter if is_counted else None)
+        self._log.next_offset = request.next_offset
+        self._span_starts = [(request.next_offset, 0)]
+        """The offset of each span's first token, and its index in the log."""
         self._parser = EventStreamParser()
-        self._transport: asyncio.Transport | None = None
-        self._received_at = context.get_time()
-        self._token_ids = array("q")
-        self._span_offset = self._end_offset = next_offset
-        self.record = ResponseRecord(
-            router_id=router.router_id, method=method, next_offset=next_offset, sent_at=self._received_at
-        )
-        self._connect_task: asyncio.Task[None] | None = context.start_task(self._connect(router))
-        self._check_idle_timeout()
+        is_chat = context.settings.api == "chat" and request.method == "create"
+        self._decode_event: EventDecoder = ChatDecoder(self._log) if is_chat else native_api.decode_event
+        self._reading_since = time.monotonic()
+        self._socket = ResponseSocket(context.reactor.poller, self._log, self._receive_data, self._handle_close)
+        if context.connect_socket(self._socket, router.url, request.data, SLOW_RECEIVE_BUFFER_BYTES * is_slow):
+            self._check_idle_timeout()
+        else:
+            self._timer = context.timers.call_later(0, self._handle_close)
+
+    @property
+    def next_offset(self) -> int:
+        return self._log.next_offset
+
+    @property
+    def silent_since(self) -> float:
+        """A monotonic time. It lies in the future while reading is paused."""
+        return max(self._log.last_read_time, self._reading_since)
+
+    def get_token_times(self) -> NDArray[np.float64]:
+        return np.frombuffer(self._log.get_token_times()) - self._context.start_time
 
     def pause_reading(self, duration_seconds: float) -> None:
-        if self._listener is not None and self._transport is not None:
-            self._transport.pause_reading()
-            self._received_at = self._context.get_time() + duration_seconds
-            self._context.timers.call_later(duration_seconds, self._resume_reading)
+        self._socket.set_reading(False)
+        self._reading_since = time.monotonic() + duration_seconds
+        self._context.timers.call_at(self._reading_since, self._resume_reading)
 
     def disconnect(self, *, resets: bool, delay_seconds: float) -> None:
         """Stop recording now. The router sees a reset, or only silence, after `delay_seconds`."""
-        transport, self._transport = self._transport, None
-        assert transport is not None
         timers = self._context.timers
+        self._socket.detach()
         if not resets:
-            timers.call_later(delay_seconds, partial(drop_incoming_packets, transport))
-        timers.call_later(delay_seconds + (0 if resets else HALF_OPEN_SECONDS), partial(reset_connection, transport))
-        self.finish("disconnected")
+            timers.call_later(delay_seconds, partial(self._socket.set_dropping_packets, True))
+        timers.call_later(delay_seconds + (0 if resets else HALF_OPEN_SECONDS), self._socket.reset)
+        self._report_outcome("disconnected")
 
     def finish(self, outcome: ResponseOutcome) -> None:
-        listener, self._listener = self._listener, None
-        if listener is None:
-            return
-        record = self.record
-        record.outcome, record.closed_at = outcome, self._context.get_time()
-        record.last_token_at = self._last_token_at
-        self._record_silence(record.closed_at)
-        self._close_span()
-        if self._transport is not None:
-            reset_connection(self._transport)
-            self._transport = None
-        elif self._connect_task is not None:
-            self._connect_task.cancel()
-        listener.handle_outcome(record)
+        if self._listener is not None:
+            self._socket.reset()
+            self._report_outcome(outcome)
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        transport = cast(asyncio.Transport, transport)
-        if self._listener is None:
-            reset_connection(transport)
-        else:
-            self._transport, self._connect_task = transport, None
-            transport.write(self._request)
-            self._request = b""
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
+    def _handle_close(self) -> None:
         self.finish("closed")
 
-    def data_received(self, data: bytes) -> None:
-        if self._listener is None:
-            return
-        now = time.monotonic() - self._context.start_time
-        if now - self._received_at > self._longest_silence_seconds:
-            self._record_silence(now)
-        self._received_at = now
+    def _receive_data(self, data: bytes) -> None:
         try:
-            # Nearly every read is exactly one chunk with one event.
-            if self._is_at_boundary and (match := _match_single_token_event(data)):
-                self._receive_tokens(match[1], match[2], now)
-            else:
-                self._parse_data(data, now)
-        except (ValueError, OverflowError, msgspec.DecodeError) as error:
+            for name, event_id, event_data in self._parser.parse_events(data):
+                if self._update_status() and (event := self._decode_event(name, event_id, event_data)):
+                    self._receive_event(event)
+                if self._listener is None:
+                    return
+        except (ValueError, msgspec.DecodeError) as error:
             self.record.error_code = str(error)
             self.finish("malformed")
-
-    def _parse_data(self, data: bytes, now: float) -> None:
-        record, parser = self.record, self._parser
-        for name, event_id, event_data in parser.parse_events(data):
-            record.status = parser.status
-            self._receive_event(name, event_id, event_data, now)
-            if self._listener is None:
-                return
-        record.status, self._is_at_boundary = parser.status, parser.is_at_boundary
-        if parser.is_complete:
-            self.finish("closed")
-
-    def _receive_event(self, name: bytes, event_id: bytes | None, data: bytes, now: float) -> None:
-        assert self._listener is not None
-        record = self.record
-        if name == b"tokens":
-            self._receive_tokens(event_id or b"", data, now)
-        elif name == b"accepted":
-            record.receipt, record.accepted_at = msgspec.json.decode(data, type=_Accepted).receipt, now
-            self._listener.handle_receipt(record.receipt)
-        elif name == b"done":
-            done = msgspec.json.decode(data, type=_Done)
-            record.end = EndMarker("done", done.reason, done.token_count, now)
-            self.finish("ended")
-        elif name == b"interrupted":
-            interruption = msgspec.json.decode(data, type=_Error)
-            record.end = EndMarker("interrupted", interruption.error.code, interruption.token_count, now)
-            self.finish("ended")
-        elif name == b"error":
-            record.error_code = msgspec.json.decode(data, type=_Error).error.code
-            self.finish("error")
         else:
-            raise ValueError(f"unknown event {name[:40]!r}")
+            if self._update_status() and self._parser.is_complete:
+                self.finish("closed")
+            elif self._listener is not None:
+                self._log.offset_limit = self._listener.watched_offset if self._parser.is_at_boundary else 0
 
-    def _receive_tokens(self, event_id: bytes, data: bytes, now: float) -> None:
+    def _update_status(self) -> bool:
+        """Return whether this response is still in use."""
         assert self._listener is not None
-        tokens = _decode_tokens(data)
-        token_count = len(tokens.token_ids)
-        end_offset = tokens.offset + token_count
-        if not 0 < token_count == len(tokens.texts) or int(event_id) != end_offset - 1:
-            raise ValueError(f"event id={event_id!r} has offset={tokens.offset}, {token_count=}, {tokens.texts=}")
-        if tokens.offset != self._end_offset:
-            self._close_span()
-            self._span_offset = tokens.offset
-        self._end_offset = end_offset
-        self._token_ids.fromlist(tokens.token_ids)
-        if self._last_token_at is None:
-            self.record.first_token_at = now
-        self._last_token_at = now
-        self._listener.handle_tokens(end_offset, token_count, now)
+        if self.record.status != self._parser.status:
+            self.record.status = self._parser.status
+            if self.record.status == 200:
+                self._listener.handle_success(self)
+        return self._listener is not None
 
-    def _close_span(self) -> None:
-        if self._token_ids:
-            self.record.spans.append(TokenSpan(self._span_offset, compute_fingerprints(self._token_ids)))
-            self._token_ids = array("q")
+    def _receive_event(self, event: Event) -> None:
+        assert self._listener is not None
+        record, log = self.record, self._log
+        now = log.last_read_time - self._context.start_time
+        match event:
+            case Accepted(receipt):
+                record.receipt, record.accepted_at = receipt, now
+                self._listener.handle_receipt(receipt)
+            case Tokens(offset, token_ids):
+                if not 0 <= offset <= MAX_ANSWER_TOKENS:
+                    raise ValueError(f"{offset=} is out of range")
+                if offset != log.next_offset:
+                    self._span_starts.append((offset, log.token_count))
+                    log.next_offset = offset
+                log.record_tokens(token_ids)
+                self._listener.handle_tokens(log.next_offset, len(token_ids))
+            case End(name, reason, token_count):
+                record.end = EndMarker(name, reason, token_count, now)
+                self.finish("ended")
+            case Failure(code):
+                record.error_code = code
+                self.finish("error")
 
-    def _record_silence(self, now: float) -> None:
-        record = self.record
-        if record.status and not self._is_slow and now - self._received_at > self._longest_silence_seconds:
-            record.longest_silence_seconds = self._longest_silence_seconds = now - self._received_at
-            record.longest_silence_ended_at = now
+    def _report_outcome(self, outcome: ResponseOutcome) -> None:
+        listener, self._listener = self._listener, None
+        assert listener is not None
+        self._timer.cancel()
+        record, context = self.record, self._context
+        record.outcome, record.closed_at = outcome, context.get_time()
+        if record.status and not self._is_slow:
+            read_times = np.append(np.frombuffer(self._log.get_read_times()) - context.start_time, record.closed_at)
+            record.longest_silence_seconds, record.longest_silence_ended_at = find_longest_gap(read_times)
+        if self._log.token_count:
+            self._record_tokens()
+        listener.handle_outcome(self)
+
+    def _record_tokens(self) -> None:
+        record, times = self.record, self.get_token_times()
+        record.first_token_at, record.last_token_at = float(times[0]), float(times[-1])
+        token_ids = np.frombuffer(self._log.get_token_ids(), np.uint32)
+        for offset, index in reversed(self._span_starts):
+            if index < len(token_ids):
+                record.spans.insert(0, TokenSpan(offset, self._context.compute_fingerprints(token_ids[index:])))
+                token_ids = token_ids[:index]
 
     def _resume_reading(self) -> None:
         # Each event of one read extends the pause, and only the last timer ends it.
-        if self._transport is not None and self._received_at - self._context.get_time() < 2 / TICKS_PER_SECOND:
-            self._transport.resume_reading()
+        if self._reading_since - time.monotonic() < TICK_SECONDS:
+            self._socket.set_reading(True)
 
     def _check_idle_timeout(self) -> None:
-        if self._listener is not None:
-            context = self._context
-            remaining_seconds = (
-                self._received_at + context.settings.workload.clients.idle_timeout_s - context.get_time()
-            )
-            if remaining_seconds > 0:
-                context.timers.call_later(remaining_seconds, self._check_idle_timeout)
-            else:
-                self.finish("idle_timeout")
-
-    async def _connect(self, router: Router) -> None:
-        loop = asyncio.get_running_loop()
-        try:
-            tcp_socket = socket.socket(router.family, socket.SOCK_STREAM)
-            try:
-                tcp_socket.setblocking(False)
-                if self._is_slow:
-                    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SLOW_RECEIVE_BUFFER_BYTES)
-                await loop.sock_connect(tcp_socket, router.socket_address)
-            except BaseException:
-                tcp_socket.close()
-                raise
-            tls_context = self._context.tls_context
-            host = router.socket_address[0] if tls_context else None
-            await aiofastnet.create_connection(
-                loop, lambda: self, sock=tcp_socket, ssl=tls_context, server_hostname=host
-            )
-        except OSError as error:
-            self._context.counts["local_errors"] += error.errno in _LOCAL_ERROR_NUMBERS
-            self._connect_task = None
-            self.finish("closed")
+        deadline = self.silent_since + self._context.settings.workload.clients.idle_timeout_s
+        if deadline - time.monotonic() > TICK_SECONDS:
+            self._timer = self._context.timers.call_at(deadline, self._check_idle_timeout)
+        else:
+            self.finish("idle_timeout")

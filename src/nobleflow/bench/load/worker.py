@@ -1,54 +1,33 @@
 """A simulated volunteer's machine: the product's agent and generator, and the faults that the schedule gives it."""
 
 import time
+from collections.abc import Callable
 from functools import partial
+
+from bench_fastpath import TimerGroup, WebSocket
 
 from nobleflow.bench.history import FaultRecord, WorkerRecord
 from nobleflow.bench.load.context import LoadContext
-from nobleflow.bench.load.generator import MergingGenerator
-from nobleflow.bench.load.timers import TimerGroup
+from nobleflow.bench.load.offload import LendingGenerator
+from nobleflow.bench.load.recorded_agent import RecordedAgent
 from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
 from nobleflow.bench.load.worker_recorder import WorkerRecorder
 from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
 from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerPause, WorkerSlowdown
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.worker import Assign, Hello, Prepare, RouterFrame, Stop
 from nobleflow.worker.interface import GeneratorProfile
-from nobleflow.worker.testing import StaleWorkerAgent
 
-
-class _RecordedAgent(StaleWorkerAgent):
-    recorder: WorkerRecorder
-    declared_speed_factor: float
-
-    def start(self) -> None:
-        assert isinstance(self._generator, MergingGenerator)
-        self._generator.hold_tokens = self._reporter.hold_tokens
-        super().start()
-
-    def build_hello(self, connection_number: int) -> Hello:
-        hello = super().build_hello(connection_number)
-        hello.prefill_tokens_per_second *= self.declared_speed_factor
-        hello.decode_tokens_per_second *= self.declared_speed_factor
-        return hello
-
-    def handle_frame(self, frame: RouterFrame) -> None:
-        if isinstance(frame, Assign):
-            self.recorder.record_assign(frame)
-        elif isinstance(frame, Stop):
-            self.recorder.record_stop(frame)
-        super().handle_frame(frame)
-        if isinstance(frame, Prepare):
-            refusal = "departing" if self.is_departing else "full"
-            self.recorder.record_prepare(frame, self.jobs.get(frame.receipt), refusal)
+PLAIN_WORKER_PERIOD = 20
+"""One worker in this many offloads nothing, so the product's code sends all of its frames."""
 
 
 class SimulatedWorker:
     def __init__(self, context: LoadContext, plan: WorkerPlan) -> None:
         self._context = context
         self._plan = plan
-        self._timers = TimerGroup(context.wheel)
+        self._timers = TimerGroup(context.reactor.timer_queue)
+        self._is_asleep = False
         credential = sign_worker_credential(context.settings.secrets, plan.worker_id)
         self._network = WorkerNetwork(context, credential, plan.rtt_seconds)
         self.record = WorkerRecord(
@@ -68,11 +47,11 @@ class SimulatedWorker:
     def schedule_faults(self) -> None:
         timers, start_time = self._context.timers, self._context.start_time
         for event in self._plan.fault_events:
-            timers.call_at(start_time + event.start_time, partial(self._start_fault, event))
+            timers.call_at(start_time + event.start_time, partial(self._run_recalled, self._start_fault, event))
             if event.mode == "notice":
                 assert isinstance(event.fault, WorkerDrop) and event.fault.notice_s is not None
                 timers.call_at(start_time + event.start_time + event.fault.notice_s, partial(self._leave, "close"))
-            timers.call_at(start_time + event.end_time, partial(self._end_fault, event))
+            timers.call_at(start_time + event.end_time, partial(self._run_recalled, self._end_fault, event))
 
     def close(self) -> None:
         """Record the remaining jobs."""
@@ -87,8 +66,9 @@ class SimulatedWorker:
             prefill_tokens_per_second=plan.worker_class.prefill_tokens_per_s * plan.speed_factor,
             decode_tokens_per_second=plan.worker_class.decode_tokens_per_s * plan.speed_factor,
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
+            standby_slot_count=plan.worker_class.standby_slots,
         )
-        self._generator = MergingGenerator(
+        self._generator = LendingGenerator(
             profile,
             clock=time,
             timers=self._timers,
@@ -96,8 +76,9 @@ class SimulatedWorker:
             get_answer_length=lambda request: request.seed or 1,
             record_job=self._recorder.record_job,
         )
-        self._agent = _RecordedAgent(
+        self._agent = RecordedAgent(
             self._generator,
+            get_destination=self._get_report_socket,
             router_urls=router_urls,
             dialer=self._network,
             clock=time,
@@ -107,7 +88,17 @@ class SimulatedWorker:
         )
         self._agent.recorder = self._recorder
         self._agent.declared_speed_factor = plan.worker_class.declared_speed_factor
+        self._agent.tokenizes_messages = context.settings.api == "chat"
         self._agent.start()
+
+    def _get_report_socket(self) -> WebSocket | None:
+        """Only the generator knows that a machine does not make up for the steps that it slept through."""
+        is_plain = self._plan.index % PLAIN_WORKER_PERIOD == 0
+        return None if is_plain or self._is_asleep else self._network.report_socket
+
+    def _run_recalled(self, action: Callable[[WorkerFaultEvent], None], event: WorkerFaultEvent) -> None:
+        with self._agent.offloader:
+            action(event)
 
     def _leave(self, close_mode: CloseMode) -> None:
         self._network.close_mode, self._recorder.is_losing_jobs = close_mode, True
@@ -122,8 +113,8 @@ class SimulatedWorker:
                 fault.name, fault.kind, event.mode or "", [self.record.worker_id], context.get_time(), event.end_time
             )
         )
-        self._generator.split_steps()
         if isinstance(fault, WorkerPause):
+            self._is_asleep = True
             self._timers.hold()
             self._network.start_sleep()
         elif isinstance(fault, WorkerOutage):
@@ -143,6 +134,7 @@ class SimulatedWorker:
             self._agent.ignore_stops()
             self._network.end_sleep()
             self._timers.release()
+            self._is_asleep = False
         elif isinstance(event.fault, WorkerOutage):
             self._network.end_outage()
         elif isinstance(event.fault, WorkerSlowdown):

@@ -1,8 +1,6 @@
 """Records what one worker's agent receives and sends."""
 
-import time
-from collections.abc import Callable, Iterable
-from functools import partial
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -14,7 +12,6 @@ from nobleflow.bench.history import (
     JobRecord,
     WorkerRecord,
     WorkerSession,
-    compute_fingerprints,
     compute_prompt_digest,
 )
 from nobleflow.bench.load.context import LoadContext
@@ -34,8 +31,7 @@ class WorkerRecorder(WorkerObserver):
         self._context = context
         self._network = network
         self._job_records: dict[str, JobRecord] = {}
-        self._frame_delays: dict[Job, list[float]] = {}
-        """For sampled jobs: the injected delay of the frame that first carried each token."""
+        self._sampled_jobs: set[Job] = set()
 
     def record_prepare(self, frame: Prepare, job: Job | None, refusal: str) -> None:
         """`job` is None if the agent refused, for the reason `refusal`."""
@@ -55,8 +51,8 @@ class WorkerRecorder(WorkerObserver):
         record.accepted_at = now
         self._job_records[job.receipt] = record
         if self._context.is_sampled(job.receipt):
-            self._frame_delays[job] = []
-            self._network.observe_frame = self._observe_frame
+            self._sampled_jobs.add(job)
+            self._network.path.logs_reports = True
 
     def record_assign(self, frame: Assign) -> None:
         if record := self._job_records.get(frame.receipt):
@@ -75,8 +71,8 @@ class WorkerRecorder(WorkerObserver):
     def record_job(self, state: SimulatedJob) -> None:
         job, context = state.job, self._context
         record = self._job_records.pop(job.receipt)
-        record.prefix = compute_fingerprints(job.prefix_token_ids)
-        record.output = compute_fingerprints(job.token_ids[: job.sent_count])
+        record.prefix = context.compute_fingerprints(job.prefix_token_ids)
+        record.output = context.compute_fingerprints(job.token_ids[: job.sent_count])
         record.generated_token_count = len(job.token_ids)
         record.prefill_seconds, record.decode_seconds = state.prefill_seconds, state.decode_seconds
         if job.finish_reason is not None:
@@ -87,12 +83,12 @@ class WorkerRecorder(WorkerObserver):
                 record.lost_at = context.get_time()
             else:
                 record.removed_at = context.get_time()
-        if (delays := self._frame_delays.pop(job, None)) is not None:
-            offsets = np.arange(len(delays), dtype="<u4") + len(job.prefix_token_ids)
-            times = np.add(state.emit_times[: len(delays)], delays) - context.start_time
-            record.emit_times = ArrivalTimes(offsets.tobytes(), times.tobytes())
-            if not self._frame_delays:
-                self._network.observe_frame = None
+        if job in self._sampled_jobs:
+            record.emit_times = self._compute_emit_times(state)
+            self._sampled_jobs.remove(job)
+            if not self._sampled_jobs:
+                self._network.path.logs_reports = False
+                self._network.path.clear_report_log()
         context.history.write_stream_record(record)
 
     def end_session(self) -> None:
@@ -114,12 +110,12 @@ class WorkerRecorder(WorkerObserver):
         """Workers connect before time 0 is chosen, which is recorded as 0."""
         return self._context.get_time() if self._context.start_time else 0.0
 
-    def _observe_frame(self) -> Callable[[], None]:
-        sent_counts = [(delays, job.sent_count) for job, delays in self._frame_delays.items()]
-        return partial(_record_frame_delay, sent_counts, time.monotonic())
-
-
-def _record_frame_delay(sent_counts: list[tuple[list[float], int]], sent_at: float) -> None:
-    delay_seconds = time.monotonic() - sent_at
-    for delays, sent_count in sent_counts:
-        delays += [delay_seconds] * (sent_count - len(delays))
+    def _compute_emit_times(self, state: SimulatedJob) -> ArrivalTimes:
+        """Add to each token's time the injected delay of the next report, if that has reached the socket."""
+        sent_times, written_times = np.frombuffer(self._network.path.get_report_log()).reshape(-1, 2).T
+        times = np.array(state.emit_times[: state.job.sent_count])
+        report_indexes = np.searchsorted(sent_times, times)
+        report_indexes = report_indexes[report_indexes < len(sent_times)]
+        times = times[: len(report_indexes)] + (written_times - sent_times)[report_indexes] - self._context.start_time
+        offsets = np.arange(len(times), dtype="<u4") + len(state.job.prefix_token_ids)
+        return ArrivalTimes(offsets.tobytes(), times.tobytes())

@@ -10,8 +10,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike
 
-from nobleflow.bench.history import FaultRecord, LoadSample
-from nobleflow.bench.load.timers import LATE_THRESHOLD_SECONDS
+from nobleflow.bench.history import LATE_THRESHOLD_SECONDS, FaultRecord, LoadSample
 from nobleflow.bench.report.measurements import Measurements
 from nobleflow.bench.report.samples import Stall
 from nobleflow.bench.workload import UNAFFECTED

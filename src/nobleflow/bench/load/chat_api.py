@@ -1,0 +1,102 @@
+"""The requests and chunks of Chat Completions.
+
+Chunks carry no token ids. Each token of the simulated model is one word, so a client recovers the lowest id that spells
+it, and in these runs every history records that id.
+"""
+
+import re
+
+import msgspec
+import numpy as np
+from bench_fastpath import TokenLog
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from nobleflow.bench.history import compute_prompt_digest
+from nobleflow.bench.load.events import Accepted, End, ErrorDetail, Event, Failure, Tokens
+from nobleflow.protocol.simulated_model import WORD_TEXTS
+
+CREATE_PATH = "/v1/chat/completions"
+TOKEN_DTYPE = np.dtype("<u4")
+"""A token of a prompt is four letters, as routers estimate."""
+
+_LOWEST_IDS = np.array([WORD_TEXTS.index(text) for text in WORD_TEXTS])
+_split_words = re.compile(r"(?s).[^ ,;]*").findall
+
+
+class _Delta(Struct):
+    role: str | None = None
+    content: str = ""
+
+
+class _Choice(Struct):
+    delta: _Delta
+    finish_reason: str | None
+
+
+class _Usage(Struct):
+    completion_tokens: int
+
+
+class _Chunk(Struct):
+    id: str = ""
+    sequence_number: int = 0
+    choices: list[_Choice] = []
+    usage: _Usage | None = None
+    error: ErrorDetail | None = None
+
+
+def draw_prompt(generator: np.random.Generator, token_count: int) -> tuple[dict[str, object], int]:
+    """Return the prompt's fields of a request body, and its digest."""
+    content = generator.integers(ord("a"), ord("z") + 1, TOKEN_DTYPE.itemsize * token_count, "u1").tobytes().decode()
+    fields = {
+        "messages": [{"role": "user", "content": content}],
+        "stream": True,
+        "stream_options": {"include_usage": True},
+    }
+    return fields, compute_prompt_digest(tokenize_prompt(content))
+
+
+def tokenize_prompt(content: str) -> NDArray[np.uint32]:
+    return np.frombuffer(content.encode(), TOKEN_DTYPE)
+
+
+def get_lowest_ids(token_ids: NDArray[np.uint32]) -> NDArray[np.int64]:
+    return _LOWEST_IDS[token_ids % len(WORD_TEXTS)]
+
+
+class ChatDecoder:
+    """The EventDecoder of one response."""
+
+    def __init__(self, log: TokenLog) -> None:
+        self._log = log
+        self._finish_reason: str | None = None
+        self._token_count: int | None = None
+
+    def __call__(self, name: bytes, event_id: bytes | None, data: bytes) -> Event | None:
+        if data == b"[DONE]":
+            if self._finish_reason is None or self._token_count is None:
+                raise ValueError(f"[DONE] follows finish_reason={self._finish_reason} and usage={self._token_count}")
+            return End("done", self._finish_reason, self._token_count)
+        chunk = msgspec.json.decode(data, type=_Chunk)
+        if chunk.error is not None:
+            return self._decode_error(chunk.error.code) if name == b"message" else Failure(chunk.error.code)
+        if chunk.usage is not None:
+            self._token_count = chunk.usage.completion_tokens
+            return None
+        [choice] = chunk.choices
+        self._finish_reason = choice.finish_reason
+        if choice.delta.role:
+            head, key, _ = data.decode().partition('"sequence_number":')
+            self._log.chat_head = f"data: {head}{key}"
+            return Accepted(chunk.id)
+        token_ids = [WORD_TEXTS.index(word) for word in _split_words(choice.delta.content)]
+        return Tokens(chunk.sequence_number - len(token_ids), token_ids) if token_ids else None
+
+    def _decode_error(self, code: str) -> End | Failure:
+        """An end without a finish reason has no usage either, so its count is that of the received tokens."""
+        if code in ("cancelled", "abandoned"):
+            return End("done", code, self._log.next_offset)
+        if code in ("no_replacement", "journal_lost"):
+            return End("interrupted", code, self._log.next_offset)
+        return Failure(code)

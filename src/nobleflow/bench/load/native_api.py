@@ -1,0 +1,66 @@
+"""The requests and events of the native API."""
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from nobleflow.bench.history import compute_prompt_digest
+from nobleflow.bench.load.events import Accepted, End, ErrorDocument, Event, Failure, Tokens
+from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
+
+
+class _Tokens(Struct, gc=False):
+    offset: int
+    token_ids: list[int]
+    texts: list[str]
+
+
+class _Accepted(Struct):
+    receipt: str
+
+
+class _Done(Struct):
+    token_count: int
+    reason: str
+
+
+CREATE_PATH = "/v1/streams"
+
+
+def draw_prompt(generator: np.random.Generator, token_count: int) -> tuple[dict[str, object], int]:
+    """Return the prompt's fields of a request body, and its digest."""
+    token_ids = generator.integers(0, WORD_TOKEN_COUNT, token_count)
+    return {"prompt_token_ids": token_ids.tolist()}, compute_prompt_digest(token_ids)
+
+
+def build_resume_request(api_key: str, receipt: str, next_offset: int) -> bytes:
+    target = f"/v1/streams/{receipt}" + (f"?after={next_offset - 1}" if next_offset else "")
+    return f"GET {target} HTTP/1.1\r\nHost: nobleflow\r\nAuthorization: Bearer {api_key}\r\n\r\n".encode()
+
+
+def decode_event(name: bytes, event_id: bytes | None, data: bytes) -> Event:
+    match name:
+        case b"tokens":
+            return _decode_tokens(event_id, data)
+        case b"accepted":
+            return Accepted(msgspec.json.decode(data, type=_Accepted).receipt)
+        case b"done":
+            done = msgspec.json.decode(data, type=_Done)
+            return End("done", done.reason, done.token_count)
+        case b"interrupted":
+            interruption = msgspec.json.decode(data, type=ErrorDocument)
+            return End("interrupted", interruption.error.code, interruption.token_count)
+        case b"error":
+            return Failure(msgspec.json.decode(data, type=ErrorDocument).error.code)
+    raise ValueError(f"unknown event {name[:40]!r}")
+
+
+def _decode_tokens(event_id: bytes | None, data: bytes) -> Tokens:
+    tokens = msgspec.json.decode(data, type=_Tokens)
+    token_count = len(tokens.token_ids)
+    if not 0 < token_count == len(tokens.texts) or int(event_id or b"") != tokens.offset + token_count - 1:
+        raise ValueError(f"event id={event_id!r} has offset={tokens.offset}, {token_count=}, {tokens.texts=}")
+    for token_id, text in zip(tokens.token_ids, tokens.texts, strict=True):
+        if not 0 <= token_id < WORD_TOKEN_COUNT or text != WORD_TEXTS[token_id % len(WORD_TEXTS)]:
+            raise ValueError(f"{token_id=} is not the word {text[:40]!r}")
+    return Tokens(tokens.offset, tokens.token_ids)

@@ -1,0 +1,162 @@
+"""Follows a stream across connections: retries, hedging and the client's behaviour. A duplicate request has two."""
+
+import time
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from nobleflow.bench.history import ArrivalTimes
+from nobleflow.bench.load.native_api import build_resume_request
+from nobleflow.bench.load.reactor import TICK_SECONDS
+from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener, find_longest_gap
+from nobleflow.bench.settings import RouterEntry
+
+if TYPE_CHECKING:
+    from nobleflow.bench.load.client import Client
+
+RETRY_DELAY_RANGE_SECONDS = (0.25, 1.0)
+
+
+def is_retryable(status: int) -> bool:
+    """Return whether a response without an end marker allows another attempt. A 4xx status is final."""
+    return not 400 <= status < 500
+
+
+class Reader(ResponseListener):
+    def __init__(self, client: "Client", router: RouterEntry, start_time: float, *, is_first: bool) -> None:
+        self._client = client
+        self._context = context = client.context
+        self._router = router
+        self._is_first = is_first
+        self._is_slow = client.record.behaviour == "slow"
+        has_trigger = client.record.behaviour in ("resume", "abandon", "cancel")
+        self.watched_offset = client.plan.trigger_offset if has_trigger else 0 if self._is_slow else NO_OFFSET
+        self._receipt: str | None = None
+        self._next_offset = 0
+        self._failure_count = 0
+        self._last_token_times: list[float] = []
+        """The time of the last token of an earlier connection, unless the client left on purpose."""
+        self._read_again_at = 0.0
+        self._response: Response | None = None
+        self._hedge: Response | None = None
+        """A second connection whose status has not arrived."""
+        rtt_seconds = client.plan.rtt_seconds
+        self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
+        """From an event at the socket to the arrival of a request on a new connection."""
+        self._timer = context.timers.call_at(
+            context.start_time + start_time + self._reaction_seconds - rtt_seconds / 2, self._send_request
+        )
+
+    def stop(self) -> None:
+        if self._response is None:
+            self._timer.cancel()
+            self._client.remove_reader(self)
+        else:
+            self._response.finish("unfinished")
+
+    def handle_success(self, response: Response) -> None:
+        if response is self._hedge:
+            assert self._response is not None
+            has_recovered = self._response.silent_since - self._context.start_time > response.record.sent_at
+            (response if has_recovered else self._response).finish("superseded")
+
+    def handle_receipt(self, receipt: str) -> None:
+        self._context.counts["accepted"] += self._is_first and self._receipt is None
+        self._receipt = receipt
+        if self.watched_offset == 0 and not self._is_slow:
+            self._trigger_behaviour()
+
+    def handle_tokens(self, end_offset: int, token_count: int) -> None:
+        if self._is_slow:
+            self._limit_read_rate(token_count)
+        elif end_offset >= self.watched_offset:
+            self._trigger_behaviour()
+
+    def handle_outcome(self, response: Response) -> None:
+        client, record = self._client, response.record
+        self._timer.cancel()
+        if response is self._hedge:
+            self._hedge = None
+            if self._response is not None:
+                self._schedule_hedge(time.monotonic())
+            return
+        self._response, self._next_offset = None, response.next_offset
+        if record.receipt or record.spans:
+            self._failure_count = 0
+        if self._is_first and record.spans:
+            self._record_token_times(response)
+        has_failed = record.outcome not in ("ended", "disconnected", "unfinished")
+        if self._hedge is not None and has_failed and self._hedge.next_offset == self._next_offset:
+            self._router, self._response, self._hedge = self._hedge.router, self._hedge, None
+            self._schedule_hedge(self._response.silent_since)
+            return
+        if self._hedge is not None:
+            self._hedge.finish("superseded")
+        if record.outcome == "disconnected" and client.record.behaviour == "resume":
+            self._last_token_times = []
+            self._schedule_request(client.plan.delay_seconds)
+        elif has_failed and is_retryable(record.status):
+            self._context.counts["retries"] += 1
+            random = self._context.random
+            self._schedule_request(random.uniform(*RETRY_DELAY_RANGE_SECONDS) if self._failure_count else 0)
+            self._failure_count += 1
+        else:
+            client.remove_reader(self)
+
+    def _record_token_times(self, response: Response) -> None:
+        record, times = self._client.record, response.get_token_times()
+        stall_seconds, ended_at = find_longest_gap(np.concatenate((self._last_token_times, times)))
+        if stall_seconds > record.stall_seconds:
+            record.stall_seconds, record.stall_ended_at = stall_seconds, ended_at
+        self._last_token_times = [times[-1]]
+        receipt = response.record.receipt
+        if receipt and not self._is_slow and self._context.is_sampled(receipt):
+            record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), times.tobytes())
+
+    def _schedule_request(self, delay_seconds: float) -> None:
+        self._router = self._context.choose_router(self._router)
+        self._timer = self._context.timers.call_later(delay_seconds + self._reaction_seconds, self._send_request)
+
+    def _send_request(self) -> None:
+        self._response = self._open_response(self._router, self._next_offset)
+        self._schedule_hedge(self._response.silent_since)
+
+    def _open_response(self, router: RouterEntry, next_offset: int) -> Response:
+        client = self._client
+        request = client.create_request
+        if self._receipt is not None:
+            request = Request("resume", build_resume_request(client.api_key, self._receipt, next_offset), next_offset)
+        response = Response(self._context, self, router, request, is_slow=self._is_slow, is_counted=self._is_first)
+        client.record.responses.append(response.record)
+        return response
+
+    def _schedule_hedge(self, silent_since: float) -> None:
+        if (hedge_after_seconds := self._context.settings.workload.clients.hedge_after_s) is not None:
+            due_time = silent_since + hedge_after_seconds + self._reaction_seconds
+            self._timer = self._context.timers.call_at(due_time, self._send_hedge_if_silent)
+
+    def _send_hedge_if_silent(self) -> None:
+        response, hedge_after_seconds = self._response, self._context.settings.workload.clients.hedge_after_s
+        assert response is not None and hedge_after_seconds is not None
+        if time.monotonic() - response.silent_since < hedge_after_seconds + self._reaction_seconds - TICK_SECONDS:
+            self._schedule_hedge(response.silent_since)
+        else:
+            self._context.counts["retries"] += 1
+            self._hedge = self._open_response(self._context.choose_router(self._router), response.next_offset)
+
+    def _trigger_behaviour(self) -> None:
+        assert self._response is not None
+        client = self._client
+        self.watched_offset = NO_OFFSET
+        if client.record.behaviour != "cancel":
+            self._response.disconnect(resets=client.plan.resets, delay_seconds=client.plan.rtt_seconds)
+        elif self._receipt is not None:
+            client.start_cancel(self._router, self._receipt, self._reaction_seconds)
+
+    def _limit_read_rate(self, token_count: int) -> None:
+        """Slow readers catch up during the drain, which they would otherwise prolong by minutes."""
+        assert self._response is not None
+        workload, now = self._context.settings.workload, self._context.get_time()
+        self._read_again_at = max(self._read_again_at, now) + token_count / workload.clients.slow_tokens_per_s
+        if now < workload.duration_s:
+            self._response.pause_reading(min(self._read_again_at, workload.duration_s) - now)
