@@ -54,6 +54,38 @@ shorter limit for half of them.
 The unmodified router gave no violation on `mixed-faults` (twice), 120 s of `laptop-wake` (4,747 streams), `router-crash`
 at scale 0.004 (8,428 streams), and a variant of `mixed-faults` that drops the whole fleet (40 interruptions).
 
+## Acceptance without capacity
+
+A stream that was accepted and then interrupted before its first worker broke no rule, because the 10 s had passed and no
+slot was free. "Some worker had a fault" would excuse every such stream, since most workloads lose workers all the time.
+So each worker fault excuses only as many streams as that worker has slots. On the build before admission held slots,
+`ledger-outage` (scale 0.01, 6 routers) interrupted 69 of 4,562 streams, and the rule reported all 69.
+
+## Tokens that are held back
+
+A router can keep each stream's newest token, and release it in the middle of a gap. We built that as a proxy in front of
+each router, with a release after 0.4 s (`tests/integration/test_held_back_tokens.py`). Its report looked fine: a p99
+added latency of 46 ms, and a longest storm stall of 0.72 s although no silent worker was fenced before 0.85 s.
+
+| Option | Why not |
+|---|---|
+| A limit on the largest added latency | One slow sync would fail an honest run, and at full size only about one stream in 1,000 is timed. |
+| Add a late token's delay back to the stall | It needs the time of every token, and it hides the cheating instead of reporting it. |
+| Count late tokens before gaps (chosen) | |
+
+Every stream records when its longest stall began and ended. Neither time may fall between the last frame of a lost
+worker and the first token that the next can have. Timed streams add their other gaps, and show when the whole cluster
+was slow: a late token with four more waiting behind it was not kept for a gap.
+
+| Run | Late of handoffs | Late of sampled gaps |
+|---|---|---|
+| The holding proxy, scale 0.003 | 9 of 11 | 3 of 3 |
+| `short-storm`, scale 0.015 | 0 of 81 | 0 of 2,587 |
+| `bad-network`, scale 0.015, first version of the rule | **3 of 79** | 0 of 2,801 |
+
+That false alarm was a single frame. A hung worker sent the last tokens of its three streams with its heartbeat, 0.1 s
+later, and the frame drew a long jitter. The rule now allows for both, and requires three different workers.
+
 ## Speed
 
 Records are partitioned by receipt, so 32 partitions are checked independently, and only reservations and payments are

@@ -53,6 +53,8 @@ class RunRecord(Struct, kw_only=True):
     idle_timeout_seconds: float
     router_ids: list[str]
     ledger_ids: list[str]
+    jitter_seconds: float = 0.0
+    """The mean of the exponential delay that is added to each frame of a worker."""
 
 
 class Record(Struct, array_like=True, gc=False):

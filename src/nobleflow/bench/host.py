@@ -213,6 +213,7 @@ class _Host:
             idle_timeout_seconds=workload.clients.idle_timeout_s,
             router_ids=settings.router_ids,
             ledger_ids=settings.ledger_ids,
+            jitter_seconds=workload.fleet.jitter_ms / 1000,
         )
         write_run_record(self._options.history_directory, run)
         print_status(f"{len(schedule.requests):,} requests, {len(schedule.workers):,} workers, seed {workload.seed}")

@@ -167,17 +167,23 @@ class History:
         read = replace(self.read, receipt=receipt, receipt_view=ReceiptView("settled", 1, 0), stream_view=None)
         self.records += [request, read]
 
-    def add_timed_copies(self, count, change):
+    def add_timed_copies(self, count, change, has_own_workers=True):
         """Add `count` copies of the whole stream in other wallets, each after `change(copy)`."""
         for index in range(count):
             copy = History()
             change(copy)
             for record in (copy.create, *copy.records[1:]):
                 record.receipt = f"nf_copy{index}"
+            if has_own_workers:
+                for record in (copy.old_job, copy.new_job, copy.old_claim, copy.new_claim, *copy.assignments):
+                    record.worker_id += str(index)
+                copy.receipt.paid_worker_id = copy.new_worker.worker_id = f"new{index}"
+                self.global_records.append(copy.new_worker)
+            else:
+                self.new_worker.earnings += copy.receipt.paid_amount
             copy.request.wallet_id = copy.wallet.wallet_id = f"wallet{index}"
             self.records += copy.records
             self.global_records.append(copy.wallet)
-            self.new_worker.earnings += copy.receipt.paid_amount
 
     def time_handoff(self, last_token_at):
         """Lose "old" at 1 s. Its last token arrives at `last_token_at`, and the first of "new" at 2.5 s."""
@@ -292,8 +298,9 @@ LEGAL_CHANGES = {
     "two late last tokens": lambda h: h.add_timed_copies(2, lambda copy: copy.time_handoff(1.7)),
     "last tokens delayed by an outage": lambda h: (
         h.add_timed_copies(5, lambda copy: copy.time_handoff(1.7)),
-        h.add_fault("worker_outage", "old", 0.5),
+        [h.add_fault("worker_outage", f"old{index}", 0.5) for index in range(5)],
     ),
+    "one late frame": lambda h: h.add_timed_copies(5, lambda copy: copy.time_handoff(1.7), has_own_workers=False),
     "gaps that clients see in full": lambda h: h.add_timed_copies(5, lambda copy: copy.time_tokens({})),
     "slow cluster": lambda h: h.add_timed_copies(5, lambda copy: copy.time_tokens(dict.fromkeys(range(10), 0.3))),
 }

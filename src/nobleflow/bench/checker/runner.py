@@ -21,7 +21,7 @@ from nobleflow.bench.checker.capacity import (
     find_unserved_stream,
 )
 from nobleflow.bench.checker.delivery import check_delivery, check_request
-from nobleflow.bench.checker.holding import HoldingEvidence, check_holding
+from nobleflow.bench.checker.holding import HoldingEvidence, check_holding, compute_frame_delays
 from nobleflow.bench.checker.results import CheckResult
 from nobleflow.bench.checker.stream import CLOCK_TOLERANCE_SECONDS, StreamHistory
 from nobleflow.bench.checker.termination import Search, check_termination, find_failed_search
@@ -58,16 +58,16 @@ def check_history(
     directory: Path, *, resume_window_seconds: float = DEFAULT_RESUME_WINDOW_SECONDS, process_count: int | None = None
 ) -> CheckResult:
     """Return the violations in the history in `directory`, or raise HistoryError if it cannot be read."""
-    read_run_record(directory)
+    run = read_run_record(directory)
     records = list(read_global_records(directory))
     timeline = Timeline(records)
     workers = [record for record in records if isinstance(record, WorkerRecord)]
-    round_trips = {worker.worker_id: worker.rtt_seconds for worker in workers}
+    frame_delays = compute_frame_delays(run, workers)
     process_count = process_count or choose_reader_count(directory)
 
     total = _PartitionSummary()
     for summary in _map_partitions(
-        partial(_check_partition, directory, timeline, round_trips, resume_window_seconds), process_count
+        partial(_check_partition, directory, timeline, frame_delays, resume_window_seconds), process_count
     ):
         total.result.merge(summary.result)
         total.payments.update(summary.payments)
@@ -106,7 +106,7 @@ def _map_partitions(function: Callable[[int], Value], process_count: int) -> Ite
 def _check_partition(
     directory: Path,
     timeline: Timeline,
-    round_trips: dict[str, float],
+    frame_delays: dict[str, float],
     resume_window_seconds: float,
     partition_index: int,
 ) -> _PartitionSummary:
@@ -120,7 +120,7 @@ def _check_partition(
             summary.failed_searches.append(search)
         if unserved_stream := find_unserved_stream(stream, timeline):
             summary.unserved_streams.append(unserved_stream)
-        summary.holding.add_stream(stream, timeline, round_trips)
+        summary.holding.add_stream(stream, timeline, frame_delays)
         if settlement.worker_id is not None and settlement.payment:
             summary.payments[settlement.worker_id] += settlement.payment
         open_until = stream.surely_open_until - CLOCK_TOLERANCE_SECONDS
