@@ -7,9 +7,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import hypothesis
 import pytest
 
 from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
+
+hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
+hypothesis.settings.load_profile("seeded")
 
 ClusterFactory = Callable[..., Awaitable[LocalCluster]]
 

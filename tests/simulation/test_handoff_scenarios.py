@@ -347,12 +347,17 @@ def test_tokens_that_a_local_leader_missed_are_requested_again():
     cluster.add_worker(router=cluster.routers[0])
     cluster.advance_time(0.5)
     client, _ = start_stream(cluster, answer_length=60)
-    context = cluster.routers[0].processes[0].core._sessions
-    receive_run = context.receive_local_run
+    table = cluster.routers[0].processes[0].core._table
+    receive_runs = table.receive_runs
     missed_offsets = {30, 59}
-    context.receive_local_run = lambda receipt, worker_id, run, now: (
-        missed_offsets.remove(run.offset) if run.offset in missed_offsets else receive_run(receipt, worker_id, run, now)
-    )
+
+    def drop_runs_once(batch, now):
+        if offsets := missed_offsets.intersection(batch.view_arrays()[0]["offset"].tolist()):
+            missed_offsets.difference_update(offsets)
+        else:
+            receive_runs(batch, now)
+
+    table.receive_runs = drop_runs_once
 
     assert len(finish_run(cluster, client)) == 1
     assert len(client.token_ids) == 60 and not missed_offsets

@@ -2,12 +2,13 @@
 
 import pytest
 
+from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
 from nobleflow.scheduling import job_proxy
 from nobleflow.scheduling.messages import PrepareJob
-from nobleflow.streams import leader, reader, service
+from nobleflow.streams import leader, service
 from tests.simulation.cluster.scenario import run_scenario
 
 SEED_COUNTS = {"faults": (8, 15), "busy": (2, 1)}
@@ -57,8 +58,8 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
         (job_proxy, "PrepareJob", reverse_prefix),
         (leader.StreamLeader, "_settle_credits", lambda self: None),
-        (reader.Reader, "check_silence", lambda self, now: None),
-        (reader.Reader, "receive_run", lambda self, run: self.sink.send_tokens(run)),
+        (ReaderTable, "send_keepalives", lambda self: None),
+        (TokenOutput, "hide_stop_strings", lambda self, strings: None),
         (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

@@ -8,7 +8,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).parents[2]
 SOURCE_DIRECTORY = REPOSITORY / "src"
 SANS_IO_MODULE_PATTERN = re.compile(
-    r"nobleflow\.(protocol|cluster\.(lease|outbox)|dataplane|scheduling|streams|router\.core)"
+    r"nobleflow\.(protocol|cluster\.(lease|outbox)|dataplane\.(?!kernels)|scheduling|streams|router\.core)"
 )
 IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time"}
 DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md"]

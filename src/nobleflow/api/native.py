@@ -17,14 +17,18 @@ from nobleflow.api.validation import (
     parse_offset,
     read_json_body,
 )
+from nobleflow.dataplane.readers import TokenFormat, TokenOutput
+from nobleflow.dataplane.templates import FIRST_OFFSET, NUMBER, TOKEN_IDS, TOKEN_TEXTS
 from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, TokenId
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 
 _END_EVENT_ID = "end"
 _RETRY_FIELD = b"retry: 250\n"
+_TOKENS_EVENT = b'event: tokens\nid: %b\ndata: {"offset":%b,"token_ids":[%b],"texts":[%b]}\n\n'
+_TOKEN_FORMAT = TokenFormat(template=_TOKENS_EVENT % (NUMBER, FIRST_OFFSET, TOKEN_IDS, TOKEN_TEXTS))
 
 routes = web.RouteTableDef()
 
@@ -48,13 +52,8 @@ class NativeEncoder:
     def encode_start(self, info: StreamInfo) -> bytes:
         return b""
 
-    def encode_tokens(self, run: TokenRun) -> bytes:
-        return b'event: tokens\nid: %d\ndata: {"offset":%d,"token_ids":%b,"texts":%b}\n\n' % (
-            run.offset + len(run.token_ids) - 1,
-            run.offset,
-            encode_json(run.token_ids),
-            encode_json(run.texts),
-        )
+    def configure_output(self, output: TokenOutput) -> None:
+        output.set_format(_TOKEN_FORMAT)
 
     def encode_end(self, end: StreamEnd) -> bytes:
         return _encode_event(b"interrupted" if end.is_interrupted else b"done", _describe_end(end))

@@ -11,8 +11,9 @@ from aiohttp.abc import AbstractStreamWriter
 from nobleflow.api.connection import get_connection
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.cors import build_cors_headers
+from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.interface import ReaderControl, StreamSink
 
 ReaderOpener = Callable[[StreamSink], ReaderControl]
@@ -33,7 +34,8 @@ class EventEncoder(Protocol):
 
     def encode_start(self, info: StreamInfo) -> bytes: ...
 
-    def encode_tokens(self, run: TokenRun) -> bytes: ...
+    def configure_output(self, output: TokenOutput) -> None:
+        """Set the format of the token events. It follows `encode_start`."""
 
     def encode_end(self, end: StreamEnd) -> bytes: ...
 
@@ -70,13 +72,7 @@ class RequestSink:
         finally:
             self._complete()
 
-    def start(self, info: StreamInfo) -> None:
-        pass
-
-    def send_tokens(self, run: TokenRun) -> None:
-        pass
-
-    def send_keepalive(self) -> None:
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
         pass
 
     def end(self, end: StreamEnd) -> None:
@@ -113,13 +109,13 @@ class AcceptanceSink(RequestSink):
 
     __slots__ = ("info",)
 
-    def start(self, info: StreamInfo) -> None:
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info = info
         self._complete()
 
 
 class EventStreamSink(RequestSink):
-    """Writes server-sent events to the transport from the commit callback: one encode and one write per run."""
+    """Writes server-sent events directly to the transport, as the data plane does with the events of tokens."""
 
     __slots__ = ("_encoder", "_is_chunked", "_is_finished", "_is_started", "_keeps_connection", "_write")
 
@@ -153,19 +149,14 @@ class EventStreamSink(RequestSink):
         self._finish(self._encoder.encode_error(error), keeps_connection=False)
         return _WrittenResponse(keeps_connection=False)
 
-    def start(self, info: StreamInfo) -> None:
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._is_started = True
         if not self._is_chunked:
             self._connection.start_close_delimited_body()
         events = self._encoder.encode_start(info) or self._encoder.keepalive
+        output.connect(self._write, self._frame_events(self._encoder.keepalive), is_chunked=self._is_chunked)
+        self._encoder.configure_output(output)
         self._write(self._build_head({"X-Request-Id": info.receipt}) + self._frame_events(events))
-
-    def send_tokens(self, run: TokenRun) -> None:
-        # The stream service sends no keepalive while tokens flow, so a run that encodes to nothing must produce one.
-        self._write(self._frame_events(self._encoder.encode_tokens(run) or self._encoder.keepalive))
-
-    def send_keepalive(self) -> None:
-        self._write(self._frame_events(self._encoder.keepalive))
 
     def end(self, end: StreamEnd) -> None:
         self._finish(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=self._keeps_connection)

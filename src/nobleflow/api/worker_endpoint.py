@@ -25,12 +25,13 @@ from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_ROUTER_FRAME_BYTES,
     MAX_WORKER_FRAME_BYTES,
+    REPORT_TAG,
     WORKER_PATH,
+    ControlFrame,
     Hello,
     Rejected,
     RouterFrame,
-    WorkerFrame,
-    decode_worker_frame,
+    decode_control_frame,
     encode_frame,
 )
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -109,7 +110,6 @@ class _WorkerSocket(WSListener):
         self._credential = credential
         self._worker_id = credential.worker_id
         self._listener: WorkerListener | None = None
-        self._receive_frame: Callable[[WorkerFrame], None] = self._receive_hello
         self._fragments: bytearray | None = None
         self._frame_budget = MAX_BURST_FRAMES
         self._refill_time = time.monotonic()
@@ -150,24 +150,19 @@ class _WorkerSocket(WSListener):
             self._refill_budget()
         if self._is_closed:
             return
-        payload: memoryview | bytearray | None
+        payload: bytes | None
         if frame.msg_type == _BINARY and frame.fin and self._fragments is None:
-            payload = frame.get_payload_as_memoryview()
+            payload = frame.get_payload_as_bytes()
         elif (payload := self._receive_other_frame(frame)) is None:
             return
         try:
-            worker_frame = decode_worker_frame(payload)
-        except (ValueError, RecursionError) as error:
-            self._reject(f"invalid frame: {str(error)[:200]}")
-            return
-        try:
-            self._receive_frame(worker_frame)
-        except AssertionError as error:
-            # picows would swallow the exception, but a broken invariant must stop the process.
-            self._loop.call_exception_handler({"message": "invariant broken by a worker frame", "exception": error})
-        except Exception:
-            logger.exception("worker frame failed", extra={"worker_id": self._worker_id})
-            self.close()
+            if payload and payload[0] == REPORT_TAG and self._listener is not None:
+                self._listener.receive_report(payload)
+            else:
+                self._receive_control_frame(payload)
+        except Exception as error:
+            # picows would swallow the exception, but a defect must stop the process.
+            self._loop.call_exception_handler({"message": "worker frame failed", "exception": error})
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         self._is_closed = True
@@ -180,7 +175,18 @@ class _WorkerSocket(WSListener):
         self._record_rejection(f"more than {MAX_WRITE_BUFFER_BYTES} bytes are unread")
         self._transport.underlying_transport.abort()
 
-    def _receive_hello(self, frame: WorkerFrame) -> None:
+    def _receive_control_frame(self, payload: bytes) -> None:
+        try:
+            frame = decode_control_frame(payload)
+        except (ValueError, RecursionError) as error:
+            self._reject(f"invalid frame: {str(error)[:200]}")
+            return
+        if self._listener is None:
+            self._receive_hello(frame)
+        else:
+            self._listener.receive_frame(frame)
+
+    def _receive_hello(self, frame: ControlFrame) -> None:
         if not isinstance(frame, Hello):
             self._reject(f"the first frame must be Hello, not {type(frame).__name__}")
             return
@@ -190,10 +196,9 @@ class _WorkerSocket(WSListener):
         self._timer.cancel()
         self._endpoint.attached_sockets[self] = self._credential
         self._listener = self._endpoint.attach_worker(self._worker_id, self)
-        self._receive_frame = self._listener.receive_frame
-        self._receive_frame(frame)
+        self._listener.receive_frame(frame)
 
-    def _receive_other_frame(self, frame: WSFrame) -> bytearray | None:
+    def _receive_other_frame(self, frame: WSFrame) -> bytes | None:
         """Handle a control frame or a fragment. Return the message that it completes, if any."""
         is_first_fragment = frame.msg_type == _BINARY and self._fragments is None
         if is_first_fragment:
@@ -204,7 +209,7 @@ class _WorkerSocket(WSListener):
                 self._reject(f"a message exceeds {MAX_WORKER_FRAME_BYTES} bytes")
             elif frame.fin:
                 message, self._fragments = self._fragments, None
-                return message
+                return bytes(message)
         elif frame.msg_type == WSMsgType.PING:
             self._transport.send_pong(frame.get_payload_as_bytes())
         elif frame.msg_type == WSMsgType.CLOSE:
@@ -234,11 +239,5 @@ class _WorkerSocket(WSListener):
     def _detach_listener(self) -> None:
         listener, self._listener = self._listener, None
         self._endpoint.attached_sockets.pop(self, None)
-        # Dropping the bound method breaks the reference cycles, so that no garbage collection is needed.
-        self._receive_frame = _ignore_frame
         if listener is not None:
             listener.handle_disconnect()
-
-
-def _ignore_frame(frame: WorkerFrame) -> None:
-    pass

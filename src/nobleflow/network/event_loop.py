@@ -14,6 +14,7 @@ import uvloop
 from aiofastnet.selector_transport import SelectorSocketTransport  # type: ignore[import-not-found]
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.reader_batch import ReaderBatch
 
 Result = TypeVar("Result")
 
@@ -30,6 +31,7 @@ class _EventLoop(uvloop.Loop):
     def __init__(self) -> None:
         super().__init__()
         self._readers: dict[int, weakref.ref[Callable[[], object]]] = {}
+        self._batches: dict[int, ReaderBatch] = {}
 
     def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
         # aiofastnet registers a plaintext reader even if `connection_made` closed the transport.
@@ -52,7 +54,23 @@ class _EventLoop(uvloop.Loop):
 
     def remove_reader(self, fd: Any) -> bool:  # type: ignore[override]
         self._readers.pop(fd, None)
+        if batch := self._batches.pop(fd, None):
+            batch.remove_reader(fd)
+            return True
         return bool(super().remove_reader(fd))
+
+    def move_reader(self, fd: int, batch: ReaderBatch) -> None:
+        if (reference := self._readers.get(fd)) and (reader := reference()):
+            self.remove_reader(fd)
+            batch.add_reader(fd, reader)
+            self._batches[fd] = batch
+
+
+def move_reader(transport: asyncio.BaseTransport, batch: ReaderBatch) -> None:
+    """Leave the reads of `transport` to `batch`, until it closes or pauses. Requires `run_event_loop`."""
+    loop = asyncio.get_running_loop()
+    assert isinstance(loop, _EventLoop)
+    loop.move_reader(transport.get_extra_info("socket").fileno(), batch)
 
 
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:

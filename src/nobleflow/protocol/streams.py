@@ -51,14 +51,6 @@ class StreamInfo(Struct, array_like=True, gc=False):
     attributes: bytes
 
 
-class TokenRun(Struct, array_like=True, gc=False):
-    """Consecutive tokens, at least one. `offset` is that of the first."""
-
-    offset: int
-    token_ids: list[int]
-    texts: list[str]
-
-
 class StreamEnd(Struct, array_like=True, gc=False):
     """The end marker, the same for every reader."""
 

@@ -9,6 +9,10 @@ from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.decoding import VocabularyTable
+from nobleflow.dataplane.ingress import Ingress
+from nobleflow.dataplane.token_store import TokenStore
+from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
@@ -19,7 +23,8 @@ from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
-from nobleflow.router.core_load import LoadShedder, compute_batching_share
+from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
+from nobleflow.router.core_ticks import TickSchedule, Timers
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -50,12 +55,14 @@ _STREAM_CHECK_SECONDS = 0.25
 _CHECKS_PER_FULL_ROUND = 4
 
 
-class CoreHost(Protocol):
+class CoreHost(Timers, Protocol):
     def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
         """Send one frame. It may be lost."""
 
-    def request_flush(self) -> None:
-        """Call `flush` soon, but at most once per `get_flush_interval` seconds."""
+    def defer_worker_reads(self, is_deferred: bool) -> None:
+        """While reads are deferred, workers' frames wait in their sockets for `read_worker_sockets`."""
+
+    def read_worker_sockets(self) -> None: ...
 
 
 class RouterCore:
@@ -81,16 +88,19 @@ class RouterCore:
         self._host = host
         self.metrics = StreamMetrics()
         self._streams: dict[str, StreamLeader] = {}
-        self._outbox = outbox = Outbox(info.process_id, self.request_flush)
+        self._ticks = TickSchedule(clock, host, lambda: self.flush(), self._write_log)
+        self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush)
         self._reader_registry = ReaderRegistry(clock, outbox, random)
         self.penalties = penalties = PenaltyTable(outbox, membership)
-        self._sessions = SessionContext(config, clock, outbox, {}, penalties)
+        self._sessions = SessionContext(config, clock, outbox, {}, penalties, Ingress(random))
         self._registry = WorkerRegistry(self._sessions, info, membership, random)
         self._remote_pools = RemotePoolCache(membership)
         self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
         self._handoffs = HandoffContext(config, outbox, self._search, penalties, self._registry.count_workers, {})
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
+        vocabulary_table = VocabularyTable()
+        self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
         context = LeaderContext(
             config,
             clock,
@@ -101,6 +111,8 @@ class RouterCore:
             self._streams,
             self._reader_registry.readers,
             self._vocabularies,
+            TokenStore(vocabulary_table, random),
+            self._writers,
         )
         self._table = SegmentTable(context, self)
         self._dispatcher = StreamDispatcher(self._table, self._holds)
@@ -109,7 +121,6 @@ class RouterCore:
             context, self._reader_registry, self._dispatcher, self._holds, self._allocator, self._check_process
         )
         self._admission = self.stream_service.admission
-        self._sessions.receive_local_run = self._dispatcher.receive_run
         self._sessions.answer_claim = self.stream_service.answer_claim
         self.journal = self._table.journal = Journal(
             member=Member(info.process_id, info.boot_id),
@@ -119,11 +130,11 @@ class RouterCore:
             storage=storage,
             observer=self._table,
             send_message=outbox.send,
-            request_flush=self.request_flush,
+            request_flush=self._ticks.request_write,
         )
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
-        self._batching_share = 0.0
+        self._workers_read_at = -inf
         self._stream_check_count = 0
         self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
 
@@ -155,7 +166,11 @@ class RouterCore:
         self._send_messages()
 
     def flush(self) -> None:
-        """One tick: a single batch of records per segment, a single disk write and a single frame per peer."""
+        """One tick: a single batch of reports, a single entry per segment and a single frame per peer."""
+        if self._ticks.tick_seconds:
+            self._workers_read_at = self._clock.monotonic()
+            self._host.read_worker_sockets()
+        self._registry.parse_reports()
         self._reader_registry.request_backlogs()
         self._deliver_local_messages()
         self._table.propose_entries()
@@ -182,7 +197,7 @@ class RouterCore:
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
             self._publish_load()
-        self._registry.check_timeouts(read_at, now)
+        self._registry.check_timeouts(self._workers_read_at if self._ticks.tick_seconds else read_at, now)
         self._reader_registry.check_timeouts(now)
         for handoff in list(self._handoffs.watched):
             handoff.advance(now)
@@ -200,9 +215,6 @@ class RouterCore:
 
     def report_cpu_utilization(self, ratio: float) -> None:
         self._shedder.record_utilization(ratio, len(self._reader_registry.readers))
-
-    def get_flush_interval(self) -> float:
-        return self._batching_share * self._config.max_flush_interval_seconds
 
     # Operations.
 
@@ -240,7 +252,7 @@ class RouterCore:
     # Callbacks of the parts.
 
     def request_flush(self) -> None:
-        self._host.request_flush()
+        self._ticks.request_flush()
 
     def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
         self._admission.handle_committed_intent(segment, intent)
@@ -264,16 +276,27 @@ class RouterCore:
 
     # Internals.
 
+    def _write_log(self) -> None:
+        self.journal.flush()
+        self._send_messages()
+
+    def _adapt_batching(self) -> None:
+        share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
+        self._sessions.token_hold_seconds = share * self._config.max_token_hold_seconds
+        self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
+        self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
+        self._ticks.request_flush()
+
     def _check_streams(self, read_at: float, now: float) -> None:
         # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
         self._stream_check_count += 1
         idle_since = now - _STREAM_CHECK_SECONDS if self._stream_check_count % _CHECKS_PER_FULL_ROUND else inf
-        for stream in [stream for stream in self._streams.values() if (stream.last_token_at or -inf) < idle_since]:
+        writers = self._writers.table
+        for stream in writers.list_owners((writers.get_column("last_token_at") < idle_since).nonzero()[0]):
             stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
-        self._batching_share = compute_batching_share(len(self._reader_registry.readers))
-        self._sessions.token_hold_seconds = self._batching_share * self._config.max_token_hold_seconds
+        self._adapt_batching()
         self._registry.slots.review_pools(self._remote_pools, now)
         self._publish_load()
         if now >= self._next_rebalance_at:

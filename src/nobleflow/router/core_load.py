@@ -18,6 +18,11 @@ def compute_batching_share(stream_count: int) -> float:
     return min(max((stream_count - _IDLE_STREAM_COUNT) / (_BUSY_STREAM_COUNT - _IDLE_STREAM_COUNT), 0.0), 1.0)
 
 
+def compute_tick_share(batching_share: float) -> float:
+    """Round down to a divisor of the whole tick, so that the ticks of all processes still coincide."""
+    return next(share for share in (1.0, 0.5, 0.25, 0.0) if batching_share >= share)
+
+
 class LoadShedder:
     """Limits the open streams to about the number at which the event loop saturated.
 

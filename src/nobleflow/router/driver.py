@@ -15,10 +15,12 @@ from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
 from nobleflow.network.link import LinkOptions
+from nobleflow.network.reader_batch import ReaderBatch
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
+from nobleflow.router.core_ticks import compute_tick_delay
 from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
 from nobleflow.router.retirement import RetiringMembership
@@ -26,8 +28,6 @@ from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
-POLLS_PER_FLUSH = 4
-MIN_POLL_INTERVAL_SECONDS = 0.002
 
 
 class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
@@ -59,9 +59,10 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self._is_flush_scheduled = False
-        self._last_flush_time = 0.0
-        self._next_poll_time: float | None = None
+        self.call_later = self._loop.call_later
+        self.worker_sockets = ReaderBatch()
+        self.read_worker_sockets = self.worker_sockets.read_sockets
+        self.defer_worker_reads = self.worker_sockets.set_deferred
         self._utilization_sample = (time.monotonic(), time.thread_time())
         random = Random()
         self.membership = Membership(
@@ -95,7 +96,7 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        self._loop.call_later(TIMER_INTERVAL_SECONDS, self.check_timeouts)
+        self._loop.call_later(compute_tick_delay(time.time(), TIMER_INTERVAL_SECONDS), self.check_timeouts)
         now = time.monotonic()
         sample_time, sample_cpu_seconds = self._utilization_sample
         if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
@@ -104,15 +105,7 @@ class Driver:
             self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
-        if self._next_poll_time is None:
-            self._delay_poll()
         self.membership.check_timeouts()
-
-    def request_flush(self) -> None:
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            delay_seconds = self._last_flush_time + self.core.get_flush_interval() - time.monotonic()
-            self._loop.call_later(max(delay_seconds, 0), self._flush_core)
 
     def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
         self._send_frame(process_id, CoreBatch(messages))
@@ -138,25 +131,6 @@ class Driver:
     def handle_link_reset(self, process_id: ProcessId) -> None:
         self.membership.handle_link_reset(process_id)
         self.core.handle_link_reset(process_id)
-
-    def _delay_poll(self) -> None:
-        """Under load, sleep between iterations of the event loop, so that each poll returns many events.
-
-        That saves wake-ups and keeps the code in the CPU's cache. See journal/cpu-per-token.md.
-        """
-        interval_seconds = self.core.get_flush_interval() / POLLS_PER_FLUSH
-        if interval_seconds < MIN_POLL_INTERVAL_SECONDS:
-            self._next_poll_time = None
-            return
-        if self._next_poll_time is not None:
-            time.sleep(max(self._next_poll_time - time.monotonic(), 0))
-        self._next_poll_time = time.monotonic() + interval_seconds
-        self._loop.call_soon(self._delay_poll)
-
-    def _flush_core(self) -> None:
-        self._is_flush_scheduled = False
-        self._last_flush_time = time.monotonic()
-        self.core.flush()
 
     def _send_frame(self, process_id: ProcessId, frame: PeerFrame) -> None:
         self.network.send_frame(process_id, encode_peer_frame(frame))

@@ -2,18 +2,19 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.worker import (
-    Claim,
-    ClaimResult,
-    JobRun,
-)
+from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.own_health import OwnHealth
 from nobleflow.scheduling.penalties import PenaltyTable
+
+if TYPE_CHECKING:
+    from nobleflow.scheduling.session import WorkerSession
 
 
 @dataclass(slots=True)
@@ -24,9 +25,8 @@ class SessionContext:
     leased_jobs: dict[Job, str]
     """The jobs whose leader is remote or unknown, with the ids of their workers."""
     penalties: PenaltyTable
+    ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth = field(default_factory=OwnHealth)
     token_hold_seconds: float = 0.0
-    # The stream layer is built on top of the pools, and sets these two afterwards.
-    receive_local_run: Callable[[str, str, JobRun, float], None] = field(init=False)
-    """The shortcut for `RelayRun` when this process leads the stream: receipt, worker id, run and time."""
+    # The stream layer is built on top of the pools, and sets this afterwards.
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)

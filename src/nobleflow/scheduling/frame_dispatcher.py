@@ -2,21 +2,20 @@
 
 from typing import Protocol
 
-from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.worker import (
     MAX_CLAIM_BURST,
     MAX_CLAIMS_PER_SECOND,
     Accepted,
     Claim,
+    ControlFrame,
     Hello,
     Moved,
     Notice,
     Refused,
     Rejected,
-    Report,
-    WorkerFrame,
 )
+from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.session import ProtocolError, WorkerSession
 
@@ -28,37 +27,56 @@ class SessionOwner(Protocol):
 
     def answer_claim(self, session: WorkerSession, claim: Claim) -> None: ...
 
+    def parse_reports(self) -> None: ...
+
 
 class FrameDispatcher:
-    def __init__(self, owner: SessionOwner, clock: Clock, worker_id: str, connection: WorkerConnection) -> None:
+    def __init__(
+        self, owner: SessionOwner, context: SessionContext, worker_id: str, connection: WorkerConnection
+    ) -> None:
         self._owner = owner
-        self._clock = clock
+        self._clock = context.clock
+        self._ingress = context.ingress
+        self._request_flush = context.outbox.request_flush
+        self._handle = 0
         self._worker_id = worker_id
         self._connection = connection
         self._session: WorkerSession | None = None
         self._is_rejected = False
         self._claim_allowance = float(MAX_CLAIM_BURST)
-        self._claimed_at = clock.monotonic()
+        self._claimed_at = context.clock.monotonic()
 
-    def receive_frame(self, frame: WorkerFrame) -> None:
+    def receive_report(self, data: bytes) -> None:
+        if not self._handle or len(data) % 4:
+            self._reject(Rejected("a report must follow Hello, and its size be a multiple of 4", is_permanent=False))
+            return
+        ingress = self._ingress
+        if not ingress.queued_handles:
+            self._request_flush()
+        ingress.queued_handles.append(self._handle)
+        ingress.queued_reports.append(data)
+
+    def receive_frame(self, frame: ControlFrame) -> None:
+        self._parse_earlier_reports()
         session = self._session
         try:
             if session is None:
                 self._receive_hello(frame)
-            elif session.is_closed:
-                return
-            elif type(frame) is Report:
-                session.receive_report(frame)
-            else:
+            elif not session.is_closed:
                 self._receive_control_frame(session, frame)
         except ProtocolError as error:
             self._reject(Rejected(str(error), is_permanent=False))
 
     def handle_disconnect(self) -> None:
+        self._parse_earlier_reports()
         if self._session is not None:
             self._owner.close_session(self._session, keeps_jobs=False)
 
-    def _receive_hello(self, frame: WorkerFrame) -> None:
+    def _parse_earlier_reports(self) -> None:
+        if self._handle in self._ingress.queued_handles:
+            self._owner.parse_reports()
+
+    def _receive_hello(self, frame: ControlFrame) -> None:
         if self._is_rejected:
             return
         if not isinstance(frame, Hello):
@@ -71,9 +89,9 @@ class FrameDispatcher:
         if isinstance(result, Rejected):
             self._reject(result)
         else:
-            self._session = result
+            self._session, self._handle = result, result.worker.row.handle
 
-    def _receive_control_frame(self, session: WorkerSession, frame: WorkerFrame) -> None:
+    def _receive_control_frame(self, session: WorkerSession, frame: ControlFrame) -> None:
         now = self._clock.monotonic()
         match frame:
             case Accepted():

@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from nobleflow.protocol.worker import RouterFrame, WorkerFrame
+from nobleflow.protocol.worker import ControlFrame, RouterFrame
 
 
 class WorkerConnection(Protocol):
@@ -14,7 +14,10 @@ class WorkerConnection(Protocol):
 
 
 class WorkerListener(Protocol):
-    def receive_frame(self, frame: WorkerFrame) -> None: ...
+    def receive_frame(self, frame: ControlFrame) -> None: ...
+
+    def receive_report(self, data: bytes) -> None:
+        """Queue a packed report for the data plane."""
 
     def handle_disconnect(self) -> None:
         """The connection is gone, for any reason. Idempotent."""

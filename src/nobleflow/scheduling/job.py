@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 
 from nobleflow.cluster.lease import SourceLease
+from nobleflow.dataplane.ingress import JobRow
+from nobleflow.dataplane.tables import RowField
 from nobleflow.scheduling.messages import Priority
 
 
@@ -13,24 +15,16 @@ class Job:
     """With the stream's leader."""
     context_token_count: int
     """The prompt and the prefix. An estimate until the worker accepts."""
-    progress_at: float
-    """When the job last advanced, or began to wait for the worker."""
-    epoch: int = 0
+    row: JobRow = field(default_factory=lambda: JobRow(awaits_assign=True, reviewed_offset=-1))
     prompt_token_count: int = 0
     prefix_token_count: int = 0
     prefill_position: int = 0
-    next_offset: int = 0
     is_prepared: bool = False
     is_accepted: bool = False
-    awaits_assign: bool = True
-    """No `Assign` has been sent on this connection."""
     holds_slot: bool = True
-    has_sent_last_token: bool = False
     is_stalled: bool = False
     is_restored: bool = False
     """The job began on an earlier connection, so its prefill position was unknown."""
-    reviewed_offset: int = -1
-    """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
     decodes: bool = False
     """It was told to generate before it has an epoch."""
     early_token_ids: list[int] = field(default_factory=list)
@@ -41,6 +35,14 @@ class Job:
     priority: Priority | None = None
     """Both are unknown for a restored job until its leader names them. It cannot be preempted meanwhile."""
     classified_at: float = 0.0
+
+    epoch = RowField[int]()
+    next_offset = RowField[int]()
+    progress_at = RowField[float]()
+    """When the job last advanced, or began to wait for the worker."""
+    awaits_assign = RowField[bool]()
+    """No `Assign` has been sent on this connection."""
+    has_sent_last_token = RowField[bool]()
 
     @property
     def is_prefilling(self) -> bool:

@@ -37,7 +37,12 @@ class ManagedStream(Protocol):
     """All that the scheduler needs from a stream's token path and journal."""
 
     receipt: str
-    max_tokens: int
+
+    @property
+    def max_tokens(self) -> int: ...
+
+    @property
+    def writer_handle(self) -> int: ...
 
     @property
     def request(self) -> NewStream: ...
@@ -213,7 +218,8 @@ class JobProxy:
         token_ids = []
         if prefix_offset < self.start_offset:
             token_ids = stream.read_token_ids(prefix_offset)[: self.start_offset - prefix_offset]
-        self._send(AssignJob(stream.receipt, self.worker_id, epoch, prefix_offset, token_ids, stream.next_offset))
+        position = stream.next_offset, stream.writer_handle
+        self._send(AssignJob(stream.receipt, self.worker_id, epoch, prefix_offset, token_ids, *position))
 
     def request_resend(self, now: float) -> None:
         if now - self._assigned_at > _RESEND_INTERVAL_SECONDS:
@@ -231,7 +237,8 @@ class JobProxy:
         self._send(ClassifyJob(self._stream.receipt, self.worker_id, self._stream.request.wallet_id, priority))
 
     def renew_lease(self) -> None:
-        self._send(RenewJob(self._stream.receipt, self.worker_id))
+        writer_handle = self._stream.writer_handle if self.report and self.report.epoch else 0
+        self._send(RenewJob(self._stream.receipt, self.worker_id, writer_handle))
 
     def send_stop(self) -> None:
         self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments)))

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from nobleflow.dataplane.liveness import expect_report
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Priority
@@ -17,13 +18,15 @@ class JobTable:
         self._pool = pool
         self._worker = worker
 
-    def add_job(self, job: Job) -> None:
+    def add_job(self, job: Job, now: float) -> None:
         worker = self._worker
+        job.row = self._context.ingress.add_job(job, job.row, worker.row)
+        job.progress_at = now
         worker.jobs[job.receipt] = job
         if not job.lease.is_local:
             self._context.leased_jobs[job] = worker.worker_id
         if job.is_prefilling:
-            self.enqueue_prefill(job, job.progress_at)
+            self.enqueue_prefill(job, now)
         if job.holds_slot:
             worker.used_slot_count += 1
             worker.held_slot_count += not job.is_prepared
@@ -51,6 +54,7 @@ class JobTable:
         self.release_slot(job)
         del self._worker.jobs[job.receipt]
         self._context.leased_jobs.pop(job, None)
+        job.row = self._context.ingress.jobs.release_row(job.row)
 
     def release_slot(self, job: Job) -> None:
         worker = self._worker
@@ -62,7 +66,7 @@ class JobTable:
             self._pool.remove_job(job)
             self._pool.update_free_slots(worker)
             if worker.used_slot_count == worker.held_slot_count and not worker.detector.is_silent:
-                worker.detector.expect_report(worker.pings.idle_interval_seconds)
+                expect_report(worker.row)
 
     def abandon_jobs(self, condition: Literal["lost", "detached"], now: float) -> None:
         for job in list(self._worker.jobs.values()):
@@ -75,11 +79,13 @@ class JobTable:
         if index == 0:
             self._worker.prefill_progress_at = start_at
         jobs.insert(index, job)
+        job.row.is_watched = self._worker.row.is_watched = True
 
     def dequeue_prefill(self, job: Job) -> None:
         if job.is_prefilling:
             job.prefill_position = job.context_token_count
             self._worker.prefilling_jobs.remove(job)
+            self._worker.row.is_watched = True
 
     def publish_condition(self, now: float) -> None:
         self._pool.update_free_slots(self._worker)

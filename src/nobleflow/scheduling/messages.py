@@ -4,7 +4,8 @@ from enum import IntEnum
 from typing import Literal
 
 from nobleflow.cluster.outbox import RelayMessage
-from nobleflow.protocol.worker import JobRun, RefusalReason
+from nobleflow.dataplane.batches import RunBatch
+from nobleflow.protocol.worker import RefusalReason
 
 Condition = Literal["healthy", "slow", "notice", "silent", "overdue", "stalled", "detached", "lost", "invalid"]
 """Why a job may need a replacement.
@@ -95,11 +96,14 @@ class AssignJob(RelayMessage, tag="s_assign"):
     prefix_offset: int
     prefix_token_ids: list[int]
     next_offset: int
+    writer_handle: int
 
 
 class RenewJob(RelayMessage, tag="s_renew"):
     receipt: str
     worker_id: str
+    writer_handle: int
+    """Where the job's tokens go; 0 unless it is the job of the current epoch."""
 
 
 class ClassifyJob(RelayMessage, tag="s_classify"):
@@ -147,10 +151,10 @@ class JobReport(RelayMessage, tag="s_report"):
     priority: Priority | None = None
 
 
-class RelayRun(RelayMessage, tag="s_run"):
-    receipt: str
-    worker_id: str
-    run: JobRun
+class RelayRuns(RelayMessage, tag="s_runs"):
+    """The new tokens of all jobs whose leaders are in one process."""
+
+    batch: RunBatch
 
 
 class QuarantineWorker(RelayMessage, tag="s_quarantine"):
@@ -166,4 +170,4 @@ class QuarantineWorker(RelayMessage, tag="s_quarantine"):
 RegistryMessage = (
     RequestSlot | PrepareJob | ExtendJob | AssignJob | RenewJob | ClassifyJob | StopJob | ReleaseJob | QuarantineWorker
 )
-LeaderMessage = OfferSlot | JobReport | RelayRun
+LeaderMessage = OfferSlot | JobReport | RelayRuns

@@ -3,6 +3,7 @@
 from math import inf
 
 from nobleflow.cluster.interface import PoolLoad
+from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.fair_share import WalletShares
@@ -11,8 +12,6 @@ from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
-_MIN_SLOW_STEP_SECONDS = 0.125
-"""A worker that writes faster than this keeps up with a reader, so replacing it gains the user little."""
 
 
 class WorkerPool:
@@ -94,5 +93,5 @@ class WorkerPool:
         if self._config.slow_worker_replacement:
             step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
             median_seconds = step_times[(len(step_times) - 1) // 2]
-            relative_seconds = max(_MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
+            relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
             self.slow_step_seconds = min(relative_seconds, MAX_SLOW_STEP_SECONDS)

@@ -4,14 +4,20 @@ from collections.abc import Iterable
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.dataplane.batches import list_events
+from nobleflow.dataplane.ingress import IngressEvent
+from nobleflow.dataplane.liveness import compute_ping_sequence
+from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, is_same_router, parse_receipt
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
     PROTOCOL_VERSION,
+    REPORT_INTERVAL_SECONDS,
     Claim,
     ClaimResult,
     Hello,
     Move,
+    Ping,
     Rejected,
     Welcome,
 )
@@ -27,14 +33,15 @@ from nobleflow.scheduling.messages import (
     PrepareJob,
     QuarantineWorker,
     RegistryMessage,
+    RelayRuns,
     ReleaseJob,
+    RenewJob,
     RequestSlot,
     StopJob,
 )
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.slot_allocator import SlotAllocator
-from nobleflow.scheduling.worker_state import WorkerState
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_AFTER_SEARCH_SECONDS = 0.8
@@ -68,7 +75,7 @@ class WorkerRegistry:
     # Connections.
 
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
-        return FrameDispatcher(self, self._context.clock, worker_id, connection)
+        return FrameDispatcher(self, self._context, worker_id, connection)
 
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
         if rejection := self._check_hello(worker_id, hello):
@@ -77,16 +84,14 @@ class WorkerRegistry:
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()
         pool = self.pools[hello.model]
-        worker = WorkerState(worker_id, hello, self._config, now)
-        session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker, connection, now)
-        pool.add_worker(worker)
+        session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection, now)
+        pool.add_worker(session.worker)
         if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
             session.suspend_offers(penalty.ends_at)
         self._send_welcome(session)
-        session.monitor.review_worker(now)
+        connection.send_frame(self._build_ping(PING_INTERVAL_SECONDS, now))
         # Workers that reconnect together must not be reviewed together ever after.
-        session.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
-        worker.detector.expect_report(2 * PING_INTERVAL_SECONDS)
+        session.worker.row.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
         for status in hello.jobs:
             session.restore_job(status, now)
         return session
@@ -98,6 +103,7 @@ class WorkerRegistry:
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         del self.sessions[session.worker.worker_id]
+        session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
 
     def answer_claim(self, session: WorkerSession, claim: Claim) -> None:
@@ -188,7 +194,9 @@ class WorkerRegistry:
             elif isinstance(message, ExtendJob):
                 session.extend_job(job, message, now)
             elif isinstance(message, AssignJob):
-                session.assign_job(job, message, now)
+                session.assign_job(job, sender_id, message, now)
+            elif isinstance(message, RenewJob) and message.writer_handle:
+                job.row.leader_id, job.row.writer_handle = sender_id, message.writer_handle
             elif isinstance(message, ClassifyJob):
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
@@ -202,24 +210,53 @@ class WorkerRegistry:
         self._context.leased_jobs[job] = session.worker.worker_id
         session.jobs.send_report(job, now)
 
+    # The data plane's events.
+
+    def parse_reports(self) -> None:
+        """Send the queued reports' tokens to their leaders, ahead of any message that counts them."""
+        ingress, now = self._context.ingress, self._context.clock.monotonic()
+        if not ingress.queued_handles:
+            return
+        batches, events = ingress.parse_reports(now)
+        for leader_id, batch in batches:
+            self._context.outbox.send(leader_id, RelayRuns(batch))
+        for kind, handle, value in events:
+            if kind >= IngressEvent.PREFILLED:
+                if job := ingress.jobs.find_owner(handle):
+                    ingress.workers.get_owner(job.row.worker_index).handle_job_event(kind, job, value, now)
+            elif session := ingress.workers.find_owner(handle):
+                if kind == IngressEvent.REPORTED:
+                    session.finish_report(now, has_stepped=bool(value))
+                else:
+                    session.connection.send_frame(Rejected("a report is malformed", is_permanent=False))
+                    self.close_session(session, keeps_jobs=False)
+
+    def _build_ping(self, idle_report_interval_seconds: float, now: float) -> Ping:
+        return Ping(compute_ping_sequence(now), self._context.token_hold_seconds, idle_report_interval_seconds)
+
+    def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
+        session.monitor.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
+        if session.known_router_urls is not self._router_urls:
+            self._send_welcome(session)
+        row = session.worker.row
+        if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
+            self.close_session(session, keeps_jobs=False)
+
     # Timers.
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
-        silent_sessions = []
-        for session in self.sessions.values():
-            detector = session.worker.detector
-            if read_at > detector.report_deadline or read_at > detector.step_deadline:
+        self.parse_reports()
+        workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
+        pings = self._build_ping(PING_INTERVAL_SECONDS, now), self._build_ping(REPORT_INTERVAL_SECONDS, now)
+        for kind, handle, value in list_events(review_workers(workers.rows, jobs.rows, read_at, now)):
+            session = workers.get_owner(handle)
+            if kind == ReviewEvent.PING:
+                session.connection.send_frame(pings[value])
+            elif kind == ReviewEvent.LATE:
                 session.monitor.expire_deadlines(read_at, now)
-            if read_at > session.next_review_at:
-                session.next_review_at = now + PING_INTERVAL_SECONDS
-                session.monitor.review_worker(now)
-                if session.known_router_urls is not self._router_urls:
-                    self._send_welcome(session)
-                if detector.is_silent and read_at - detector.heard_at > _DISCONNECT_SILENCE_SECONDS:
-                    silent_sessions.append(session)
-        for session in silent_sessions:
-            self.close_session(session, keeps_jobs=False)
+            else:
+                self._review_session(session, value, read_at, now)
         for job, worker_id in list(self._context.leased_jobs.items()):
             if job.lease.is_renewal_due(now):
                 self._renew_lease(self.sessions[worker_id], job, now)
@@ -241,6 +278,8 @@ class WorkerRegistry:
         router_urls = sorted({self._info.worker_url, *urls})
         if router_urls != self._router_urls:
             self._router_urls = router_urls
+            for session in self.sessions.values():
+                session.worker.row.needs_review = True
 
     def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
         search_seconds = job.lease.get_search_seconds(now)

@@ -3,25 +3,25 @@
 import msgspec
 
 from nobleflow.cluster.lease import SourceLease
+from nobleflow.dataplane.batches import build_run_batch
+from nobleflow.dataplane.ingress import IngressEvent
+from nobleflow.dataplane.liveness import expect_report, expect_step
 from nobleflow.protocol.worker import (
     MAX_RUN_TOKENS,
-    REPORT_INTERVAL_SECONDS,
     Accepted,
     Assign,
     Extend,
-    JobRun,
+    Hello,
     JobStatus,
-    PrefillProgress,
     Prepare,
     Refused,
-    Report,
     Stop,
 )
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.job_table import JobTable
-from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRun, RequestSlot
+from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRuns, RequestSlot
 from nobleflow.scheduling.monitor import WorkerMonitor
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
@@ -36,93 +36,77 @@ class ProtocolError(Exception):
 class WorkerSession:
     __slots__ = (
         "_context",
-        "_receipts",
-        "_step_count",
         "connection",
         "is_closed",
         "jobs",
         "known_router_urls",
         "monitor",
         "next_move_at",
-        "next_review_at",
         "pool",
         "worker",
     )
 
     def __init__(
-        self, context: SessionContext, pool: WorkerPool, worker: WorkerState, connection: WorkerConnection, now: float
+        self,
+        context: SessionContext,
+        pool: WorkerPool,
+        worker_id: str,
+        hello: Hello,
+        connection: WorkerConnection,
+        now: float,
     ) -> None:
         self._context = context
         self.pool = pool
-        self.worker = worker
+        self.worker = worker = WorkerState(
+            worker_id, hello, context.config, context.ingress.workers.allocate_row(self), now
+        )
         self.connection = connection
         self.jobs = JobTable(context, pool, worker)
-        self.monitor = WorkerMonitor(context, pool, worker, self.jobs, connection, now)
+        self.monitor = WorkerMonitor(context, pool, worker, self.jobs)
         self.is_closed = False
         self.known_router_urls: list[str] = []
-        self._step_count = -1
-        self._receipts: dict[int, str] = {}
-        """By handle."""
-        self.next_review_at = self.next_move_at = now
+        self.next_move_at = now
 
     # Frames from the worker.
 
-    def receive_report(self, report: Report) -> None:
-        """The hottest path of the system."""
-        context, worker = self._context, self.worker
-        detector, jobs = worker.detector, worker.jobs
-        detector.heard_at = now = context.clock.monotonic()
-        for progress in report.prefills:
-            self._record_prefill(progress, now)
-        for run in report.runs:
-            job = jobs.get(self._receipts.get(run.handle, ""))
-            if job and run.early_prefix_token_count is not None:
-                self._record_early_run(job, run, now)
-                continue
-            if job is None or run.epoch != job.epoch or job.awaits_assign or run.offset > job.next_offset:
-                # In flight when the job was stopped or a resend was requested. It is no progress.
-                continue
-            end_offset = run.offset + len(run.token_ids)
-            if end_offset > job.next_offset:
-                job.next_offset = end_offset
-                job.progress_at = now
-                if job.is_stalled or job.prefill_position < job.context_token_count:
-                    self._record_decoding(job, now)
-            elif end_offset < job.next_offset or run.finish_reason is None:
-                continue
-            self._forward_run(job, run, now)
-            if run.finish_reason is not None:
-                job.has_sent_last_token = True
-                self.jobs.release_slot(job)
-        if report.ping_sequence:
-            worker.pings.record_echo(report, now)
-        has_stepped = report.step_count != self._step_count
-        if (detector.is_silent or detector.is_overdue) and detector.clear_suspicion(has_stepped=has_stepped):
+    def handle_job_event(self, event: int, job: Job, value: int, now: float) -> None:
+        """Apply what a report says about a job, beyond its tokens."""
+        if event == IngressEvent.PREFILLED:
+            self._record_prefill(job, value, now)
+        elif event == IngressEvent.DECODING:
+            if job.is_stalled or job.is_prefilling:
+                self._record_decoding(job, now)
+        elif event == IngressEvent.FINISHED:
+            job.has_sent_last_token = True
+            self.jobs.release_slot(job)
+        else:
+            self._record_early_run(job, *self._context.ingress.read_item(value), now)
+
+    def finish_report(self, now: float, *, has_stepped: bool) -> None:
+        """Revise the deadlines after a report that had events, or that came from a watched worker."""
+        worker, row = self.worker, self.worker.row
+        if worker.detector.clear_suspicion(has_stepped=has_stepped):
             self.jobs.publish_condition(now)
+        row.min_step_seconds = worker.predict_chunk_seconds()
         if has_stepped:
-            self._step_count = report.step_count
-            step_seconds = report.step_seconds
-            if worker.prefilling_jobs:
-                step_seconds = max(step_seconds, worker.predict_chunk_seconds())
-            detector.expect_step(step_seconds, now)
-        is_busy = worker.used_slot_count > worker.held_slot_count
-        detector.expect_report(REPORT_INTERVAL_SECONDS if is_busy else worker.pings.idle_interval_seconds)
+            expect_step(row, max(row.reported_step_seconds, row.min_step_seconds), now)
+        expect_report(row)
 
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
-        self._receipts[accepted.handle] = accepted.receipt
         job = worker.jobs.get(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
         self._expect_first_step(now)
+        self._context.ingress.bind_job(job.row, accepted.handle)
         job.is_accepted = True
         job.progress_at = now
         job.prompt_token_count = accepted.prompt_token_count
         job.context_token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
         if worker.prefilling_jobs[0] is job:
             worker.prefill_progress_at = now
-        worker.detector.heard_at = now
-        worker.detector.expect_report(REPORT_INTERVAL_SECONDS)
+        worker.row.heard_at, worker.row.is_watched = now, True
+        expect_report(worker.row)
         self.jobs.send_report(job, now)
 
     def receive_refused(self, refused: Refused, now: float) -> None:
@@ -145,24 +129,25 @@ class WorkerSession:
         """Adopt a job from an earlier connection, and search for its leader."""
         lease = SourceLease(status.receipt, self._context.outbox.local_id, None, now)
         context_token_count = status.prompt_token_count + status.prefix_token_count
-        job = Job(status.receipt, lease, context_token_count, now, status.epoch, status.prompt_token_count)
+        job = Job(status.receipt, lease, context_token_count, prompt_token_count=status.prompt_token_count)
+        job.epoch = status.epoch
         job.prefix_token_count = status.prefix_token_count
         job.is_prepared = job.is_accepted = True
         job.holds_slot = not status.is_finished
         # Hello does not tell the position. The first progress or token corrects it, and is not used as a sample.
         job.prefill_position = context_token_count if status.is_finished else 0
         job.is_restored = True
-        self._receipts[status.handle] = status.receipt
-        self.jobs.add_job(job)
+        self.jobs.add_job(job, now)
+        self._context.ingress.bind_job(job.row, status.handle)
         self.jobs.send_report(job, now)
 
     # Commands from leaders.
 
     def hold_slot(self, request: RequestSlot, leader_id: int, now: float) -> None:
         lease = SourceLease(request.receipt, self._context.outbox.local_id, leader_id, now)
-        job = Job(request.receipt, lease, max(1, request.context_token_count), now, wallet_id=request.wallet_id)
+        job = Job(request.receipt, lease, max(1, request.context_token_count), wallet_id=request.wallet_id)
         job.priority = Priority.ADMISSION if request.priority == Priority.ADMISSION else Priority.HANDOFF
-        self.jobs.add_job(job)
+        self.jobs.add_job(job, now)
 
     def preempt_job(self, job: Job, now: float) -> None:
         self.jobs.send_report(job, now, "lost", "preempted")
@@ -191,7 +176,7 @@ class WorkerSession:
             job.decodes = command.decodes
             self.jobs.send_report(job, now)
 
-    def assign_job(self, job: Job, command: AssignJob, now: float) -> None:
+    def assign_job(self, job: Job, leader_id: int, command: AssignJob, now: float) -> None:
         if not job.is_accepted or job.epoch not in (0, command.epoch):
             return
         self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
@@ -204,13 +189,15 @@ class WorkerSession:
             job.progress_at = now
         job.epoch = command.epoch
         job.next_offset = command.next_offset + len(early_token_ids)
-        job.reviewed_offset = -1
+        job.row.reviewed_offset = -1
+        job.row.leader_id, job.row.writer_handle = leader_id, command.writer_handle
         job.awaits_assign = job.has_sent_last_token = False
         self.connection.send_frame(
             Assign(job.receipt, command.epoch, command.prefix_offset, command.prefix_token_ids, job.next_offset)
         )
         if early_token_ids:
-            self._forward_run(job, JobRun(0, job.epoch, command.next_offset, early_token_ids), now)
+            batch = build_run_batch(command.writer_handle, job.epoch, command.next_offset, early_token_ids)
+            self._context.outbox.send(leader_id, RelayRuns(batch))
 
     def stop_job(self, job: Job, now: float) -> None:
         detector = self.worker.detector
@@ -225,6 +212,7 @@ class WorkerSession:
 
     def suspend_offers(self, until: float) -> None:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
+        self.worker.row.needs_review = True
         self.pool.update_free_slots(self.worker)
 
     def _start_quarantine(self, cause: str, now: float) -> None:
@@ -242,28 +230,20 @@ class WorkerSession:
 
     # Tokens, progress and deadlines.
 
-    def _forward_run(self, job: Job, run: JobRun, now: float) -> None:
-        context, leader_id = self._context, job.lease.source_id
-        if leader_id == context.outbox.local_id:
-            context.receive_local_run(job.receipt, self.worker.worker_id, run, now)
-        elif leader_id is not None:
-            context.outbox.send(leader_id, RelayRun(job.receipt, self.worker.worker_id, run))
-
-    def _record_early_run(self, job: Job, run: JobRun, now: float) -> None:
+    def _record_early_run(
+        self, job: Job, prefix_token_count: int, offset: int, token_ids: list[int], is_finished: bool, now: float
+    ) -> None:
         """Keep up to one run's worth. The worker sends the rest, and its finish reason, again after `Assign`."""
-        is_current = job.is_accepted and not job.epoch and run.early_prefix_token_count == job.prefix_token_count
-        if is_current and run.offset == job.prefix_token_count + len(job.early_token_ids):
-            job.early_token_ids += run.token_ids[: MAX_RUN_TOKENS - len(job.early_token_ids)]
-            if not job.has_early_tokens and (run.token_ids or run.finish_reason):
+        is_current = job.is_accepted and not job.epoch and prefix_token_count == job.prefix_token_count
+        if is_current and offset == job.prefix_token_count + len(job.early_token_ids):
+            job.early_token_ids += token_ids[: MAX_RUN_TOKENS - len(job.early_token_ids)]
+            if not job.has_early_tokens and (token_ids or is_finished):
                 job.has_early_tokens = True
                 self._record_decoding(job, now)
 
-    def _record_prefill(self, progress: PrefillProgress, now: float) -> None:
+    def _record_prefill(self, job: Job, position: int, now: float) -> None:
         worker = self.worker
-        job = worker.jobs.get(self._receipts.get(progress.handle, ""))
-        if job is None or not job.is_accepted:
-            return
-        position = min(progress.position, job.context_token_count)
+        position = min(position, job.context_token_count)
         if position <= job.prefill_position:
             return
         if not job.is_restored:
@@ -286,4 +266,4 @@ class WorkerSession:
         """Start the step deadline if the generator was idle until `now`."""
         worker = self.worker
         if not any(job.needs_steps for job in worker.jobs.values()):
-            worker.detector.expect_step(worker.estimates.decode_step_seconds, now)
+            expect_step(worker.row, worker.estimates.decode_step_seconds, now)

@@ -111,7 +111,7 @@ class SlotHolds:
                 self._start_round(hold, now)
             elif sender_id != self._outbox.local_id:
                 hold.deadline = now + _HOLD_TIMEOUT_SECONDS
-                self._outbox.send(sender_id, RenewJob(message.receipt, message.worker_id))
+                self._outbox.send(sender_id, RenewJob(message.receipt, message.worker_id, 0))
         return True
 
     def check_timeouts(self, read_at: float, now: float) -> None:

@@ -2,13 +2,14 @@
 
 from math import inf
 
+from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.dataplane.tables import RowField
 from nobleflow.protocol.worker import Hello
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.detector import FailureDetector
 from nobleflow.scheduling.estimates import WorkerEstimates
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Condition
-from nobleflow.scheduling.pings import PingTracker
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
 _COMMIT_SECONDS = 0.03
@@ -22,38 +23,40 @@ class WorkerState:
         "estimates",
         "free_slot_count",
         "has_given_notice",
-        "held_slot_count",
-        "is_in_reserve",
         "jobs",
-        "pings",
-        "prefill_progress_at",
         "prefilling_jobs",
+        "row",
         "slot_count",
         "slow_until",
-        "used_slot_count",
         "worker_id",
     )
 
-    def __init__(self, worker_id: str, hello: Hello, config: SchedulingConfig, now: float) -> None:
+    used_slot_count = RowField[int]()
+    held_slot_count = RowField[int]()
+    """The used slots whose job is not prepared, so that the worker does not know of it."""
+    prefill_progress_at = RowField[float]()
+    """When the running prefill chunk began, as seen from here."""
+    is_in_reserve = RowField[bool]()
+
+    def __init__(self, worker_id: str, hello: Hello, config: SchedulingConfig, row: WorkerRow, now: float) -> None:
+        self.row = row
         self.worker_id = worker_id
         self.connection_number = hello.connection_number
         self.slot_count = hello.slot_count
-        self.estimates = WorkerEstimates(hello)
-        self.detector = FailureDetector(config, self.estimates, now)
-        self.pings = PingTracker(self.estimates)
+        self.estimates = WorkerEstimates(hello, row)
+        self.detector = FailureDetector(config, row, now)
         self.jobs: dict[str, Job] = {}
         self.prefilling_jobs: list[Job] = []
         """Oldest first, which is the order in which a worker prefills."""
         self.prefill_progress_at = now
-        """When the running prefill chunk began, as seen from here."""
-        self.used_slot_count = 0
-        self.held_slot_count = 0
-        """The used slots whose job is not prepared, so that the worker does not know of it."""
         self.free_slot_count = 0
         """Slots that may be offered now. The pool maintains it."""
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
-        self.has_given_notice = self.is_in_reserve = False
+        self.has_given_notice = False
+
+    def detach_row(self, row: WorkerRow) -> None:
+        self.row = self.estimates.row = self.detector.row = row
 
     @property
     def is_slow(self) -> bool:

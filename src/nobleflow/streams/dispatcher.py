@@ -4,14 +4,13 @@ from functools import lru_cache
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
-from nobleflow.protocol.worker import JobRun
-from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRun, ReleaseJob, StopJob
+from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRuns, ReleaseJob, StopJob
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.state import decode_archived_stream
 from nobleflow.streams.subscriptions import build_update
-from nobleflow.streams.token_log import TokenLog
+from nobleflow.streams.token_log import TokenView
 
 _ANY_EPOCH = 1 << 31
 _CACHED_STREAM_COUNT = 16
@@ -45,14 +44,9 @@ class StreamDispatcher:
             pass
         return True
 
-    def receive_run(self, receipt: str, worker_id: str, run: JobRun, now: float) -> None:
-        leader = self._streams.get(receipt)
-        if leader is not None:
-            leader.receive_run(worker_id, run, now)
-
     def receive_worker_message(self, registry_id: ProcessId, message: LeaderMessage, now: float) -> None:
-        if isinstance(message, RelayRun):
-            self.receive_run(message.receipt, message.worker_id, message.run, now)
+        if isinstance(message, RelayRuns):
+            self._table.receive_runs(message.batch, now)
             return
         if self._holds.receive_message(registry_id, message, now):
             return
@@ -98,7 +92,7 @@ class StreamDispatcher:
     def _answer_from_copy(self, process_id: ProcessId, message: Subscribe | Query) -> None:
         send = self._context.outbox.send
         try:
-            summary, token_log = self._read_ended_stream(message.receipt)
+            summary, tokens = self._read_ended_stream(message.receipt)
         except _NoCopyError:
             if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
@@ -111,14 +105,18 @@ class StreamDispatcher:
             send(process_id, _build_not_found(message))
         elif isinstance(message, Subscribe):
             info = summary.info
-            if vocabulary := self._context.vocabularies.find_vocabulary(info.receipt, info.model, token_log):
-                send(process_id, build_update(message, info, token_log, vocabulary, summary.end))
+            if vocabulary := self._context.vocabularies.find_vocabulary(
+                info.receipt, info.model, tokens.vocabulary_digest
+            ):
+                send(
+                    process_id, build_update(message, info, self._context.token_store, tokens, vocabulary, summary.end)
+                )
             elif process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))
         else:
             send(process_id, QueryResult(message.request_id, summary))
 
-    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, TokenLog]:
+    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, TokenView]:
         segment_id, stream_index = parse_receipt(receipt)
         phase = self._table.journal.get_phase(segment_id)
         if phase == "deleted":
@@ -131,14 +129,14 @@ class StreamDispatcher:
             return self._read_archive(segment_id, stream_index)
         if state.end is None:
             raise _NoCopyError
-        return state.build_summary(), state.token_log
+        return state.build_summary(), state.token_log.get_view()
 
-    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> tuple[StreamSummary, TokenLog]:
+    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> tuple[StreamSummary, TokenView]:
         data = self._table.journal.read_archive_item(segment_id, stream_index)
         if data is None:
             raise _NoCopyError
         stream = decode_archived_stream(data)
-        return stream.summary, stream.build_token_log()
+        return stream.summary, stream.get_tokens()
 
 
 def _get_request_id(message: Subscribe | Query) -> int:

@@ -3,12 +3,13 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
 
 
 class StreamSink(Protocol):
-    """One client response. The calls are: `start`, any tokens and keepalives, then `end`; or `fail` at any point.
+    """One client response. The calls are: `start`, then `end`; or `fail` at any point.
 
     Only `fail` may come inside the call that created the reader. A sink may pause or close its reader in any call.
     """
@@ -17,12 +18,8 @@ class StreamSink(Protocol):
     def is_resumable(self) -> bool:
         """Whether the client resumes elsewhere after `unavailable`. A draining router waits for the others."""
 
-    def start(self, info: StreamInfo) -> None: ...
-
-    def send_tokens(self, run: TokenRun) -> None:
-        """Receive committed tokens, with no gap and no repeat. A backlog comes in runs of bounded length."""
-
-    def send_keepalive(self) -> None: ...
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
+        """Set up `output`, which then takes the committed tokens, with no gap and no repeat, until `end` returns."""
 
     def end(self, end: StreamEnd) -> None: ...
 

@@ -5,37 +5,38 @@ leadership, and a new leader builds its own from the committed state alone.
 """
 
 import logging
-from array import array
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.token_store import TokenStore
+from nobleflow.dataplane.writers import WriterEvent, WriterTable
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ModelConfig
+from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort, Settle, SettleResult
 from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream, StreamEnd
 from nobleflow.protocol.vocabulary import Vocabulary
-from nobleflow.protocol.worker import JobRun
 from nobleflow.scheduling.handoff import Handoff, HandoffContext
 from nobleflow.scheduling.messages import Priority
 from nobleflow.streams.caller import REATTACHMENT_SECONDS, Caller
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
-from nobleflow.streams.output_check import OutputCheck
-from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled, Tokens
+from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled
 from nobleflow.streams.state import StreamState
-from nobleflow.streams.stop_strings import StopMatcher
-from nobleflow.streams.subscriptions import RunReceiver, Subscriptions, build_update
+from nobleflow.streams.subscriptions import Subscriptions, build_update
 from nobleflow.streams.vocabularies import VocabularyCatalog
+from nobleflow.streams.writer import InvalidOutputError, StreamWriter
 
 logger = logging.getLogger(__name__)
 
 
 class RecordSink(Protocol):
+    number: int
+    token_listeners: dict["StreamLeader", None]
     is_forced: bool
     """An operator closes the segment, whose journal may have lost committed entries."""
 
@@ -55,8 +56,10 @@ class LeaderContext:
     handoffs: HandoffContext
     metrics: StreamMetrics
     streams: dict[str, "StreamLeader"]
-    local_readers: Mapping[int, RunReceiver]
+    local_readers: Container[int]
     vocabularies: VocabularyCatalog
+    token_store: TokenStore
+    writers: "WriterTable[StreamLeader]"
 
 
 class StreamLeader:
@@ -69,23 +72,16 @@ class StreamLeader:
         "_is_active",
         "_lends_slot_at",
         "_live_readers",
-        "_longest_stall_seconds",
-        "_output_check",
         "_segment",
         "_started_at",
-        "_stop_matcher",
         "_stream_index",
         "_subscriptions",
         "_unread_since",
         "_vocabulary",
-        "_writer_id",
-        "epoch",
+        "_writer",
         "handoff",
         "is_ending",
         "is_journaling",
-        "last_token_at",
-        "max_tokens",
-        "next_offset",
         "receipt",
         "state",
     )
@@ -98,11 +94,11 @@ class StreamLeader:
         self.receipt = state.opening.receipt
         self._stream_index = state.opening.stream_index
         self._subscriptions = Subscriptions(context.outbox, context.local_readers)
-        self._live_readers: tuple[RunReceiver, ...] = ()
+        self._live_readers: list[tuple[ProcessId, int]] = []
         # An inherited epoch may have a backlog of any age.
-        self._output_check = OutputCheck(self._get_model(), now - context.config.resume_window_seconds)
+        epoch_started_at = now - context.config.resume_window_seconds
+        self._writer = StreamWriter(context.writers, self, self._get_model(), segment.number, epoch_started_at)
         self._cancel_queries: dict[int, ProcessId] = {}
-        self._writer_id = state.assignments[-1].worker_id if state.epoch else None
         self._is_active = True
         self._caller = Caller(state)
         self._has_consumer = False
@@ -111,17 +107,28 @@ class StreamLeader:
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Of a buffered answer that is complete, but not delivered."""
         self._started_at = self._unread_since = now
-        self.last_token_at: float | None = None
-        self._longest_stall_seconds = 0.0
-        # The state that the proposed records will produce.
-        self.max_tokens = state.info.max_tokens if state.info else 0
-        self.epoch = state.epoch
-        self.next_offset = state.token_count
         self.is_ending = state.end is not None
         self.is_journaling = False
         self._vocabulary: Vocabulary | None = None
-        self._stop_matcher: StopMatcher | None = None
         self.handoff = Handoff(context.handoffs, self, now)
+
+    # The state that the proposed records will produce, for the handoff.
+
+    @property
+    def max_tokens(self) -> int:
+        return self._writer.row.max_tokens
+
+    @property
+    def next_offset(self) -> int:
+        return self._writer.row.next_offset
+
+    @property
+    def last_token_at(self) -> float | None:
+        return self._writer.row.last_token_at or None
+
+    @property
+    def writer_handle(self) -> int:
+        return self._writer.row.handle
 
     # The committed state, for the handoff.
 
@@ -142,7 +149,8 @@ class StreamLeader:
         return (self.state.prompt_token_count or self.request.prompt_token_estimate) + self.state.token_count
 
     def read_token_ids(self, start_offset: int) -> list[int]:
-        return self.state.token_log.token_ids[start_offset:].tolist()
+        token_ids: list[int] = self.state.token_log.get_view().token_ids[start_offset:].tolist()
+        return token_ids
 
     # Lifecycle.
 
@@ -150,7 +158,7 @@ class StreamLeader:
         """Start a new stream, for which the ledger has reserved `max_tokens`."""
         self._segment.append_record(self.state.opening, len(self.request.generation_request))
         self._segment.append_record(Accept(self._stream_index, max_tokens))
-        self.max_tokens = max_tokens
+        self._writer.row.max_tokens = max_tokens
         self._lends_slot_at = self._started_at
         self._register()
 
@@ -175,6 +183,10 @@ class StreamLeader:
             self._context.metrics.pending_settlement_count -= 1
         self.handoff.release_jobs(self._context.clock.monotonic())
         self._subscriptions.release_readers()
+        if self.state.token_log.row.handle:
+            self._context.token_store.unsubscribe_readers(self.state.token_log.row)
+        self._segment.token_listeners.pop(self, None)
+        self._writer.release()
         del self.handoff  # Without this cycle, the prompt and tokens are freed at once.
 
     def handle_committed_record(self, record: Record) -> None:
@@ -197,10 +209,7 @@ class StreamLeader:
                 self.handoff.handle_committed_assignment(self._context.clock.monotonic())
             case End():
                 increment_count(metrics.end_counts, record.reason)
-                if state.token_count > 1:
-                    metrics.stall.record_value(self._longest_stall_seconds)
-                    if state.epoch > 1:
-                        metrics.handoff_stall.record_value(self._longest_stall_seconds)
+                self._record_latencies()
                 self.handoff.handle_committed_end()
                 self._subscriptions.publish_update(None, state.token_count, state.end)
                 for request_id, process_id in self._cancel_queries.items():
@@ -218,13 +227,22 @@ class StreamLeader:
         if not self._has_consumer:
             self._end_unread_stream(now)
 
+    def _record_latencies(self) -> None:
+        row, metrics = self._writer.row, self._context.metrics
+        if row.first_token_at:
+            metrics.first_token.record_value(row.first_token_at - self._started_at)
+        if self.state.token_count > 1:
+            metrics.stall.record_value(row.longest_stall_seconds)
+            if self.state.epoch > 1:
+                metrics.handoff_stall.record_value(row.longest_stall_seconds)
+
     def _load_vocabulary(self) -> bool:
-        log, request = self.state.token_log, self.state.opening.request
-        self._vocabulary = self._context.vocabularies.find_vocabulary(self.receipt, request.model, log)
-        if self._vocabulary and request.stop:
-            earlier_texts = log.read_run(self._vocabulary, 0, MAX_ANSWER_TOKENS).texts
-            decoder = log.create_decoder(self._vocabulary, len(earlier_texts))
-            self._stop_matcher = StopMatcher(request.stop, earlier_texts, decoder)
+        request = self.request
+        self._vocabulary = self._context.vocabularies.find_vocabulary(
+            self.receipt, request.model, request.vocabulary_digest
+        )
+        if self._vocabulary:
+            self._writer.set_vocabulary(self._vocabulary)
         return self._vocabulary is not None
 
     def _get_model(self) -> ModelConfig:
@@ -236,7 +254,7 @@ class StreamLeader:
         if self._segment.is_forced:
             self.end_stream("journal_lost")
         # A leader can fail between the last tokens and their END.
-        elif self._stop_matcher and self._stop_matcher.has_match:
+        elif self._writer.has_stop_match:
             self.end_stream("stop")
         elif self.next_offset == self.max_tokens:
             self.end_stream("length")
@@ -248,6 +266,7 @@ class StreamLeader:
             return
         if self._caller.awaits_whole_answer and reason in ("stop", "length"):
             self._finish_reason = self._finish_reason or reason
+            self._segment.token_listeners[self] = None
             self._deliver_whole_answer()
         else:
             self.is_ending = True
@@ -308,13 +327,14 @@ class StreamLeader:
             self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
             return
         else:
-            answer = build_update(request, state.info, state.token_log, self._vocabulary, state.end)
+            tokens = state.token_log.get_view()
+            answer = build_update(request, state.info, self._context.token_store, tokens, self._vocabulary, state.end)
             if not isinstance(answer, ReaderUpdate):
                 self._context.outbox.send(process_id, answer)
                 return
             update = answer
         self._context.outbox.send(process_id, update)
-        sent_count = request.next_offset + (len(update.run.token_ids) if update.run else 0)
+        sent_count = request.next_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
         is_live = not request.is_paused and sent_count >= state.token_count
         self._subscriptions.renew(process_id, request.reader_id, now, is_live=is_live)
         self._caller.handle_reader(is_buffered=request.is_buffered)
@@ -355,7 +375,7 @@ class StreamLeader:
 
     def _update_journaling(self, now: float) -> None:
         """Billing follows the reader: without one, tokens stay at the worker, whose slot any request may take."""
-        self._live_readers = self._subscriptions.list_live_readers()
+        self._update_live_readers()
         has_consumer = self._caller.consumes_without_reader or not self._subscriptions.is_empty
         if has_consumer != self._has_consumer:
             self._has_consumer, self._unread_since = has_consumer, now
@@ -366,73 +386,40 @@ class StreamLeader:
         if is_journaling == self.is_journaling:
             return
         self.is_journaling = is_journaling
-        if is_journaling:
-            self.last_token_at = now if self.next_offset else None
+        self._writer.set_enabled(is_journaling, now)
         self.handoff.set_needs_tokens(is_journaling, now)
+
+    def _update_live_readers(self) -> None:
+        live_readers, log = self._subscriptions.list_live_readers(), self.state.token_log
+        if live_readers != self._live_readers and self._vocabulary:
+            self._live_readers = live_readers
+            first_decoded_offset = len(log.get_view().stored_texts)
+            self._context.token_store.subscribe_readers(log.row, self._vocabulary, first_decoded_offset, live_readers)
 
     # Tokens.
 
     def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str, decodes_since: float) -> None:
-        self.epoch += 1
-        self._writer_id = worker_id
-        self._output_check = OutputCheck(self._get_model(), decodes_since)
+        self._writer.start_epoch(decodes_since)
         unix_time = self._context.clock.time()
         self._segment.append_record(
-            Assign(self._stream_index, self.epoch, worker_id, prompt_token_count, cause, unix_time)
+            Assign(self._stream_index, self._writer.row.epoch, worker_id, prompt_token_count, cause, unix_time)
         )
 
-    def receive_run(self, worker_id: str, run: JobRun, now: float) -> None:
-        """Propose the tokens that continue the stream. This is the fence against replaced workers."""
-        if not self.is_journaling or run.epoch != self.epoch or worker_id != self._writer_id or not self._vocabulary:
+    def handle_writer_event(self, event: WriterEvent, finish_code: int, now: float) -> None:
+        if event == WriterEvent.GAP:
+            self.handoff.handle_token_gap(now)
             return
-        token_ids, offset = run.token_ids, self.next_offset
-        if run.offset != offset:
-            if run.offset > offset:
-                self.handoff.handle_token_gap(now)
-            if not 0 < offset - run.offset <= len(token_ids):
-                return
-            token_ids = token_ids[offset - run.offset :]
-        if violation := self._check_run(self._vocabulary, token_ids, run, now):
-            increment_count(self._context.metrics.invalid_output_counts, violation)
-            fields = {"receipt": self.receipt, "worker_id": worker_id, "reason": violation}
+        try:
+            reason = self._writer.judge_event(event, finish_code)
+        except InvalidOutputError as error:
+            increment_count(self._context.metrics.invalid_output_counts, str(error))
+            fields = {"receipt": self.receipt, "worker_id": self.assignments[-1].worker_id, "reason": str(error)}
             logger.warning("invalid worker output", extra=fields)
-            self._writer_id = None
-            self.handoff.handle_invalid_output(violation, now)
-            return
-        if token_ids:
-            stop_matcher = self._stop_matcher
-            if stop_matcher:
-                token_ids = token_ids[: stop_matcher.consume_tokens(token_ids)]
-            record = Tokens(self._stream_index, run.epoch, offset, array("I", token_ids).tobytes())
-            self._segment.append_record(record, len(record.token_ids))
-            self.next_offset = offset + len(token_ids)
-            if self.last_token_at is None:
-                self._context.metrics.first_token.record_value(now - self._started_at)
-            elif now - self.last_token_at > self._longest_stall_seconds:
-                self._longest_stall_seconds = now - self.last_token_at
-            self.last_token_at = now
-            if stop_matcher and stop_matcher.has_match:
-                self.end_stream("stop")
-            elif self.next_offset == self.max_tokens:
-                self.end_stream("stop" if run.finish_reason == "stop" else "length")
-        if run.finish_reason:
-            self.end_stream(run.finish_reason)
+            self.handoff.handle_invalid_output(str(error), now)
+        else:
+            self.end_stream(reason)
 
-    def _check_run(self, vocabulary: Vocabulary, token_ids: list[int], run: JobRun, now: float) -> str | None:
-        end_offset = self.next_offset + len(token_ids)
-        if end_offset > self.max_tokens:
-            return "beyond_max_tokens"
-        if token_ids and (violation := self._output_check.check_tokens(vocabulary, token_ids, now)):
-            return violation
-        if run.finish_reason and end_offset < self.max_tokens:
-            return self._output_check.check_finish(self.state, run.finish_reason, end_offset)
-        return None
-
-    def handle_committed_tokens(self, offset: int) -> None:
-        self._context.metrics.delivered_token_count += self.state.token_count - offset
-        if self._live_readers and self._vocabulary:
-            run = self.state.token_log.read_run(self._vocabulary, offset, MAX_ANSWER_TOKENS)
-            for reader in self._live_readers:
-                reader.receive_run(run)
-        if self._finish_reason:
+    def handle_committed_tokens(self) -> None:
+        if self.state.token_count >= self.next_offset:
+            del self._segment.token_listeners[self]
             self._deliver_whole_answer()

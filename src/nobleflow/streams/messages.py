@@ -4,8 +4,9 @@ The source is the leader, or any member once the stream has ended. Other members
 """
 
 from nobleflow.cluster.outbox import RelayMessage
+from nobleflow.dataplane.batches import TextBatch
 from nobleflow.protocol.errors import ErrorCode
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 
 SHORT_BACKLOG_TOKENS = 128
 """A backlog up to this length, as after a reconnect, costs about as much as its request and is never queued."""
@@ -48,15 +49,16 @@ class ReaderUpdate(RelayMessage, tag="r_update"):
 
     reader_id: int
     info: StreamInfo | None
-    run: TokenRun | None
+    backlog: TextBatch | None
     token_count: int
     """Committed so far. A reader below this count has a backlog and asks again; others get `LiveTokens`."""
     end: StreamEnd | None
 
 
 class LiveTokens(RelayMessage, tag="r_tokens"):
-    reader_id: int
-    run: TokenRun
+    """The newly committed tokens of all readers in one process."""
+
+    batch: TextBatch
 
 
 class ReleaseReader(RelayMessage, tag="r_release"):
@@ -71,7 +73,7 @@ class QueryResult(RelayMessage, tag="r_result"):
 
 
 class Refusal(RelayMessage, tag="r_refusal"):
-    """The final answer to a reader or a query. Both take their ids from one counter."""
+    """The final answer to a reader or a query. A query's id is negative."""
 
     request_id: int
     code: ErrorCode

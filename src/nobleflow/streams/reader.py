@@ -1,14 +1,15 @@
-"""One client response. It passes each offset to the sink exactly once, whatever the sources repeat."""
+"""One client response. It finds the stream's source and asks for what its output lacks."""
 
 from collections import Counter
 from dataclasses import dataclass
 
 from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.batches import TextBatch
+from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.streams import TokenRun
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     MAX_READERS_PER_RECEIPT,
@@ -32,7 +33,10 @@ START_TIMEOUT_SECONDS = 4.0
 class ReaderContext:
     clock: Clock
     outbox: Outbox
+    outputs: ReaderTable
     readers: dict[int, "Reader"]
+    start_deadlines: dict["Reader", float]
+    """The readers whose stream is not accepted yet, oldest first."""
     leased_readers: dict["Reader", None]
     """The readers whose source is remote or unknown."""
     replay_queue: ReplayQueue["Reader"]
@@ -42,13 +46,10 @@ class ReaderContext:
 
 class Reader:
     __slots__ = (
-        "_checked_offset",
         "_context",
-        "_created_at",
-        "_idle_check_count",
         "_is_paused",
         "_is_replay_granted",
-        "_next_offset",
+        "_output",
         "_owner_wallet_id",
         "_receipt",
         "_wallet_id",
@@ -61,22 +62,23 @@ class Reader:
         "sink",
     )
 
-    def __init__(
-        self, context: ReaderContext, reader_id: int, wallet_id: str | None, next_offset: int, sink: StreamSink
-    ) -> None:
+    def __init__(self, context: ReaderContext, wallet_id: str | None, next_offset: int, sink: StreamSink) -> None:
         self._context = context
-        self.reader_id = reader_id
+        self._output = TokenOutput(context.outputs, next_offset, self._request_missing_tokens)
+        self.reader_id = self._output.row.handle
         self._wallet_id = wallet_id
-        self._next_offset = self._checked_offset = next_offset
         self.sink = sink
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
-        self._created_at = context.clock.monotonic()
-        self._idle_check_count = 0
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
         self.is_buffered = self.cancels_on_close = False
         """As in NewStream, for the reader of a request that creates a stream or repeats its creation."""
-        context.readers[reader_id] = self
+        context.readers[self.reader_id] = self
+        context.start_deadlines[self] = context.clock.monotonic() + START_TIMEOUT_SECONDS
+
+    @property
+    def _next_offset(self) -> int:
+        return self._output.row.next_offset
 
     def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
         """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
@@ -103,13 +105,15 @@ class Reader:
     # The sink's controls.
 
     def pause(self) -> None:
-        if not self._is_paused:
-            self._is_paused = True
-            self.subscribe(self._context.clock.monotonic())
+        self._set_paused(True)
 
     def resume(self) -> None:
-        if self._is_paused:
-            self._is_paused = False
+        self._set_paused(False)
+
+    def _set_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_paused:
+            self._is_paused = is_paused
+            self._output.set_enabled(self.is_started and not is_paused)
             self.subscribe(self._context.clock.monotonic())
 
     def close(self, *, is_by_client: bool = False) -> None:
@@ -117,21 +121,12 @@ class Reader:
             message = Unsubscribe(self._receipt, self.reader_id, is_by_client and self.cancels_on_close)
             self._context.outbox.send(self.lease.source_id, message)
         self._unregister()
+        self._output.release()
 
     # The source's messages.
 
-    def receive_run(self, run: TokenRun) -> None:
-        if self._is_paused or self.is_closed or not self.is_started:
-            return
-        if run.offset != self._next_offset:
-            repeated_count = self._next_offset - run.offset
-            if repeated_count < 0:
-                self.subscribe(self._context.clock.monotonic())
-            if not 0 < repeated_count < len(run.token_ids):
-                return
-            run = TokenRun(self._next_offset, run.token_ids[repeated_count:], run.texts[repeated_count:])
-        self._next_offset += len(run.token_ids)
-        self.sink.send_tokens(run)
+    def _request_missing_tokens(self) -> None:
+        self.subscribe(self._context.clock.monotonic())
 
     def receive_update(self, source_id: ProcessId, update: ReaderUpdate, now: float) -> None:
         lease = self.lease
@@ -145,26 +140,29 @@ class Reader:
                 return
             self.is_started = True
             self._owner_wallet_id = update.info.wallet_id
-            self.sink.start(update.info)
+            del self._context.start_deadlines[self]
+            self._output.set_enabled(not self._is_paused)
+            self.sink.start(update.info, self._output)
         previous_offset = self._next_offset
-        if update.run:
-            self._replay_run(update.run)
+        if update.backlog:
+            self._replay_backlog(update.backlog)
         if self.is_closed:
             return
         # A buffered reader is beyond the end if END discarded the tokens.
         if update.end and self._next_offset >= update.end.token_count:
             self._unregister()
             self.sink.end(update.end)
+            self._output.release()
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
-        elif update.run and self._next_offset == previous_offset:
+        elif update.backlog and self._next_offset == previous_offset:
             return
         elif not self._is_paused and self not in self._context.replay_queue:
             self._request_remainder(update, now)
 
-    def _replay_run(self, run: TokenRun) -> None:
+    def _replay_backlog(self, backlog: TextBatch) -> None:
         clock = self._context.clock
         started_at = clock.monotonic()
-        self.receive_run(run)
+        self._context.outputs.write_tokens(backlog)
         if self._is_replay_granted:
             self._is_replay_granted = False
             self._context.replay_queue.budget.charge_work(clock.monotonic() - started_at, clock.monotonic())
@@ -203,18 +201,6 @@ class Reader:
         elif self.lease.is_renewal_due(now):
             self.subscribe(now)
 
-    def check_silence(self, now: float) -> None:
-        if self._next_offset != self._checked_offset:
-            self._checked_offset = self._next_offset
-            self._idle_check_count = 0
-        elif not self.is_started:
-            if now - self._created_at > START_TIMEOUT_SECONDS:
-                self.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
-        elif not self._is_paused:
-            self._idle_check_count += 1
-            if self._idle_check_count % 2 == 1:
-                self.sink.send_keepalive()
-
     def _build_request(self) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue
         return Subscribe(
@@ -234,6 +220,7 @@ class Reader:
             if self._context.reader_counts[self._receipt] == 0:
                 del self._context.reader_counts[self._receipt]
         self.is_closed = True
+        self._context.start_deadlines.pop(self, None)
         self._context.readers.pop(self.reader_id, None)
         self._context.replay_queue.remove_reader(self)
         self._context.leased_readers.pop(self, None)

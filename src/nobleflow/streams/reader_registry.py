@@ -3,17 +3,24 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import count
+from itertools import count, takewhile
 from random import Random
 
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import LiveTokens, Query, QueryResult, ReaderMessage, ReaderUpdate, Refusal
-from nobleflow.streams.reader import KEEPALIVE_CHECK_SECONDS, SEARCH_TIMEOUT_SECONDS, Reader, ReaderContext
+from nobleflow.streams.reader import (
+    KEEPALIVE_CHECK_SECONDS,
+    SEARCH_TIMEOUT_SECONDS,
+    START_TIMEOUT_SECONDS,
+    Reader,
+    ReaderContext,
+)
 from nobleflow.streams.replay_queue import ReplayQueue
 
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
@@ -34,14 +41,16 @@ class ReaderRegistry:
         self._clock = clock
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
-        self._context = ReaderContext(clock, outbox, self.readers, {}, ReplayQueue(), Counter())
+        self._context = ReaderContext(
+            clock, outbox, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter()
+        )
         self._queries: dict[int, _PendingQuery] = {}
-        # A random start keeps ids apart across processes and boots, so a late message never reaches another reader.
-        self._request_ids = count(random.getrandbits(62))
+        # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
+        self._request_ids = count(-1 - random.getrandbits(62), -1)
         self._next_silence_check_at = 0.0
 
     def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
-        return Reader(self._context, next(self._request_ids), wallet_id, next_offset, sink)
+        return Reader(self._context, wallet_id, next_offset, sink)
 
     def start_query(
         self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool, is_local: bool
@@ -56,7 +65,9 @@ class ReaderRegistry:
             self._ask_members(query, now)
 
     def receive_message(self, source_id: ProcessId, message: ReaderMessage, now: float) -> None:
-        if isinstance(message, QueryResult):
+        if isinstance(message, LiveTokens):
+            self._context.outputs.write_tokens(message.batch)
+        elif isinstance(message, QueryResult):
             if query := self._queries.pop(message.request_id, None):
                 query.callback(message.summary, source_id)
         elif isinstance(message, Refusal):
@@ -66,9 +77,7 @@ class ReaderRegistry:
             elif reader := self.readers.get(message.request_id):
                 reader.fail(error)
         elif reader := self.readers.get(message.reader_id):
-            if isinstance(message, LiveTokens):
-                reader.receive_run(message.run)
-            elif isinstance(message, ReaderUpdate):
+            if isinstance(message, ReaderUpdate):
                 reader.receive_update(source_id, message, now)
             elif reader.lease and reader.lease.source_id == source_id:
                 reader.search_source(now)
@@ -92,8 +101,9 @@ class ReaderRegistry:
             reader.renew_lease(now)
         if now >= self._next_silence_check_at:
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
-            for reader in list(self.readers.values()):
-                reader.check_silence(now)
+            self._context.outputs.send_keepalives()
+            for reader, _ in list(takewhile(lambda item: now > item[1], self._context.start_deadlines.items())):
+                reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
         for query in list(self._queries.values()):
             if now > query.deadline:
                 del self._queries[query.message.request_id]

@@ -3,6 +3,7 @@
 import msgspec
 from msgspec import Struct
 
+from nobleflow.dataplane.batches import RunBatch
 from nobleflow.protocol.streams import DoneReason, InterruptionReason, NewStream
 
 
@@ -57,11 +58,8 @@ class TextTokens(StreamRecord, tag=5):
     line: bytes
 
 
-class Tokens(StreamRecord, tag=8):
-    epoch: int
-    offset: int
-    token_ids: bytes
-    """Little-endian uint32."""
+class Tokens(RunBatch, tag=8):
+    """The new tokens of any of the segment's streams."""
 
 
 class End(StreamRecord, tag=6):

@@ -2,13 +2,20 @@
 
 import logging
 from collections.abc import Callable
+from itertools import count
 from typing import Protocol
 
+import numpy as np
+
+from nobleflow.dataplane.batches import RunBatch
+from nobleflow.dataplane.tables import INDEX_MASK
+from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import SegmentId
 from nobleflow.protocol.ledger import ReserveResult, WithdrawReservation
 from nobleflow.streams.leader import LeaderContext, StreamLeader
-from nobleflow.streams.records import Intent, Open, Record, Reject, encode_records
+from nobleflow.streams.messages import LiveTokens
+from nobleflow.streams.records import Intent, Open, Record, Reject, Tokens, encode_records
 from nobleflow.streams.state import StreamState, apply_entry
 
 logger = logging.getLogger(__name__)
@@ -27,10 +34,16 @@ class SegmentEvents(Protocol):
 class Segment:
     """One member's copy of a segment's unsettled streams."""
 
-    def __init__(self, segment_id: SegmentId, table: "SegmentTable") -> None:
+    def __init__(self, segment_id: SegmentId, number: int, table: "SegmentTable") -> None:
+        self.number = number
+        """Names the segment in this process's data plane."""
         self.segment_id = segment_id
         self._table = table
         self.streams: dict[int, StreamState] = {}
+        self._log_indexes = np.zeros(64, np.int64)
+        """By stream index, the row in the token store."""
+        self.token_listeners: dict[StreamLeader, None] = {}
+        """The leaders that wait for tokens to commit."""
         self.intents: dict[int, Intent] = {}
         self.is_leading = False
         self._lost_leadership_count = 0
@@ -53,6 +66,13 @@ class Segment:
         if self._size_bytes > _MAX_ENTRY_BYTES:
             self._cut_entry()
 
+    def propose_tokens(self, batch: RunBatch) -> None:
+        record = Tokens(batch.runs, batch.token_ids)
+        if self._records and isinstance(previous := self._records[-1], Tokens):
+            self._records.pop()
+            record = Tokens(previous.runs + batch.runs, previous.token_ids + batch.token_ids)
+        self.append_record(record, len(batch.runs) + len(batch.token_ids))
+
     def call_when_proposed(self, callback: Callable[[], None]) -> None:
         """Call back in the flush that sends the appended records to the followers, unless the leadership ends."""
         self._proposal_callbacks.append(callback)
@@ -68,8 +88,7 @@ class Segment:
 
     def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
         """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
-        state = self.streams[opening.stream_index] = StreamState(opening)
-        leader = StreamLeader(self._table.context, self, state)
+        leader = StreamLeader(self._table.context, self, self.add_stream(opening))
         leader.propose_acceptance(max_tokens)
         return leader
 
@@ -116,7 +135,31 @@ class Segment:
     def handle_opened_stream(self, stream: StreamState) -> None:
         """A follower that lacks the vocabulary fetches it now, while the leader is still there."""
         opening = stream.opening
-        self._table.context.vocabularies.find_vocabulary(opening.receipt, opening.request.model, stream.token_log)
+        self._table.context.vocabularies.find_vocabulary(
+            opening.receipt, opening.request.model, opening.request.vocabulary_digest
+        )
+
+    def add_stream(self, opening: Open) -> StreamState:
+        index = opening.stream_index
+        state = self.streams[index] = StreamState(opening, self._table.context.token_store)
+        if index >= len(self._log_indexes):
+            self._log_indexes = np.pad(self._log_indexes, (0, index + 1))
+        self._log_indexes[index] = state.token_log.row.handle & INDEX_MASK
+        return state
+
+    def remove_stream(self, stream_index: int) -> None:
+        self._log_indexes[stream_index] = 0
+        self.streams.pop(stream_index).token_log.release()
+
+    def append_tokens(self, record: Tokens) -> None:
+        context = self._table.context
+        context.token_store.append_runs(record, self._log_indexes)
+        if self.is_leading:
+            context.metrics.delivered_token_count += len(record.token_ids) // 4
+            for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
+                context.outbox.send(process_id, LiveTokens(batch))
+            for leader in list(self.token_listeners):
+                leader.handle_committed_tokens()
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)
@@ -136,16 +179,28 @@ class SegmentTable:
         self.context = context
         self.events = events
         self.segments: dict[SegmentId, Segment] = {}
+        self._segments_by_number: dict[int, Segment] = {}
+        self._segment_numbers = count()
         self._dirty_segments: dict[Segment, None] = {}
 
     def get_segment(self, segment_id: SegmentId) -> Segment:
         segment = self.segments.get(segment_id)
         if segment is None:
-            segment = self.segments[segment_id] = Segment(segment_id, self)
+            segment = self.segments[segment_id] = Segment(segment_id, next(self._segment_numbers), self)
+            self._segments_by_number[segment.number] = segment
         return segment
 
     def list_led_segments(self) -> list[Segment]:
         return [segment for segment in self.segments.values() if segment.is_leading]
+
+    def receive_runs(self, batch: RunBatch, now: float) -> None:
+        """Propose the tokens that pass their streams' fences, and only then any END that they cause."""
+        writers = self.context.writers
+        accepted_batches, events = writers.accept_runs(batch, now)
+        for segment_number, accepted_batch in accepted_batches:
+            self._segments_by_number[segment_number].propose_tokens(accepted_batch)
+        for kind, handle, value in events:
+            writers.table.get_owner(handle).handle_writer_event(WriterEvent(kind), value, now)
 
     def mark_dirty(self, segment: Segment) -> None:
         self._dirty_segments[segment] = None
@@ -177,4 +232,7 @@ class SegmentTable:
         self.events.handle_lost_segment(segment)
 
     def release_segment(self, segment_id: SegmentId) -> None:
-        self.segments.pop(segment_id, None)
+        if segment := self.segments.pop(segment_id, None):
+            del self._segments_by_number[segment.number]
+            for stream_index in list(segment.streams):
+                segment.remove_stream(stream_index)

@@ -3,8 +3,10 @@
 from typing import Protocol
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
+from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.records import (
     Accept,
@@ -20,13 +22,11 @@ from nobleflow.streams.records import (
     Tokens,
     decode_records,
 )
-from nobleflow.streams.token_log import TokenLog
+from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
 
 class StreamListener(Protocol):
     """Present only on the leader."""
-
-    def handle_committed_tokens(self, offset: int) -> None: ...
 
     def handle_committed_record(self, record: Record) -> None: ...
 
@@ -41,11 +41,10 @@ class ArchivedStream(Struct, array_like=True, omit_defaults=True, gc=False):
     """The other tokens, as little-endian uint32."""
     vocabulary_digest: bytes = b""
 
-    def build_token_log(self) -> TokenLog:
-        log = TokenLog(self.vocabulary_digest)
-        log.append_text_lines(self.text_lines)
-        log.token_ids.frombytes(self.token_ids)
-        return log
+    def get_tokens(self) -> TokenView:
+        token_ids, texts = parse_text_lines(self.text_lines)
+        all_token_ids = np.concatenate([np.array(token_ids, np.uint32), np.frombuffer(self.token_ids, np.uint32)])
+        return TokenView(self.vocabulary_digest, all_token_ids, texts)
 
 
 decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
@@ -66,20 +65,20 @@ class StreamState:
         "token_log",
     )
 
-    def __init__(self, opening: Open) -> None:
+    def __init__(self, opening: Open, store: TokenStore) -> None:
         self.opening = opening
         self.info: StreamInfo | None = None
         self.is_acknowledged = False
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
-        self.token_log = TokenLog(opening.request.vocabulary_digest)
+        self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
         self.listener: StreamListener | None = None
 
     @property
     def token_count(self) -> int:
-        return len(self.token_log.token_ids)
+        return self.token_log.row.token_count
 
     @property
     def awaits_acknowledgement(self) -> bool:
@@ -112,7 +111,7 @@ class StreamState:
                 self.is_acknowledged = True
             case Assign():
                 assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
-                self.epoch = record.epoch
+                self.epoch = self.token_log.row.epoch = record.epoch
                 self.prompt_token_count = record.prompt_token_count
                 self.assignments.append(
                     Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
@@ -121,11 +120,12 @@ class StreamState:
                 if self.awaits_acknowledgement and record.reason not in ("stop", "length"):
                     self._discard_tokens()
                 self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
+                self.token_log.row.epoch = ENDED_EPOCH
                 self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
 
     def _discard_tokens(self) -> None:
         """No caller has seen them or ever will, so they are neither delivered nor charged."""
-        self.token_log = TokenLog(self.token_log.vocabulary_digest)
+        self.token_log.clear()
         self.assignments = [msgspec.structs.replace(entry, start_offset=0) for entry in self.assignments]
 
 
@@ -137,52 +137,58 @@ class SegmentObserver(Protocol):
 
     def handle_opened_stream(self, stream: StreamState) -> None: ...
 
+    def add_stream(self, opening: Open) -> StreamState: ...
+
+    def remove_stream(self, stream_index: int) -> None: ...
+
+    def append_tokens(self, record: Tokens) -> None: ...
+
     def archive_stream(self, stream_index: int, data: bytes) -> None: ...
 
 
 def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: SegmentObserver) -> None:
     """Apply one committed entry to a segment's unsettled `streams`. An invalid record is a defect of a leader."""
     for record in decode_records(payload):
-        if isinstance(record, Tokens | TextTokens):
+        if isinstance(record, Tokens):
+            observer.append_tokens(record)
+        elif isinstance(record, TextTokens):
             stream = streams[record.stream_index]
             assert record.epoch == stream.epoch and record.offset == stream.token_count and stream.end is None, (
                 f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
                 f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
             )
-            if isinstance(record, Tokens):
-                stream.token_log.token_ids.frombytes(record.token_ids)
-            else:
-                stream.token_log.append_text_lines(record.line)
-            if stream.listener is not None:
-                stream.listener.handle_committed_tokens(record.offset)
+            stream.token_log.append_text_lines(record.line)
         elif isinstance(record, Intent):
             observer.intents[record.stream_index] = record
             observer.handle_committed_intent(record)
         elif isinstance(record, Open):
             observer.intents.pop(record.stream_index, None)
             if record.stream_index not in streams:  # The member that proposed it has built the state already.
-                stream = streams[record.stream_index] = StreamState(record)
+                stream = observer.add_stream(record)
                 observer.handle_opened_stream(stream)
         elif isinstance(record, Reject):
             observer.intents.pop(record.stream_index, None)
-            rejected = streams.pop(record.stream_index, None)
-            assert not (rejected and rejected.info), f"{record} follows the stream's acceptance"
+            if rejected := streams.get(record.stream_index):
+                assert rejected.info is None, f"{record} follows the stream's acceptance"
+                observer.remove_stream(record.stream_index)
         else:
             _apply_transition(streams, record, observer)
 
 
-def _apply_transition(streams: dict[int, StreamState], record: Record, observer: SegmentObserver) -> None:
+def _apply_transition(
+    streams: dict[int, StreamState], record: Accept | Acknowledge | Assign | End | Settled, observer: SegmentObserver
+) -> None:
     stream = streams[record.stream_index]
     match record:
         case Accept() | Acknowledge() | Assign() | End():
             stream.apply_record(record)
         case Settled():
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
-            log = stream.token_log
-            token_ids = log.token_ids[len(log.stored_texts) :].tobytes()
+            log, tokens = stream.token_log, stream.token_log.get_view()
+            token_ids = tokens.token_ids[len(tokens.stored_texts) :].tobytes()
             summary = stream.build_summary(is_settled=True)
             archived = ArchivedStream(summary, log.text_lines, token_ids, log.vocabulary_digest)
             observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
-            del streams[record.stream_index]
+            observer.remove_stream(record.stream_index)
     if stream.listener is not None:
         stream.listener.handle_committed_record(record)

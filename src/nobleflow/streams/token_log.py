@@ -1,59 +1,65 @@
-"""A stream's committed tokens, and their text."""
+"""A stream's committed tokens: in the data plane's store until the stream settles, and then in its archive item."""
 
-import codecs
-from array import array
-from collections.abc import Iterable
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
-from nobleflow.protocol.streams import TokenRun
+from nobleflow.dataplane.batches import TextBatch, build_text_batch
+from nobleflow.dataplane.kernels import Words
+from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.vocabulary import Vocabulary
 
-_MAX_PENDING_BYTES = 3
-_Utf8Decoder = codecs.getincrementaldecoder("utf-8")
-_decode_text_lines = msgspec.json.Decoder(TokenRun).decode_lines
+_decode_text_lines = msgspec.json.Decoder(tuple[int, list[int], list[str]]).decode_lines
+
+
+@dataclass(slots=True)
+class TokenView:
+    vocabulary_digest: bytes
+    token_ids: Words
+    stored_texts: Sequence[str]
+    """The texts of the first tokens, if journal format 1 stored them. No vocabulary can reproduce these."""
+
+    def read_text(self, store: TokenStore, vocabulary: Vocabulary, reader_id: int, offsets: range) -> TextBatch:
+        """Return the tokens at `offsets`, or only those among them that have stored texts."""
+        if texts := self.stored_texts[offsets.start : offsets.stop]:
+            return build_text_batch(
+                reader_id, offsets.start, self.token_ids[offsets.start :][: len(texts)].tolist(), texts
+            )
+        return store.read_text(self.token_ids, vocabulary, len(self.stored_texts), reader_id, offsets)
+
+
+def parse_text_lines(lines: bytes) -> tuple[list[int], list[str]]:
+    """Read the tokens of journal format 1: one JSON line `[offset, token_ids, texts]` per run."""
+    runs = _decode_text_lines(lines)
+    return [token_id for run in runs for token_id in run[1]], [text for run in runs for text in run[2]]
 
 
 class TokenLog:
-    __slots__ = ("stored_texts", "text_lines", "token_ids", "vocabulary_digest")
+    __slots__ = ("_store", "_stored_texts", "row", "text_lines", "vocabulary_digest")
 
-    def __init__(self, vocabulary_digest: bytes) -> None:
+    def __init__(self, store: TokenStore, vocabulary_digest: bytes) -> None:
+        self._store = store
+        self._stored_texts: Sequence[str] = ()
+        self.row = store.create_log()
         self.vocabulary_digest = vocabulary_digest
-        self.token_ids = array("I")
         self.text_lines = b""
-        """What journal format 1 stored of this stream: one JSON line `[offset, token_ids, texts]` per run."""
-        self.stored_texts: list[str] = []
-        """The texts in `text_lines`, which no vocabulary can reproduce."""
+
+    def get_view(self) -> TokenView:
+        """It is valid until the next commit."""
+        return TokenView(self.vocabulary_digest, self._store.get_token_ids(self.row), self._stored_texts)
 
     def append_text_lines(self, lines: bytes) -> None:
+        token_ids, texts = parse_text_lines(lines)
+        self._store.reserve_capacity(self.row, self.row.token_count + len(token_ids))
+        self.row.token_count += len(token_ids)
+        self._store.get_token_ids(self.row)[len(self._stored_texts) :] = np.array(token_ids, np.uint32)
+        self._stored_texts = [*self._stored_texts, *texts]
         self.text_lines += lines
-        for run in _decode_text_lines(lines):
-            self.token_ids.extend(run.token_ids)
-            self.stored_texts += run.texts
 
-    def read_run(self, vocabulary: Vocabulary, offset: int, max_token_count: int) -> TokenRun:
-        token_ids = self.token_ids[offset : offset + max_token_count].tolist()
-        texts = self.stored_texts[offset : offset + max_token_count]
-        texts += self.create_decoder(vocabulary, offset + len(texts)).decode_tokens(token_ids[len(texts) :])
-        return TokenRun(offset, token_ids, texts)
+    def clear(self) -> None:
+        self.row.token_count, self._stored_texts, self.text_lines = 0, (), b""
 
-    def create_decoder(self, vocabulary: Vocabulary, offset: int) -> "TokenDecoder":
-        """Return the decoder as it is after the tokens before `offset`, which may end inside a character."""
-        start, byte_count = offset, 0
-        while start > len(self.stored_texts) and byte_count < _MAX_PENDING_BYTES:
-            start -= 1
-            byte_count += len(vocabulary.get_token_bytes(self.token_ids[start]))
-        decoder = TokenDecoder(vocabulary)
-        decoder.decode_tokens(self.token_ids[start:offset])
-        return decoder
-
-
-class TokenDecoder:
-    """A character belongs to the token that completes it. Invalid bytes become U+FFFD."""
-
-    def __init__(self, vocabulary: Vocabulary) -> None:
-        self._vocabulary = vocabulary
-        self._decoder = _Utf8Decoder("replace")
-
-    def decode_tokens(self, token_ids: Iterable[int]) -> list[str]:
-        return [self._decoder.decode(self._vocabulary.get_token_bytes(token_id)) for token_id in token_ids]
+    def release(self) -> None:
+        self.row = self._store.release_log(self.row)

@@ -8,7 +8,6 @@ from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
 from nobleflow.protocol.vocabulary import Vocabulary, pack_vocabulary
-from nobleflow.streams.token_log import TokenLog
 
 _REQUEST_INTERVAL_SECONDS = 0.5
 _NO_TOKENS = pack_vocabulary([])
@@ -47,9 +46,8 @@ class VocabularyCatalog:
     def get_digest(self, model: str) -> bytes:
         return self._storage.by_model[model].digest
 
-    def find_vocabulary(self, receipt: str, model: str, token_log: TokenLog) -> Vocabulary | None:
+    def find_vocabulary(self, receipt: str, model: str, digest: bytes) -> Vocabulary | None:
         """Return the stream's vocabulary, or None after asking the stream's other members for it."""
-        digest = token_log.vocabulary_digest
         if not digest:
             return self._storage.by_model.get(model, _NO_TOKENS)
         vocabulary, now = self._load_vocabulary(digest), self._clock.monotonic()

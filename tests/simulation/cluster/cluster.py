@@ -103,6 +103,13 @@ class SimulatedCluster:
             "open segments": sum(len(core.journal.list_open_segments()) + len(core._table.segments) for core in cores),
             "led streams": sum(len(core._streams) + abs(core.metrics.pending_settlement_count) for core in cores),
             "readers": sum(len(core._reader_registry.readers) for core in cores),
+            "data plane rows": sum(
+                len(core._sessions.ingress.jobs)
+                + len(core._writers.table)
+                + len(core._table.context.token_store)
+                + len(core._reader_registry._context.outputs.table)
+                for core in cores
+            ),
             "handoffs": sum(len(core._handoffs.watched) + len(core._sessions.leased_jobs) for core in cores),
             "requests": sum(len(core._admission.pending_requests) + len(core._holds.holds) for core in cores),
             "shares": sum(pool.shares.wallet_count + abs(pool.used_slot_count) for pool in pools),

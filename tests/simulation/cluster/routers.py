@@ -92,7 +92,6 @@ class RouterProcess:
             random=random,
             host=self,
         )
-        self._is_flush_scheduled = False
         ledger = LedgerLink(cluster.ledger, self.machine)
         self.core = RouterCore(
             config=cluster.config,
@@ -141,10 +140,14 @@ class RouterProcess:
         else:
             self._membership.receive_message(sender_id, frame)
 
-    def request_flush(self):
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            self.machine.call_later(max(self.core.get_flush_interval(), self.cluster.min_flush_seconds), self._flush)
+    def call_later(self, delay_seconds, callback):
+        self.machine.call_later(max(delay_seconds, self.cluster.min_flush_seconds), callback)
+
+    def defer_worker_reads(self, is_deferred):
+        """Frames reach the core as they arrive. It still parses reports only when it flushes."""
+
+    def read_worker_sockets(self):
+        pass
 
     def send_messages(self, process_id, messages):
         self.send_membership_message(process_id, CoreBatch(messages))
@@ -159,10 +162,6 @@ class RouterProcess:
 
     def save_members(self, members):
         self.router.saved_members = members
-
-    def _flush(self):
-        self._is_flush_scheduled = False
-        self.core.flush()
 
     def _check_timeouts(self):
         self.machine.call_later(TIMER_INTERVAL_SECONDS, self._check_timeouts)

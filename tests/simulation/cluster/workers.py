@@ -3,7 +3,7 @@
 from random import Random
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.worker import decode_router_frame, decode_worker_frame, encode_frame
+from nobleflow.protocol.worker import REPORT_TAG, decode_router_frame, decode_worker_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
@@ -67,7 +67,10 @@ class WorkerLink:
 
     def _receive_at_router(self, data):
         if self._is_router_open:
-            self._pool_listener.receive_frame(decode_worker_frame(data))
+            if data[0] == REPORT_TAG:
+                self._pool_listener.receive_report(data)
+            else:
+                self._pool_listener.receive_frame(decode_worker_frame(data))
 
     def _receive_at_agent(self, data):
         self._worker.link = self

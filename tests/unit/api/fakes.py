@@ -1,4 +1,4 @@
-"""The real HTTP server on loopback, in front of a stream_service whose streams a test writes by hand."""
+"""The real HTTP server on loopback, in front of a stream service whose streams a test writes by hand."""
 
 import asyncio
 import contextlib
@@ -16,6 +16,8 @@ import aiohttp
 from nobleflow.api.context import ApiContext
 from nobleflow.api.server import ApiServer, build_application
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.dataplane.batches import build_text_batch
+from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
@@ -23,7 +25,7 @@ from nobleflow.protocol.credentials import generate_secrets, sign_api_key
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import build_process_id, build_receipt, build_segment_id
-from nobleflow.protocol.streams import Assignment, NewStream, StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import Assignment, NewStream, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.interface import StreamSink
 
 MODEL = ModelConfig(name="test/model", fingerprint="test", context_tokens=50_000, default_max_tokens=100)
@@ -77,10 +79,16 @@ class FakeReader:
         self._stream = stream
         self._max_run_length = max_run_length
         self._is_closed = False
+        self._outputs = ReaderTable(Random(0))
+        self._output = TokenOutput(self._outputs, next_offset, lambda: None)
+        self._output.set_enabled(True)
         asyncio.get_running_loop().call_soon(self._start)
 
     def pause(self) -> None:
         self.is_paused = True
+
+    def send_keepalive(self) -> None:
+        self._output.send_keepalive()
 
     def resume(self) -> None:
         self.is_paused = False
@@ -96,7 +104,8 @@ class FakeReader:
             offset = self.next_offset
             if texts := self._stream.texts[offset : offset + self._max_run_length]:
                 self.next_offset += len(texts)
-                self.sink.send_tokens(TokenRun(offset, list(range(offset, self.next_offset)), texts))
+                batch = build_text_batch(self._output.row.handle, offset, range(offset, self.next_offset), texts)
+                self._outputs.write_tokens(batch)
                 continue
             if self._stream.end is not None:
                 self.close()
@@ -106,7 +115,7 @@ class FakeReader:
     def _start(self) -> None:
         if not self._is_closed:
             self._stream.readers.append(self)
-            self.sink.start(self._stream.info)
+            self.sink.start(self._stream.info, self._output)
             self.send_backlog()
 
 

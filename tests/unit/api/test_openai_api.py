@@ -7,10 +7,7 @@ from collections.abc import AsyncIterator
 import msgspec
 import openai
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
-from nobleflow.api.openai.stop_filter import StopFilter
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, PROMPT_TOKEN_COUNT, REQUEST, Api, break_connection, parse_events
@@ -62,7 +59,7 @@ async def test_chat_stream_survives_keepalives_and_ends_with_usage(api: Api, sdk
     async with sdk.chat.completions.stream(**REQUEST, stream_options={"include_usage": True}) as events:
         stream = api.stream_service.streams[0]
         for text in ("The", "", " tide"):
-            stream.readers[0].sink.send_keepalive()
+            stream.readers[0].send_keepalive()
             stream.append_tokens(text)
         stream.finish()
         completion = await events.get_final_completion()
@@ -84,22 +81,6 @@ async def test_stop_string_is_trimmed_and_a_partial_one_is_kept(
     assert completion.choices[0].message.content == expected_text
     events = await sdk.responses.retrieve(completion.id, stream=True)
     assert "".join([event.delta async for event in events if event.type.endswith(".delta")]) == expected_text
-
-
-@settings(derandomize=True, deadline=None, max_examples=500)
-@given(st.lists(st.text("abé", max_size=3), max_size=8), st.lists(st.text("abé", min_size=1, max_size=4), max_size=3))
-def test_stop_filter_yields_the_text_before_the_first_stop_string(texts: list[str], stop_strings: list[str]) -> None:
-    stop_filter = StopFilter(tuple(stop_strings))
-    whole_text = filtered_text = ""
-    for text in texts:
-        whole_text += text
-        filtered_text += stop_filter.filter_text(text)
-        if any(stop in whole_text for stop in stop_strings):
-            break
-        held_text = whole_text.removeprefix(filtered_text)
-        assert not held_text or any(stop.startswith(held_text) for stop in stop_strings)
-    stop_index = min((whole_text.index(stop) for stop in stop_strings if stop in whole_text), default=None)
-    assert filtered_text + stop_filter.release_text() == whole_text[:stop_index]
 
 
 @pytest.mark.parametrize(

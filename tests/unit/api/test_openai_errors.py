@@ -84,7 +84,7 @@ async def test_prompt_that_fits_is_streamed_whatever_its_estimate(api: Api, path
     response_task = asyncio.create_task(api.send_request("POST", path, json=LONG_REQUESTS[path] | {"stream": True}))
     stream = await wait_for_reader(api)
     if has_long_prefill:
-        stream.readers[0].sink.send_keepalive()
+        stream.readers[0].send_keepalive()
         await response_task
     stream.append_tokens("first")
     stream.finish()

@@ -2,18 +2,17 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from nobleflow.protocol.streams import TokenRun
-from nobleflow.protocol.worker import JobRun
+from nobleflow.dataplane.batches import build_run_batch, build_text_batch
 from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
-from nobleflow.scheduling.messages import Priority, RelayRun, RequestSlot
+from nobleflow.scheduling.messages import Priority, RelayRuns, RequestSlot
 from nobleflow.streams.messages import LiveTokens, Subscribe
 
 BATCH = CoreBatch(
     [
         RequestSlot("receipt", "model", 900, Priority.HANDOFF, ("worker",)),
-        RelayRun("receipt", "worker", JobRun(0, 2, 17, [5, 6], "stop")),
+        RelayRuns(build_run_batch(9, 2, 17, [5, 6], 1)),
         Subscribe("receipt", 1 << 61, None, 17, True, False),
-        LiveTokens(3, TokenRun(17, [5], ["\n"])),
+        LiveTokens(build_text_batch(3, 17, [5], ["\n"])),
     ]
 )
 FRAME = encode_peer_frame(BATCH)

@@ -3,18 +3,25 @@
 from random import Random
 from types import SimpleNamespace
 
+import numpy as np
+
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.dataplane.decoding import VocabularyTable
+from nobleflow.dataplane.readers import TokenFormat
+from nobleflow.dataplane.templates import TOKEN_IDS
+from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import build_receipt
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.subscriptions import Subscriptions, build_update
-from nobleflow.streams.token_log import TokenLog
+from nobleflow.streams.token_log import TokenView
 from tests.unit.api.fakes import PROCESSES, SEGMENT_ID
 
 PROCESS_ID = PROCESSES[0].process_id
 VOCABULARY = get_simulated_vocabulary()
+STORE = TokenStore(VocabularyTable(), Random(0))
 PART_TOKENS = 512
 SECONDS_PER_TOKEN = 20e-6
 TICK_SECONDS = 0.01
@@ -30,14 +37,19 @@ class Process:
         self._streams: dict[str, StreamInfo] = {}
 
     def open_reader(self, wallet_id: str, stream_index: int, token_count: int) -> SimpleNamespace:
-        def send_tokens(run: TokenRun) -> None:
-            sink.token_ids += run.token_ids
-            self.now += SECONDS_PER_TOKEN * len(run.token_ids)
-            self.encoding_seconds += SECONDS_PER_TOKEN * len(run.token_ids)
+        def write_tokens(data: bytes) -> None:
+            token_ids = list(map(int, data.split(b",")))
+            sink.token_ids += token_ids
+            self.now += SECONDS_PER_TOKEN * len(token_ids)
+            self.encoding_seconds += SECONDS_PER_TOKEN * len(token_ids)
+
+        def start(info, output) -> None:
+            output.connect(write_tokens, b"", is_chunked=False)
+            output.set_format(TokenFormat(template=TOKEN_IDS))
 
         receipt = build_receipt(SEGMENT_ID, stream_index, wallet_id)
         self._streams[receipt] = StreamInfo(receipt, wallet_id, "model", 0, token_count, False, (), b"")
-        sink = SimpleNamespace(token_ids=[], outcomes=[], start=lambda info: None, send_tokens=send_tokens)
+        sink = SimpleNamespace(token_ids=[], outcomes=[], start=start)
         sink.end = sink.fail = sink.outcomes.append
         sink.reader = self._registry.create_reader(wallet_id, 0, sink)
         sink.reader.bind_stream(receipt, PROCESS_ID, self.now)
@@ -56,9 +68,9 @@ class Process:
         return self.now - started_at
 
     def _build_update(self, request: Subscribe) -> ReaderUpdate:
-        info, token_log = self._streams[request.receipt], TokenLog(VOCABULARY.digest)
-        token_log.token_ids.extend(range(info.max_tokens))
-        return build_update(request, info, token_log, VOCABULARY, StreamEnd("length", info.max_tokens, 1))
+        info = self._streams[request.receipt]
+        tokens = TokenView(VOCABULARY.digest, np.arange(info.max_tokens, dtype=np.uint32), ())
+        return build_update(request, info, STORE, tokens, VOCABULARY, StreamEnd("length", info.max_tokens, 1))
 
 
 def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> None:

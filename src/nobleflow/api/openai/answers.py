@@ -4,11 +4,11 @@ from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.errors import OpenAiError, convert_refusal
-from nobleflow.api.openai.stop_filter import StopFilter
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
 from nobleflow.api.sinks import RequestSink, build_reader_opener
 from nobleflow.api.validation import ContextLengthError, get_model
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.dataplane.readers import TokenFormat, TokenOutput
+from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
 # With no blank line, which the Python SDK would dispatch as an event without data if an earlier one had an id.
 KEEPALIVE = b": keepalive\n"
@@ -17,24 +17,21 @@ KEEPALIVE = b": keepalive\n"
 class AnswerSink(RequestSink):
     """Collects a whole answer. It writes nothing, so a disconnect shows as end of input or as failed TCP keepalives."""
 
-    __slots__ = ("_texts", "info", "stream_end")
+    __slots__ = ("_output", "_text", "info", "stream_end")
 
-    def start(self, info: StreamInfo) -> None:
-        self.info = info
-        self._texts: list[str] = []
-
-    def send_tokens(self, run: TokenRun) -> None:
-        self._texts.append("".join(run.texts))
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
+        self.info, self._output = info, output
+        output.hide_stop_strings(info.stop)
+        output.set_format(TokenFormat(keeps_text=True))
 
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end
-        if not end.token_count:  # An answer that ends early is discarded, and not charged.
-            self._texts.clear()
+        # An answer that ends early is discarded, and not charged.
+        self._text = self._output.read_text() if end.token_count else ""
         super().end(end)
 
     def get_text(self) -> str:
-        stop_filter = StopFilter(self.info.stop)
-        return stop_filter.filter_text("".join(self._texts)) + stop_filter.release_text()
+        return self._text
 
 
 async def read_answer(request: web.Request, info: StreamInfo) -> str:

@@ -1,10 +1,11 @@
 """Chat Completions: the chunks of a streamed answer, and the document of a whole one."""
 
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
-from nobleflow.api.openai.stop_filter import StopFilter
 from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.dataplane.readers import TokenFormat, TokenOutput
+from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
 
 class ChatEncoder:
@@ -23,22 +24,23 @@ class ChatEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._stop_filter = StopFilter(info.stop)
         self._chunk_prefix = b"data: " + encode_json(_build_envelope(info, "chat.completion.chunk"))[:-1]
-        return self._encode_delta(0, b'{"role":"assistant","content":""}')
+        return self._encode_chunk(0, _format_choices(b'{"role":"assistant","content":""}'))
 
-    def encode_tokens(self, run: TokenRun) -> bytes:
-        texts = run.texts
-        if (omitted_count := self._starting_after - run.offset) > 0:
-            self._stop_filter.filter_text("".join(texts[:omitted_count]))
-            texts = texts[omitted_count:]
-        return self._encode_content(run.offset + len(run.texts), self._stop_filter.filter_text("".join(texts)))
+    def configure_output(self, output: TokenOutput) -> None:
+        self._output = output
+        output.hide_stop_strings(self._info.stop)
+        template = self._format_chunk(NUMBER, _format_content(TEXT))
+        output.set_format(
+            TokenFormat(template=template, number_base=1, first_offset=self._starting_after, keeps_text=True)
+        )
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        events = self._encode_content(end.token_count + 1, self._stop_filter.release_text())
+        held_text = self._output.read_held_text()
+        events = self._encode_chunk(end.token_count + 1, _format_content(encode_json(held_text))) if held_text else b""
         if not has_finish_reason(end):
             return events + _encode_error(end.reason, describe_early_end(self._info, end))
-        events += self._encode_delta(end.token_count + 2, b"{}", encode_json(end.reason))
+        events += self._encode_chunk(end.token_count + 2, _format_choices(b"{}", encode_json(end.reason)))
         if self._includes_usage:
             events += self._encode_chunk(end.token_count + 3, b'"choices":[],"usage":' + encode_json(_build_usage(end)))
         return events + b"data: [DONE]\n\n"
@@ -46,17 +48,19 @@ class ChatEncoder:
     def encode_error(self, error: RequestError) -> bytes:
         return _encode_error(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
 
-    def _encode_content(self, sequence_number: int, text: str) -> bytes:
-        return self._encode_delta(sequence_number, b'{"content":%b}' % encode_json(text)) if text else b""
-
-    def _encode_delta(self, sequence_number: int, delta: bytes, finish_reason: bytes = b"null") -> bytes:
-        choices = b'"choices":[{"index":0,"delta":%b,"finish_reason":%b}]' % (delta, finish_reason)
-        return self._encode_chunk(sequence_number, choices)
-
     def _encode_chunk(self, sequence_number: int, fields: bytes) -> bytes:
-        if sequence_number <= self._starting_after:
-            return b""
-        return b'%b,"sequence_number":%d,%b}\n\n' % (self._chunk_prefix, sequence_number, fields)
+        return self._format_chunk(b"%d" % sequence_number, fields) if sequence_number > self._starting_after else b""
+
+    def _format_chunk(self, sequence_number: bytes, fields: bytes) -> bytes:
+        return b'%b,"sequence_number":%b,%b}\n\n' % (self._chunk_prefix, sequence_number, fields)
+
+
+def _format_content(json_text: bytes) -> bytes:
+    return _format_choices(b'{"content":%b}' % json_text)
+
+
+def _format_choices(delta: bytes, finish_reason: bytes = b"null") -> bytes:
+    return b'"choices":[{"index":0,"delta":%b,"finish_reason":%b}]' % (delta, finish_reason)
 
 
 def has_finish_reason(end: StreamEnd) -> bool:

@@ -6,8 +6,9 @@ from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import build_early_end_error
 from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
 from nobleflow.api.validation import get_model
+from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary, TokenRun
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
 
 _MAX_TEMPLATE_TOKENS = 512
 """Beyond the bytes of the encoded request, whose field names cover the template's tokens for each message."""
@@ -18,15 +19,17 @@ class _AssignmentSink(RequestSink):
 
     __slots__ = ("info", "stream_end")
 
-    def start(self, info: StreamInfo) -> None:
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info = info
         self.stream_end: StreamEnd | None = None
+        output.connect(self._receive_event, keepalive=b"", is_chunked=False)
+        output.set_format(TokenFormat(template=b"token"))
 
-    def send_tokens(self, run: TokenRun) -> None:
-        self._complete()
-
-    def send_keepalive(self) -> None:
-        self._request.app[CONTEXT_KEY].stream_service.query_stream(self.info.receipt, None, self._receive_summary)
+    def _receive_event(self, event: bytes) -> None:
+        if event:
+            self._complete()
+        else:
+            self._request.app[CONTEXT_KEY].stream_service.query_stream(self.info.receipt, None, self._receive_summary)
 
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end

@@ -3,10 +3,11 @@
 import msgspec
 
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
-from nobleflow.api.openai.stop_filter import StopFilter
 from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.dataplane.readers import TokenFormat, TokenOutput
+from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, TokenRun
+from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
 _STATUSES = {
     "stop": "completed",
@@ -40,16 +41,14 @@ class ResponseEncoder:
         self.is_resumable = is_resumable
         self._starting_after = starting_after
         self._sequence_number = -1
-        self._texts: list[str] = []
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._stop_filter = StopFilter(info.stop)
         self._part_location = {"item_id": _build_item_id(info), "output_index": 0, "content_index": 0}
         self._delta_format = (
             b'event: response.output_text.delta\ndata: {"type":"response.output_text.delta","logprobs":[],'
             + encode_json(self._part_location)[1:-1]
-            + b',"sequence_number":%d,"delta":%b}\n\n'
+            + b',"sequence_number":%b,"delta":%b}\n\n'
         )
         response = build_response(info, "in_progress")
         return b"".join(
@@ -61,15 +60,26 @@ class ResponseEncoder:
             ]
         )
 
-    def encode_tokens(self, run: TokenRun) -> bytes:
-        return self._encode_deltas(
-            list(map(self._stop_filter.filter_text, run.texts)) if self._info.stop else run.texts
+    def configure_output(self, output: TokenOutput) -> None:
+        self._output, self._first_delta_number = output, self._sequence_number + 1
+        output.hide_stop_strings(self._info.stop)
+        token_format = TokenFormat(
+            template=self._delta_format % (NUMBER, TEXT),
+            is_per_token=True,
+            number_base=self._first_delta_number,
+            first_offset=self._starting_after + 1 - self._first_delta_number,
+            keeps_text=True,
         )
+        output.set_format(token_format)
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        held_text = self._stop_filter.release_text()
-        events = [self._encode_deltas([held_text] if held_text else [])]
-        text = "".join(self._texts)
+        self._count_deltas()
+        events = []
+        if held_text := self._output.read_held_text():
+            self._sequence_number += 1
+            if self._sequence_number > self._starting_after:
+                events.append(self._delta_format % (b"%d" % self._sequence_number, encode_json(held_text)))
+        text = self._output.read_text()
         response = build_ended_response(self._info, text, end)
         status = _STATUSES[end.reason]
         events += [
@@ -87,19 +97,11 @@ class ResponseEncoder:
         return b"".join(events)
 
     def encode_error(self, error: RequestError) -> bytes:
+        self._count_deltas()
         return self._encode_failure(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
 
-    def _encode_deltas(self, texts: list[str]) -> bytes:
-        first_number = self._sequence_number + 1
-        self._sequence_number += len(texts)
-        self._texts.append("".join(texts))
-        return b"".join(
-            [
-                self._delta_format % (number, encode_json(text))
-                for number, text in enumerate(texts, first_number)
-                if number > self._starting_after
-            ]
-        )
+    def _count_deltas(self) -> None:
+        self._sequence_number = self._first_delta_number + self._output.row.next_offset - 1
 
     def _encode_event(self, event_type: str, **fields: object) -> bytes:
         self._sequence_number += 1

@@ -1,0 +1,203 @@
+"""Parses the reports of this process's workers, records their liveness, and addresses their runs to the leaders."""
+
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from random import Random
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+
+from nobleflow.dataplane.batches import (
+    RunBatch,
+    append_event,
+    create_events,
+    create_runs,
+    list_events,
+    set_run,
+    split_runs,
+)
+from nobleflow.dataplane.kernels import Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
+from nobleflow.dataplane.tables import INDEX_MASK, Int32, Table, TableRow, define_row, find_row, reserve_memory
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.worker import (
+    EARLY_TOKENS_KIND,
+    FINISH_REASONS,
+    ITEM_HEADER,
+    MAX_JOBS,
+    PREFILL_KIND,
+    REPORT_HEADER,
+)
+
+Worker = TypeVar("Worker")
+Job = TypeVar("Job")
+
+MAX_WORKERS = 1 << 17
+_REPORT_HEADER_WORDS = REPORT_HEADER.size // 4
+_ITEM_HEADER_WORDS = ITEM_HEADER.size // 4
+_FINISH_CODE_COUNT = len(FINISH_REASONS)
+
+
+class IngressEvent(IntEnum):
+    # About a worker.
+    MALFORMED = 0
+    REPORTED = 1
+    """It follows a report's other events, and every report of a watched worker. The value is 1 after a step."""
+    # About a job.
+    PREFILLED = 2
+    """The value is the position."""
+    DECODING = 3
+    """A watched job has advanced."""
+    FINISHED = 4
+    EARLY_TOKENS = 5
+    """The value is for `read_item`."""
+
+
+@define_row
+class JobRow(TableRow):
+    leader_id: int
+    writer_handle: int
+    """In the leader's process. Only the worker of a stream's epoch has a job that knows it."""
+    progress_at: float
+    epoch: Int32
+    next_offset: Int32
+    worker_index: Int32
+    worker_handle: Int32
+    """The number by which the worker's reports name the job; -1 until the worker has accepted it."""
+    reviewed_offset: Int32
+    """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
+    awaits_assign: bool
+    has_sent_last_token: bool
+    is_watched: bool
+
+
+class Ingress(Generic[Worker, Job]):
+    def __init__(self, random: Random) -> None:
+        self.workers: Table[WorkerRow, Worker] = Table(WorkerRow, random)
+        self.jobs: Table[JobRow, Job] = Table(JobRow, random)
+        self._job_indexes = np.frombuffer(reserve_memory(4 * MAX_WORKERS * MAX_JOBS), np.uint32)
+        """By the worker's index and its handle for the job."""
+        self.queued_handles: list[int] = []
+        self.queued_reports: list[bytes] = []
+        """The connections append to these two lists. A report's size must be a multiple of 4."""
+        self._data = bytearray()
+
+    def add_job(self, job: Job, detached_row: JobRow, worker: WorkerRow) -> JobRow:
+        detached_row.worker_index, detached_row.worker_handle = worker.handle & INDEX_MASK, -1
+        return self.jobs.allocate_row(job, detached_row)
+
+    def bind_job(self, job: JobRow, worker_handle: int) -> None:
+        job.worker_handle = worker_handle
+        self._job_indexes[job.worker_index * MAX_JOBS + worker_handle] = job.handle & INDEX_MASK
+
+    def parse_reports(self, now: float) -> tuple[Iterator[tuple[ProcessId, RunBatch]], list[tuple[int, int, int]]]:
+        """Empty the queue. Return the runs by leader, and the events."""
+        self._data = bytearray().join(self.queued_reports)
+        handles = np.array(self.queued_handles, np.int64)
+        sizes = np.array(list(map(len, self.queued_reports)), np.int64)
+        self.queued_handles.clear()
+        self.queued_reports.clear()
+        words = np.frombuffer(self._data, np.uint32)
+        leader_ids, runs, token_ids, events = _parse_reports(
+            words, handles, sizes, self.workers.rows, self.jobs.rows, self._job_indexes, now
+        )
+        return split_runs(leader_ids, runs, token_ids), list_events(events)
+
+    def read_item(self, position: int) -> tuple[int, int, list[int], bool]:
+        """Return an item of the last reports: its epoch field, its offset, its ids and whether it finishes."""
+        _, _, finish_code, token_count, epoch, offset = ITEM_HEADER.unpack_from(self._data, 4 * position)
+        token_ids = np.frombuffer(self._data, np.uint32, token_count, 4 * position + ITEM_HEADER.size)
+        return epoch, offset, token_ids.tolist(), finish_code != 0
+
+
+@compile_helper
+def _read_item_header(words: Words, position: int) -> tuple[int, int, int, int]:
+    """Return the handle, the kind, the finish code and the token count."""
+    word = get_item(words, position)
+    return word & 0xFF, word >> 8 & 0xFF, word >> 16 & 0xFF, word >> 24
+
+
+@compile_helper
+def _is_valid_report(words: Words, start: int, end: int) -> bool:
+    position = start + _REPORT_HEADER_WORDS
+    while position < end:
+        _, kind, finish_code, token_count = _read_item_header(words, position)
+        if kind > EARLY_TOKENS_KIND or finish_code >= _FINISH_CODE_COUNT:
+            return False
+        position += _ITEM_HEADER_WORDS + token_count
+    return position == end
+
+
+@compile_helper
+def _record_liveness(worker: WorkerRow, words: Words, start: int, now: float) -> bool:
+    """Apply a report's header, and return whether the worker has made a step."""
+    if words[start + 2]:
+        record_echo(worker, get_item(words, start + 2), get_item(words, start + 3) / 1e6, now)
+    worker.heard_at = now
+    expect_report(worker)
+    step_count = get_item(words, start) >> 16
+    if step_count == worker.step_count:
+        return False
+    worker.step_count, worker.reported_step_seconds = step_count, get_item(words, start + 1) / 1e6
+    expect_step(worker, max(worker.reported_step_seconds, worker.min_step_seconds), now)
+    return True
+
+
+@compile_kernel
+def _parse_reports(
+    words: Words,
+    handles: Integers,
+    sizes: Integers,
+    workers: Sequence[WorkerRow],
+    jobs: Sequence[JobRow],
+    job_indexes: Words,
+    now: float,
+) -> tuple[Integers, Any, Words, Any]:
+    max_item_count = len(words) // _ITEM_HEADER_WORDS
+    leader_ids, runs = np.empty(max_item_count, np.int64), create_runs(max_item_count)
+    token_ids, events = np.empty(len(words), np.uint32), create_events(2 * max_item_count + len(handles))
+    run_count = id_count = event_count = report_end = 0
+    for report_index in range(len(handles)):
+        start, report_end = report_end, report_end + sizes[report_index] // 4
+        worker = find_row(workers, handles[report_index])
+        if not worker.handle:
+            continue
+        if not _is_valid_report(words, start, report_end):
+            event_count = append_event(events, event_count, IngressEvent.MALFORMED.value, worker.handle, 0)
+            continue
+        has_stepped = _record_liveness(worker, words, start, now)
+        worker_index, previous_event_count = worker.handle & INDEX_MASK, event_count
+        end = start + _REPORT_HEADER_WORDS
+        while end < report_end:
+            start = end
+            worker_handle, kind, finish_code, token_count = _read_item_header(words, start)
+            end = start + _ITEM_HEADER_WORDS + token_count
+            epoch, offset = get_item(words, start + 1), get_item(words, start + 2)
+            job = jobs[job_indexes[worker_index * MAX_JOBS + worker_handle]]
+            if job.worker_index != worker_index or job.worker_handle != worker_handle:
+                continue
+            if kind == PREFILL_KIND:
+                event_count = append_event(events, event_count, IngressEvent.PREFILLED.value, job.handle, offset)
+                continue
+            if kind == EARLY_TOKENS_KIND:
+                event_count = append_event(events, event_count, IngressEvent.EARLY_TOKENS.value, job.handle, start)
+                continue
+            new_token_count = offset + token_count - job.next_offset
+            is_current = epoch == job.epoch and not job.awaits_assign and offset <= job.next_offset
+            if not is_current or new_token_count < (0 if finish_code else 1):
+                continue  # In flight when the job was stopped or a resend was requested.
+            leader_ids[run_count] = job.leader_id
+            set_run(runs[run_count], job.writer_handle, epoch, offset, token_count, finish_code)
+            run_count, id_count = run_count + 1, copy_items(token_ids, id_count, words, end - token_count, end)
+            if new_token_count:
+                job.next_offset, job.progress_at = offset + token_count, now
+                if job.is_watched:
+                    job.is_watched = False
+                    event_count = append_event(events, event_count, IngressEvent.DECODING.value, job.handle, 0)
+            if finish_code:
+                event_count = append_event(events, event_count, IngressEvent.FINISHED.value, job.handle, 0)
+        if worker.is_watched or event_count > previous_event_count:
+            event_count = append_event(
+                events, event_count, IngressEvent.REPORTED.value, worker.handle, int(has_stepped)
+            )
+    return leader_ids[:run_count], runs[:run_count], token_ids[:id_count], events[:event_count]

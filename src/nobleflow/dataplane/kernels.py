@@ -1,0 +1,73 @@
+"""Compiles the data plane's loops with Numba. With NUMBA_DISABLE_JIT=1 they run as the plain Python that they are.
+
+A kernel validates its input, so an IndexError from the bounds checks is a defect. It reads an array of unsigned
+items with `get_item`: uncompiled, their arithmetic would overflow, and compiled, it would yield floats.
+"""
+
+import fcntl
+import hashlib
+import inspect
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast, get_args
+
+import numba
+import numpy as np
+from numba.extending import register_jitable
+from numpy.typing import NDArray
+
+Bytes = NDArray[np.uint8]
+Words = NDArray[np.uint32]
+Integers = NDArray[np.int64]
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_ARRAY_ITEM_TYPES = {Bytes: np.uint8, Words: np.uint32, Integers: np.int64}
+
+
+def _create_cache_directory() -> Path:
+    """Numba notices a change only in a kernel's own file, so the directory is named after the whole package."""
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    root = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
+    directory = root / "nobleflow" / hashlib.sha256(sources).hexdigest()[:16]
+    directory.mkdir(parents=True, exist_ok=True)
+    return directory
+
+
+CACHE_DIRECTORY = _create_cache_directory()
+numba.config.CACHE_DIR = str(CACHE_DIRECTORY)  # type: ignore[attr-defined]
+
+
+def compile_kernel(function: Function) -> Function:
+    """Compile `function` for its annotated parameter types now, or load it from the cache. No token ever waits."""
+    signature = tuple(_get_numba_type(item.annotation) for item in inspect.signature(function).parameters.values())
+    # Routers that start together on one machine compile once.
+    with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        return cast(Function, numba.njit([signature], cache=True, boundscheck=True)(function))
+
+
+def compile_helper(function: Function) -> Function:
+    """Mark a function that only kernels call. It is compiled into them."""
+    return register_jitable(boundscheck=True, no_cfunc_wrapper=True)(function)
+
+
+def _get_numba_type(annotation: Any) -> Any:
+    if annotation in (int, float, bool):
+        return numba.typeof(annotation())  # type: ignore[no-untyped-call]
+    dtype = _ARRAY_ITEM_TYPES.get(annotation) or get_args(annotation)[0].dtype
+    return numba.typeof(np.empty(0, dtype))  # type: ignore[no-untyped-call]
+
+
+@compile_helper
+def get_item(array: NDArray[Any], index: int) -> int:
+    return np.int64(array[index])  # type: ignore[return-value]
+
+
+@compile_helper
+def copy_items(target: NDArray[Any], position: int, source: NDArray[Any], start: int, end: int) -> int:
+    """Copy `source[start:end]` to `target[position:]` and return the next position. Slices would cost more."""
+    for index in range(start, end):
+        target[position + index - start] = source[index]
+    return position + end - start

@@ -1,0 +1,73 @@
+"""Each worker is pinged and reviewed twice a second. The scheduler sees only those with something to decide."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+from nobleflow.dataplane.batches import append_event, create_events
+from nobleflow.dataplane.ingress import JobRow
+from nobleflow.dataplane.kernels import compile_helper, compile_kernel
+from nobleflow.dataplane.liveness import WorkerRow, compute_ping_sequence
+from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
+
+IDLE_JOB_SECONDS = 0.5
+MIN_SLOW_STEP_SECONDS = 0.125
+"""A worker that writes faster than this keeps up with a reader, so replacing it gains the user little."""
+NO_SAMPLE = -1
+
+
+class ReviewEvent(IntEnum):
+    LATE = 0
+    """A deadline has passed."""
+    PING = 1
+    """The value is 1 for a worker that must report as often as a busy one."""
+    REVIEW = 2
+    """The value is the period's time per decode step in microseconds, or NO_SAMPLE."""
+
+
+@compile_helper
+def _measure_decode_step(worker: WorkerRow, token_count: int, now: float) -> float:
+    """Use only periods without a prefill, which would be mistaken for slow decoding."""
+    reviewed_at, worker.reviewed_at = worker.reviewed_at, now
+    if token_count < 0 or worker.min_step_seconds or worker.prefill_progress_at >= reviewed_at or worker.is_silent:
+        return NO_SAMPLE
+    step_seconds = (now - reviewed_at) / max(token_count, 0.5)
+    if token_count:
+        worker.decode_step_seconds += (min(step_seconds, 1.0) - worker.decode_step_seconds) / 2
+    return step_seconds
+
+
+@compile_kernel
+def review_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float) -> Any:
+    """Return the events. Every frame that arrived before `read_at` has been parsed."""
+    token_counts = np.full(len(workers), -1, np.int64)
+    for job in jobs:
+        worker = workers[job.worker_index]
+        if job.handle and read_at > worker.next_review_at:
+            worker.needs_review = worker.needs_review or now - job.progress_at > IDLE_JOB_SECONDS
+            if job.reviewed_offset >= 0 and not job.has_sent_last_token:
+                new_token_count = job.next_offset - job.reviewed_offset
+                token_counts[job.worker_index] = max(token_counts[job.worker_index], new_token_count)
+            job.reviewed_offset = -1 if job.awaits_assign else job.next_offset
+    events, event_count = create_events(3 * len(workers)), 0
+    for index in range(len(workers)):
+        worker = workers[index]
+        if worker.handle and (read_at > worker.report_deadline or read_at > worker.step_deadline):
+            event_count = append_event(events, event_count, ReviewEvent.LATE.value, worker.handle, 0)
+        if not worker.handle or read_at <= worker.next_review_at:
+            continue
+        worker.next_review_at, worker.ping_sequence = now + PING_INTERVAL_SECONDS, compute_ping_sequence(now)
+        # A reserve worker is often idle when a storm needs it, so its silence must be noticed just as quickly.
+        interval_seconds = REPORT_INTERVAL_SECONDS if worker.is_in_reserve else PING_INTERVAL_SECONDS
+        worker.requested_idle_interval_seconds = interval_seconds
+        worker.idle_interval_seconds = max(worker.idle_interval_seconds, interval_seconds)
+        event_count = append_event(
+            events, event_count, ReviewEvent.PING.value, worker.handle, int(worker.is_in_reserve)
+        )
+        step_seconds = _measure_decode_step(worker, token_counts[index], now)
+        if worker.needs_review or worker.is_silent or step_seconds > MIN_SLOW_STEP_SECONDS:
+            microseconds = NO_SAMPLE if step_seconds < 0 else int(step_seconds * 1e6)
+            event_count = append_event(events, event_count, ReviewEvent.REVIEW.value, worker.handle, microseconds)
+    return events[:event_count]

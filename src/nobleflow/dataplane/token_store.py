@@ -1,0 +1,218 @@
+"""Every member's copy of the committed tokens of unsettled streams, and their delivery to subscribed readers."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from random import Random
+from typing import Any
+
+import numpy as np
+
+from nobleflow.dataplane.batches import Run, RunBatch, TextBatch, create_runs, set_run
+from nobleflow.dataplane.decoding import MAX_PENDING_BYTES, VocabularyTable, decode_entry, get_entry_size
+from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Row, Table, TableRow, define_row, view_rows
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.vocabulary import Vocabulary
+
+ENDED_EPOCH = -1
+_INITIAL_CAPACITY = 1024
+
+
+@define_row
+class LogRow(TableRow):
+    start: int
+    """Of the stream's region in the arena."""
+    capacity: Int32
+    token_count: Int32
+    epoch: Int32
+    first_subscription_index: Int32
+    first_entry: Int32
+    """Of the stream's vocabulary. It is set with the subscriptions, like the next field."""
+    first_decoded_offset: Int32
+    """Earlier tokens have no text in the vocabulary."""
+
+
+@define_row
+class SubscriptionRow(TableRow):
+    process_id: int
+    reader_handle: int
+    next_index: int
+
+
+@define_row
+class Span(Row):
+    """Tokens to decode for one reader."""
+
+    process_id: int
+    reader_handle: int
+    stream_start: int
+    """Where the stream's offset 0 is in the array of ids."""
+    offset: int
+    token_count: int
+    first_entry: int
+    first_decoded_offset: int
+
+
+_SPAN_DTYPE = Span.dtype
+
+
+class TokenStore:
+    def __init__(self, vocabularies: VocabularyTable, random: Random) -> None:
+        self._vocabularies = vocabularies
+        self._logs: Table[LogRow, list[SubscriptionRow]] = Table(LogRow, random)
+        self._subscriptions: Table[SubscriptionRow, None] = Table(SubscriptionRow, random)
+        self._arena = Arena(np.uint32)
+
+    def __len__(self) -> int:
+        return len(self._logs) + len(self._subscriptions)
+
+    def create_log(self) -> LogRow:
+        return self._logs.allocate_row([])
+
+    def release_log(self, log: LogRow) -> LogRow:
+        """Return a detached copy of the row, which keeps the counts but has no tokens."""
+        self.unsubscribe_readers(log)
+        self._arena.release_region(log.start)
+        log.start = 0
+        return self._logs.release_row(log)
+
+    def get_token_ids(self, log: LogRow) -> Words:
+        """Return a view, which is valid until the next append."""
+        assert log.handle, "the log was released"
+        return self._arena.items[log.start : log.start + log.token_count]
+
+    def reserve_capacity(self, log: LogRow, token_count: int) -> None:
+        if token_count > log.capacity:
+            min_size = max(token_count, _INITIAL_CAPACITY)
+            log.start, log.capacity = self._arena.grow_region(log.start, log.token_count, min_size)
+
+    def append_runs(self, batch: RunBatch, log_indexes: Integers) -> None:
+        """`log_indexes` has the row of each stream index. A run that does not continue its log is a leader's defect."""
+        runs, token_ids = batch.view_arrays()
+        index = 0
+        while (index := _append_runs(runs, token_ids, index, log_indexes, self._logs.rows, self._arena.items)) >= 0:
+            run = Run.from_buffer(batch.runs, index * Run.dtype.itemsize)
+            log = self._logs.get_row(int(log_indexes[run.target]))
+            self.reserve_capacity(log, run.offset + run.token_count)
+
+    def subscribe_readers(
+        self, log: LogRow, vocabulary: Vocabulary, first_decoded_offset: int, readers: Iterable[tuple[ProcessId, int]]
+    ) -> None:
+        """Replace the readers that get the log's tokens as they commit. Each is a process and a handle there."""
+        subscriptions = self.unsubscribe_readers(log)
+        log.first_entry, log.first_decoded_offset = self._vocabularies.get_first_entry(vocabulary), first_decoded_offset
+        for process_id, reader_handle in readers:
+            subscriptions.append(subscription := self._subscriptions.allocate_row(None))
+            subscription.process_id, subscription.reader_handle = process_id, reader_handle
+            subscription.next_index = log.first_subscription_index
+            log.first_subscription_index = subscription.handle & INDEX_MASK
+
+    def unsubscribe_readers(self, log: LogRow) -> list[SubscriptionRow]:
+        """Return the log's emptied list of subscriptions."""
+        subscriptions = self._logs.find_owner(log.handle)
+        assert subscriptions is not None, "the log was released"
+        while subscriptions:
+            self._subscriptions.release_row(subscriptions.pop())
+        log.first_subscription_index = 0
+        return subscriptions
+
+    def list_deliveries(self, batch: RunBatch, log_indexes: Integers) -> Iterator[tuple[ProcessId, TextBatch]]:
+        """Yield the text of the runs that were just appended, for each process that has subscribed readers."""
+        spans = _list_spans(view_rows(Run, batch.runs), log_indexes, self._logs.rows, self._subscriptions.rows)
+        for process_id in dict.fromkeys(spans["process_id"].tolist()):
+            yield process_id, self._decode_spans(spans, process_id, self._arena.items)
+
+    def read_text(
+        self, token_ids: Words, vocabulary: Vocabulary, first_decoded_offset: int, reader_handle: int, offsets: range
+    ) -> TextBatch:
+        """Return the text of a part of any stream's `token_ids`."""
+        first_entry = self._vocabularies.get_first_entry(vocabulary)
+        span = Span(0, reader_handle, 0, offsets.start, len(offsets), first_entry, first_decoded_offset)
+        return self._decode_spans(view_rows(Span, bytearray(span)), 0, token_ids)
+
+    def _decode_spans(self, spans: Sequence[Span], process_id: ProcessId, token_ids: Words) -> TextBatch:
+        arrays = _decode_spans(spans, process_id, token_ids, self._vocabularies.boundaries, self._vocabularies.data)
+        return TextBatch(*map(bytearray, arrays))
+
+
+@compile_kernel
+def _append_runs(
+    runs: Sequence[Run], token_ids: Words, first_index: int, log_indexes: Integers, logs: Sequence[LogRow], arena: Words
+) -> int:
+    """Append `runs[first_index:]`. Return the index of the first run that does not fit its log's region, or -1."""
+    start = 0
+    for index in range(len(runs)):
+        run = runs[index]
+        end = start + int(run.token_count)
+        if index >= first_index:
+            log = logs[log_indexes[run.target]]
+            assert log.epoch == run.epoch > 0, "a committed run has another epoch than its stream"
+            assert log.token_count == run.offset, "a committed run does not begin at its stream's end"
+            if log.token_count + run.token_count > log.capacity:
+                return index
+            copy_items(arena, log.start + log.token_count, token_ids, start, end)
+            log.token_count += run.token_count
+        start = end
+    return -1
+
+
+@compile_kernel
+def _list_spans(
+    runs: Sequence[Run], log_indexes: Integers, logs: Sequence[LogRow], subscriptions: Sequence[SubscriptionRow]
+) -> Any:
+    span_count = 0
+    for run in runs:
+        index = int(logs[log_indexes[run.target]].first_subscription_index)
+        while index:
+            span_count, index = span_count + 1, subscriptions[index].next_index
+    spans, span_count = np.empty(span_count, _SPAN_DTYPE), 0
+    for run in runs:
+        log = logs[log_indexes[run.target]]
+        index = int(log.first_subscription_index)
+        while index:
+            span, subscription = spans[span_count], subscriptions[index]
+            span.process_id, span.reader_handle = subscription.process_id, subscription.reader_handle
+            span.stream_start, span.offset, span.token_count = log.start, run.offset, run.token_count
+            span.first_entry, span.first_decoded_offset = log.first_entry, log.first_decoded_offset
+            span_count, index = span_count + 1, subscription.next_index
+    return spans
+
+
+@compile_helper
+def _find_context_offset(span: Span, token_ids: Words, boundaries: Words) -> int:
+    """Return the offset from which decoding reaches the right state, because a span may begin inside a character."""
+    offset, byte_count = span.offset, 0
+    while offset > span.first_decoded_offset and byte_count < MAX_PENDING_BYTES:
+        offset -= 1
+        byte_count += get_entry_size(boundaries, span.first_entry + get_item(token_ids, span.stream_start + offset))
+    return offset
+
+
+@compile_kernel
+def _decode_spans(
+    spans: Sequence[Span], process_id: int, token_ids: Words, boundaries: Words, data: Bytes
+) -> tuple[Any, Words, Words, Bytes]:
+    """Return the fields of the TextBatch of the spans of `process_id`."""
+    run_count = token_count = byte_count = 0
+    for span in spans:
+        if span.process_id == process_id:
+            run_count, token_count = run_count + 1, token_count + span.token_count
+            for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
+                byte_count += get_entry_size(
+                    boundaries, span.first_entry + get_item(token_ids, span.stream_start + offset)
+                )
+    runs, text = create_runs(run_count), np.empty(3 * byte_count, np.uint8)
+    output_ids, text_ends = np.empty(token_count, np.uint32), np.empty(token_count, np.uint32)
+    run_count = token_count = size = 0
+    for span in spans:
+        if span.process_id != process_id:
+            continue
+        set_run(runs[run_count], span.reader_handle, 0, span.offset, span.token_count, 0)
+        run_count, pending = run_count + 1, 0
+        for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
+            token_id = get_item(token_ids, span.stream_start + offset)
+            pending, end = decode_entry(boundaries, data, span.first_entry + token_id, pending, text, size)
+            if offset >= span.offset:
+                size = text_ends[token_count] = end
+                output_ids[token_count] = token_id
+                token_count += 1
+    return runs, output_ids, text_ends, text[:size]

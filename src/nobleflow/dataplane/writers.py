@@ -1,0 +1,204 @@
+"""The leader's fence. It decides which runs continue a stream, and so what is journaled, delivered and charged."""
+
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from random import Random
+from typing import Any, Generic
+
+import numpy as np
+
+from nobleflow.dataplane.batches import (
+    Run,
+    RunBatch,
+    append_event,
+    create_events,
+    create_runs,
+    list_events,
+    set_run,
+    split_runs,
+)
+from nobleflow.dataplane.decoding import MAX_TEXT_BYTES, VocabularyTable, decode_entry, get_entry_size
+from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
+from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Owner, Table, TableRow, define_row, find_row
+from nobleflow.protocol.vocabulary import Vocabulary
+
+BURST_TOKENS = 256
+"""The tokens that an epoch may deliver beyond the model's speed limit."""
+EMPTY_TOKEN_ALLOWANCE = 8
+TOKENS_PER_EMPTY_TOKEN = 8
+"""Beyond the allowance, at most one in this many tokens of an epoch may render nothing."""
+
+
+class WriterEvent(IntEnum):
+    """Every event but GAP closes its writer."""
+
+    NONE = 0
+    GAP = 1
+    FINISHED = 2
+    """The stream has reached its limit, or the worker has sent the finish code in the event's value."""
+    STOP_STRING = 3
+    # The run was discarded, because it cannot be true.
+    BEYOND_MAX_TOKENS = 4
+    UNKNOWN_TOKEN = 5
+    EMPTY_TOKENS = 6
+    IMPOSSIBLE_SPEED = 7
+
+
+@define_row
+class WriterRow(TableRow):
+    """A stream as the records that are proposed will leave it."""
+
+    segment_number: int
+    stream_index: Int32
+    epoch: Int32
+    next_offset: Int32
+    max_tokens: Int32
+    first_entry: Int32
+    vocabulary_size: Int32
+    first_token_at: float
+    last_token_at: float
+    """0 until there is a token."""
+    longest_stall_seconds: float
+    max_tokens_per_second: float
+    epoch_started_at: float
+    epoch_token_count: Int32
+    epoch_empty_token_count: Int32
+    stop_patterns: int
+    """Where the stream's stop strings are in the arena; 0 if it has none."""
+    pending_bytes: int
+    is_open: bool
+
+
+class WriterTable(Generic[Owner]):
+    def __init__(self, vocabularies: VocabularyTable, random: Random) -> None:
+        self.table: Table[WriterRow, Owner] = Table(WriterRow, random)
+        self._vocabularies = vocabularies
+        self._patterns = Arena(np.uint32)
+
+    def release_writer(self, writer: WriterRow) -> WriterRow:
+        self._patterns.release_region(writer.stop_patterns)
+        writer.stop_patterns, writer.is_open = 0, False
+        return self.table.release_row(writer)
+
+    def set_vocabulary(self, writer: WriterRow, vocabulary: Vocabulary) -> None:
+        writer.first_entry = self._vocabularies.get_first_entry(vocabulary)
+        writer.vocabulary_size = vocabulary.token_count
+
+    def set_stop_strings(self, writer: WriterRow, strings: Sequence[str], text: str, token_ids: Words) -> bool:
+        """The answer so far is `text` and then `token_ids`. Return whether it already holds one of the strings."""
+        writer.stop_patterns = self._patterns.store_items(build_pattern_set(strings))
+        text_bytes, table = np.frombuffer(bytearray(text.encode()), np.uint8), self._vocabularies
+        rows, index = self.table.rows, writer.handle & INDEX_MASK
+        return _replay_answer(rows, index, text_bytes, token_ids, table.boundaries, table.data, self._patterns.items)
+
+    def accept_runs(
+        self, batch: RunBatch, now: float
+    ) -> tuple[Iterator[tuple[int, RunBatch]], list[tuple[int, int, int]]]:
+        """Return the runs to journal, by segment number, and the events, which must be handled after them."""
+        table = self._vocabularies
+        segment_numbers, runs, token_ids, events = _accept_runs(
+            *batch.view_arrays(), self.table.rows, table.boundaries, table.data, self._patterns.items, now
+        )
+        return split_runs(segment_numbers, runs, token_ids), list_events(events)
+
+
+@compile_helper
+def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, now: float) -> int:
+    """Count `token_ids[start:end]` toward the epoch's limits, and return the violation, if any."""
+    if writer.next_offset + end - start > writer.max_tokens:
+        return WriterEvent.BEYOND_MAX_TOKENS.value
+    for index in range(start, end):
+        if get_item(token_ids, index) >= writer.vocabulary_size:
+            return WriterEvent.UNKNOWN_TOKEN.value
+        if not get_entry_size(boundaries, writer.first_entry + get_item(token_ids, index)):
+            writer.epoch_empty_token_count += 1
+    writer.epoch_token_count += end - start
+    if writer.epoch_empty_token_count > EMPTY_TOKEN_ALLOWANCE + writer.epoch_token_count // TOKENS_PER_EMPTY_TOKEN:
+        return WriterEvent.EMPTY_TOKENS.value
+    if writer.epoch_token_count > BURST_TOKENS + (now - writer.epoch_started_at) * writer.max_tokens_per_second:
+        return WriterEvent.IMPOSSIBLE_SPEED.value
+    return WriterEvent.NONE.value
+
+
+@compile_helper
+def _find_stop_token(
+    writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, data: Bytes, patterns: Words
+) -> int:
+    """Return the index of the token in `token_ids[start:end]` that completes a stop string, or -1."""
+    text = np.empty(MAX_TEXT_BYTES, np.uint8)
+    for index in range(start, end):
+        entry = writer.first_entry + get_item(token_ids, index)
+        writer.pending_bytes, size = decode_entry(boundaries, data, entry, writer.pending_bytes, text, 0)
+        if match_patterns(patterns, writer.stop_patterns, text, 0, size)[1] >= 0:
+            return index
+    return -1
+
+
+@compile_helper
+def _record_progress(writer: WriterRow, token_count: int, now: float) -> None:
+    writer.next_offset += token_count
+    if writer.last_token_at:
+        writer.longest_stall_seconds = max(writer.longest_stall_seconds, now - writer.last_token_at)
+    else:
+        writer.first_token_at = now
+    writer.last_token_at = now
+
+
+@compile_kernel
+def _replay_answer(
+    writers: Sequence[WriterRow],
+    index: int,
+    text: Bytes,
+    token_ids: Words,
+    boundaries: Words,
+    data: Bytes,
+    patterns: Words,
+) -> bool:
+    writer = writers[index]
+    if match_patterns(patterns, writer.stop_patterns, text, 0, len(text))[1] >= 0:
+        return True
+    return _find_stop_token(writer, token_ids, 0, len(token_ids), boundaries, data, patterns) >= 0
+
+
+@compile_kernel
+def _accept_runs(
+    runs: Sequence[Run],
+    token_ids: Words,
+    writers: Sequence[WriterRow],
+    boundaries: Words,
+    data: Bytes,
+    patterns: Words,
+    now: float,
+) -> tuple[Integers, Any, Words, Any]:
+    segment_numbers, accepted_runs = np.empty(len(runs), np.int64), create_runs(len(runs))
+    accepted_ids, events = np.empty(len(token_ids), np.uint32), create_events(len(runs))
+    run_count = id_count = event_count = run_end = 0
+    for run in runs:
+        start, run_end = run_end, run_end + int(run.token_count)
+        writer = find_row(writers, run.target)
+        if writer.epoch != run.epoch or not writer.is_open:
+            continue
+        if run.offset > writer.next_offset:
+            event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
+            continue
+        start, end = start + int(writer.next_offset - run.offset), run_end
+        if start > end:
+            continue
+        event = _check_tokens(writer, token_ids, start, end, boundaries, now)
+        if not event:
+            if writer.stop_patterns:
+                stop_index = _find_stop_token(writer, token_ids, start, end, boundaries, data, patterns)
+                if stop_index >= 0:
+                    event, end = WriterEvent.STOP_STRING.value, stop_index + 1
+            if end > start:
+                segment_numbers[run_count] = writer.segment_number
+                set_run(accepted_runs[run_count], writer.stream_index, writer.epoch, writer.next_offset, end - start, 0)
+                run_count, id_count = run_count + 1, copy_items(accepted_ids, id_count, token_ids, start, end)
+                _record_progress(writer, end - start, now)
+            if not event and (run.finish_code or writer.next_offset == writer.max_tokens):
+                event = WriterEvent.FINISHED.value
+        if event:
+            writer.is_open = False
+            event_count = append_event(events, event_count, event, writer.handle, run.finish_code)
+    return segment_numbers[:run_count], accepted_runs[:run_count], accepted_ids[:id_count], events[:event_count]

@@ -1,0 +1,88 @@
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from nobleflow.dataplane.ingress import Ingress, IngressEvent, JobRow
+from nobleflow.dataplane.liveness import compute_ping_sequence
+from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, decode_worker_frame, encode_frame
+from tests.unit.dataplane.support import list_runs
+
+LEADER_ID, WRITER_HANDLE, HANDLE, EPOCH = 5, 77, 3, 2
+
+
+class Registry:
+    def __init__(self):
+        self.ingress = Ingress(Random(0))
+        self.worker = self.ingress.workers.allocate_row("worker")
+        self.job = self.add_job(self.worker)
+
+    def add_job(self, worker):
+        job = self.ingress.add_job("job", JobRow(), worker)
+        job.leader_id, job.writer_handle, job.epoch = LEADER_ID, WRITER_HANDLE, EPOCH
+        self.ingress.bind_job(job, HANDLE)
+        return job
+
+    def receive_reports(self, *reports, now=10.0):
+        self.ingress.queued_handles += [self.worker.handle] * len(reports)
+        self.ingress.queued_reports += [r if isinstance(r, bytes) else encode_frame(r) for r in reports]
+        batches, events = self.ingress.parse_reports(now)
+        runs = [(leader_id, *run) for leader_id, batch in batches for run in list_runs(batch)]
+        return runs, [(IngressEvent(kind), value) for kind, _, value in events]
+
+    def receive_runs(self, *runs):
+        return self.receive_reports(Report(list(runs), 0, 0.0))
+
+
+def test_only_runs_that_advance_an_assigned_job_are_forwarded():
+    registry = Registry()
+    runs, events = registry.receive_runs(
+        JobRun(HANDLE, EPOCH, 0, [1, 2]),
+        JobRun(HANDLE, EPOCH, 1, [9]),
+        JobRun(HANDLE, EPOCH, 3, [9]),
+        JobRun(HANDLE, EPOCH + 1, 2, [9]),
+        JobRun(HANDLE + 1, EPOCH, 2, [9]),
+        JobRun(HANDLE, EPOCH, 1, [2, 3]),
+    )
+    assert (runs, events) == ([(LEADER_ID, WRITER_HANDLE, 0, [1, 2]), (LEADER_ID, WRITER_HANDLE, 1, [2, 3])], [])
+    registry.job.awaits_assign = True
+    assert registry.receive_runs(JobRun(HANDLE, EPOCH, 3, [9])) == ([], [])
+
+
+def test_handle_of_a_removed_job_does_not_reach_the_next_owner_of_its_row():
+    registry = Registry()
+    registry.ingress.jobs.release_row(registry.job)
+    registry.add_job(registry.ingress.workers.allocate_row("other worker"))
+    assert registry.receive_runs(JobRun(HANDLE, EPOCH, 0, [9])) == ([], [])
+
+
+def test_everything_but_plain_tokens_is_an_event():
+    registry = Registry()
+    registry.job.is_watched = True
+    runs = [JobRun(HANDLE, 0, 4, [8], "stop", 4), JobRun(HANDLE, EPOCH, 0, [1]), JobRun(HANDLE, EPOCH, 1, [], "stop")]
+    _, events = registry.receive_reports(Report(runs, 1, 0.0, [PrefillProgress(HANDLE, 40)]))
+    kinds = "PREFILLED EARLY_TOKENS DECODING FINISHED REPORTED"
+    assert [kind.name for kind, _ in events] == kinds.split()
+    assert (events[0][1], registry.ingress.read_item(events[1][1]), events[4][1]) == (40, (4, 4, [8], True), 1)
+
+
+def test_report_moves_the_deadlines_and_its_echo_measures_the_round_trip():
+    registry = Registry()
+    registry.worker.used_slot_count = 1
+    registry.receive_reports(Report([], 1, 1.0, [], compute_ping_sequence(9.9), 0.06))
+    registry.receive_reports(Report([], 1, 1.0), now=10.5)
+    worker, margin_seconds = registry.worker, 0.06 + 4 * 0.02
+    measured = worker.round_trip_seconds, worker.report_deadline, worker.step_deadline
+    assert measured == pytest.approx((0.04, 10.6 + margin_seconds, 11.2 + margin_seconds), abs=0.001)
+
+
+@given(st.lists(st.sampled_from([0, 1, 2, 3, HANDLE, 255]), max_size=40))
+def test_kernel_and_reference_decoder_refuse_the_same_reports(values):
+    data = encode_frame(Report([], 0, 0.0)) + bytes(values[: len(values) // 4 * 4])
+    try:
+        is_malformed = not decode_worker_frame(data)
+    except ValueError:
+        is_malformed = True
+    runs, events = Registry().receive_reports(data, Report([JobRun(HANDLE + 1, EPOCH, 0, [1])], 0, 0.0))
+    assert (events == [(IngressEvent.MALFORMED, 0)] and not runs) == is_malformed
