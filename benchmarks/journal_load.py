@@ -59,6 +59,7 @@ class Process:
             observer=self,
             send_message=lambda receiver, message: self.outboxes.setdefault(receiver, []).append(message),
             request_flush=lambda: None,  # Every tick flushes.
+            list_alive_peers=list,
         )
 
     def apply_entry(self, segment_id: bytes, payload: bytes) -> None:

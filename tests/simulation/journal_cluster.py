@@ -10,8 +10,9 @@ from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.roster import list_holders
 from nobleflow.journal.storage import StorageQueue
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
 TICK_SECONDS = 0.01
@@ -73,6 +74,9 @@ class Node:
             observer=self,
             send_message=lambda receiver_id, message: self.cluster.send_message(self, receiver_id, message),
             request_flush=lambda: setattr(self, "needs_flush", True),
+            list_alive_peers=lambda: [
+                node.process_id for node in self.cluster.nodes if node.is_up and node is not self
+            ],
         )
         self.is_up = True
 
@@ -102,7 +106,7 @@ class Node:
         return [self.journal.read_archive_item(segment_id, index) for index in range(item_count)]
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
-        assert segment_id not in self.released_segment_ids, f"{self} applied an entry after release_segment"
+        assert segment_id in self.journal.list_open_segments(), f"{self} applied an entry after release_segment"
         applied = self.applied.setdefault(segment_id, [])
         self.journal.write_archive_item(segment_id, len(applied), payload)
         applied.append(payload)
@@ -118,6 +122,9 @@ class Node:
 
     def release_segment(self, segment_id: SegmentId) -> None:
         assert segment_id not in self.led_segment_ids and segment_id not in self.released_segment_ids
+        if self.journal.get_phase(segment_id) == "unknown":
+            self.applied.pop(segment_id, None)  # The member was replaced, and starts over if it is added again.
+            return
         self.released_segment_ids.append(segment_id)
         self.cluster.release_times.setdefault(segment_id, self.cluster.now)
 
@@ -135,6 +142,7 @@ class JournalCluster:
         self.packets: list[Packet] = []
         self.committed: dict[SegmentId, list[bytes]] = {}
         self.release_times: dict[SegmentId, float] = {}
+        self.added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
         self.takeover_count = 0
         self.checks_agreement = True
         self.draw_delays: Callable[[], list[float]] = lambda: [0.0]
@@ -148,7 +156,10 @@ class JournalCluster:
         self._nodes_by_id = {node.process_id: node for node in self.nodes}
 
     def list_members(self, segment_id: SegmentId) -> list[Node]:
-        return [self._nodes_by_id[member_id] for member_id in get_segment_members(segment_id)]
+        """Return every node that is or was a member, as far as any process has ever known."""
+        return [
+            self._nodes_by_id[member_id] for member_id in list_holders(segment_id, self.added_ids.get(segment_id, ()))
+        ]
 
     def get_leader(self, segment_id: SegmentId, among: Iterable[Node] | None = None) -> Node | None:
         return next((node for node in among or self.nodes if segment_id in node.led_segment_ids), None)
@@ -171,7 +182,9 @@ class JournalCluster:
 
     def send_message(self, sender: Node, receiver_id: ProcessId, message: JournalMessage) -> None:
         message = _decode_message(msgspec.msgpack.encode(message))
-        for delay_seconds in self.draw_delays():
+        if added_ids := getattr(getattr(message, "roster", message), "added_ids", ()):
+            self.added_ids[message.segment_id] = tuple({*self.added_ids.get(message.segment_id, ()), *added_ids})
+        for delay_seconds in self.draw_delays() if receiver_id in self._nodes_by_id else []:
             packet = Packet(sender, self._nodes_by_id[receiver_id], message, self.now + delay_seconds)
             if not self.is_dropped(packet):
                 self.packets.append(packet)

@@ -4,7 +4,7 @@ from itertools import islice
 
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.messages import ItemReply, ItemRequest, SegmentDeleted
+from nobleflow.journal.messages import ItemReply, ItemRequest
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MARKER_INTERVAL_SECONDS = 2.0
@@ -41,12 +41,16 @@ class AntiEntropy:
         now = self._context.clock.now
         if now >= self._marker_time:
             self._marker_time = now + MARKER_INTERVAL_SECONDS
-            self._send_markers()
+            for segment_id in self._store.catalog.markers:
+                self.send_marker(segment_id)
         if now >= self._tombstone_time:
             self._tombstone_time = now + TOMBSTONE_INTERVAL_SECONDS
             self._send_tombstones()
         if self._store.damaged_segment_ids and now >= self._request_deadline and not self._store.is_congested():
             self._request_items()
+
+    def send_marker(self, segment_id: SegmentId) -> None:
+        self.send_notice(segment_id, self._context.list_other_holders(segment_id))
 
     def receive_request(self, sender: ProcessId, request: ItemRequest) -> None:
         segment_id = request.segment_id
@@ -87,16 +91,21 @@ class AntiEntropy:
         now = self._context.clock.now
         if self._requested_peer_id is not None:
             self._retry_times[self._requested_peer_id] = now + SILENT_PEER_RETRY_SECONDS
+            # Once a peer has answered without the items, readiness does not wait for a silent one.
+            for refusing_ids in filter(None, self._store.damaged_segment_ids.values()):
+                refusing_ids.add(self._requested_peer_id)
             self._requested_peer_id = None
         self._retry_times = {key: retry_time for key, retry_time in self._retry_times.items() if now < retry_time}
         for segment_id in sorted(self._store.damaged_segment_ids, reverse=True):
             peer_ids = [
                 peer_id
-                for peer_id in self._context.list_peers(segment_id)
+                for peer_id in self._context.list_other_holders(segment_id)
                 if (segment_id, peer_id) not in self._retry_times and peer_id not in self._retry_times
             ]
             if peer_ids:
-                self._send_request(segment_id, self._context.random.choice(peer_ids))
+                # A request to a dead peer delays all others by its timeout.
+                answering_ids = [peer_id for peer_id in peer_ids if not self._context.peers.is_failing(peer_id)]
+                self._send_request(segment_id, self._context.random.choice(answering_ids or peer_ids))
                 return
 
     def _send_request(self, segment_id: SegmentId, peer_id: ProcessId) -> None:
@@ -110,15 +119,13 @@ class AntiEntropy:
             missing_indexes[item_index] = missing_indexes.pop(item_index)
         self._context.send_message(peer_id, ItemRequest(segment_id, item_indexes))
 
-    def _send_markers(self) -> None:
-        for segment_id in self._store.catalog.markers:
-            if (notice := self._store.build_notice(segment_id)) is not None:
-                for peer_id in self._context.list_peers(segment_id):
-                    self._context.send_message(peer_id, notice)
-
     def _send_tombstones(self) -> None:
         for segment_id in self._store.catalog.tombstones:
-            for peer_id in self._context.list_peers(segment_id):
-                if peer_id in self.recent_peer_ids:
-                    self._context.send_message(peer_id, SegmentDeleted(segment_id, has_tombstone=True))
+            holder_ids = self._context.list_other_holders(segment_id)
+            self.send_notice(segment_id, [peer_id for peer_id in holder_ids if peer_id in self.recent_peer_ids])
         self.recent_peer_ids.clear()
+
+    def send_notice(self, segment_id: SegmentId, peer_ids: list[ProcessId]) -> None:
+        if peer_ids and (notice := self._store.build_notice(segment_id)) is not None:
+            for peer_id in peer_ids:
+                self._context.send_message(peer_id, notice)

@@ -7,6 +7,7 @@ from nobleflow.journal.catalog import CATALOG_NAME, Catalog, CloseMarker, decode
 from nobleflow.journal.context import Context
 from nobleflow.journal.interface import LogPosition, SegmentPhase
 from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
+from nobleflow.journal.roster import Roster
 from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
@@ -40,6 +41,8 @@ class ArchiveStore:
         self._pending = _Batch()
         self._submitted = _Batch()
         self.catalog = self._load_catalog(files)
+        context.added_ids.update(self.catalog.added_ids)
+        self.catalog.added_ids = context.added_ids
         for segment_id, marker in self.catalog.markers.items():
             archive = self._get_archive(segment_id)
             if marker.index_location is None or not archive.load_index(marker.index_location):
@@ -57,12 +60,12 @@ class ArchiveStore:
 
     def build_notice(self, segment_id: SegmentId) -> SegmentClosed | SegmentDeleted | None:
         """Return what to tell a peer about a segment that is not open on this member, or None if it is unknown."""
+        added_ids = self.catalog.added_ids.get(segment_id, ())
         if (marker := self.catalog.markers.get(segment_id)) is not None:
-            return SegmentClosed(
-                segment_id, marker.close_term, marker.close_index, marker.item_count, marker.remaining_seconds
-            )
+            position = marker.close_term, marker.close_index
+            return SegmentClosed(segment_id, *position, marker.item_count, marker.remaining_seconds, added_ids)
         if self.get_phase(segment_id) == "deleted":
-            return SegmentDeleted(segment_id, segment_id in self.catalog.tombstones)
+            return SegmentDeleted(segment_id, segment_id in self.catalog.tombstones, added_ids)
         return None
 
     def is_congested(self) -> bool:
@@ -121,7 +124,7 @@ class ArchiveStore:
     def is_fetching(self) -> bool:
         """Return whether an item is missing that a peer may still supply."""
         return any(
-            not refusing_ids.issuperset(self._context.list_peers(segment_id))
+            not refusing_ids.issuperset(self._context.list_other_holders(segment_id))
             for segment_id, refusing_ids in self.damaged_segment_ids.items()
         )
 
@@ -130,11 +133,23 @@ class ArchiveStore:
 
     def delete_segment(self, segment_id: SegmentId) -> None:
         self.catalog.markers.pop(segment_id, None)
-        self.damaged_segment_ids.pop(segment_id, None)
-        if (archive := self.archives.pop(segment_id, None)) is not None:
-            self._pending.deleted_names.append(archive.name)
+        self._delete_archive(segment_id)
         self.catalog.add_tombstone(segment_id, self._context.config.journal_tombstone_count)
         self._finish_segment(segment_id)
+
+    def leave_segment(self, segment_id: SegmentId, roster: Roster) -> None:
+        """Drop the copy of a segment that goes on without this member."""
+        self._delete_archive(segment_id)
+        self._finish_segment(segment_id)
+        self._context.add_holders(segment_id, roster.added_ids)
+        self.catalog.add_departure(segment_id, roster, self._context.config.journal_tombstone_count)
+
+    def is_releasing(self, segment_id: SegmentId) -> bool:
+        """Return whether the segment's log is about to be released, with any record that is appended until then."""
+        return segment_id in self._pending.finished_segment_ids or segment_id in self._submitted.finished_segment_ids
+
+    def add_holders(self, segment_id: SegmentId, process_ids: tuple[ProcessId, ...]) -> None:
+        self._pending.has_catalog |= self._context.add_holders(segment_id, process_ids)
 
     def check_timeouts(self) -> None:
         is_due = self._context.clock.now >= self._write_time
@@ -149,7 +164,7 @@ class ArchiveStore:
             self._start_write()
 
     def finish_write(self, *, is_successful: bool) -> None:
-        batch = self._submitted
+        batch, self._submitted = self._submitted, _Batch()
         if not is_successful:
             self._pending.deleted_names += batch.deleted_names
             self._pending.finished_segment_ids += batch.finished_segment_ids
@@ -206,7 +221,13 @@ class ArchiveStore:
         if not archive.missing_indexes:
             self.finish_fetch(segment_id)
 
+    def _delete_archive(self, segment_id: SegmentId) -> None:
+        self.damaged_segment_ids.pop(segment_id, None)
+        if (archive := self.archives.pop(segment_id, None)) is not None:
+            self._pending.deleted_names.append(archive.name)
+
     def _finish_segment(self, segment_id: SegmentId) -> None:
+        self.catalog.departures.pop(segment_id, None)
         self._pending.finished_segment_ids.append(segment_id)
         self._pending.has_catalog = True
 

@@ -10,6 +10,7 @@ from nobleflow.journal.records import (
     encode_file_header,
     remove_checksum,
 )
+from nobleflow.journal.roster import Roster
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members, get_segment_time
 
 CATALOG_NAME = "catalog"
@@ -30,12 +31,24 @@ class Catalog(msgspec.Struct, array_like=True):
     tombstones: dict[SegmentId, None] = {}
     horizons: dict[ProcessId, int] = {}
     """For each opener, the newest segment time among the tombstones that were dropped."""
+    added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
+    departures: dict[SegmentId, Roster] = {}
+    """The open segments that have replaced this member, each with the roster that it learned last."""
+
+    def add_departure(self, segment_id: SegmentId, roster: Roster, max_count: int) -> None:
+        """A close or a tombstone normally ends the entry. `max_count` covers a member that missed both."""
+        self.departures[segment_id] = roster
+        while len(self.departures) > max_count:
+            oldest_id = min(self.departures)
+            del self.departures[oldest_id]
+            self.added_ids.pop(oldest_id, None)
 
     def add_tombstone(self, segment_id: SegmentId, max_count: int) -> None:
         self.tombstones[segment_id] = None
         while len(self.tombstones) > max_count:
             oldest_id = min(self.tombstones)
             del self.tombstones[oldest_id]
+            self.added_ids.pop(oldest_id, None)
             opener_id = get_segment_members(oldest_id)[0]
             self.horizons[opener_id] = max(self.horizons.get(opener_id, 0), get_segment_time(oldest_id))
 

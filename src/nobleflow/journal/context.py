@@ -1,15 +1,16 @@
 """What all replicas of one process share."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
 from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.roster import REPLICA_COUNT, list_holders
 from nobleflow.journal.statistics import CommitDurations
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -24,6 +25,18 @@ class Context:
     commit_durations: CommitDurations
     send_message: Callable[[ProcessId, JournalMessage], None]
     request_flush: Callable[[], None]
+    added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
+    """The holders that a segment's id does not name. The catalog stores this."""
 
-    def list_peers(self, segment_id: SegmentId) -> list[ProcessId]:
-        return [member_id for member_id in get_segment_members(segment_id) if member_id != self.member.process_id]
+    def list_other_holders(self, segment_id: SegmentId) -> list[ProcessId]:
+        """Return the other processes that are or were members, or were given a copy after the close."""
+        holder_ids = list_holders(segment_id, self.added_ids.get(segment_id, ()))
+        return [holder_id for holder_id in holder_ids if holder_id != self.member.process_id]
+
+    def add_holders(self, segment_id: SegmentId, process_ids: tuple[ProcessId, ...]) -> bool:
+        """Return whether one of them is new."""
+        known_ids = self.added_ids.get(segment_id, ())
+        added_ids = list_holders(segment_id, known_ids + process_ids)[REPLICA_COUNT:] if process_ids else known_ids
+        if added_ids != known_ids:
+            self.added_ids[segment_id] = added_ids
+        return added_ids != known_ids

@@ -5,8 +5,6 @@ from typing import Literal, Protocol
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
-REPLICA_COUNT = 3
-
 SegmentPhase = Literal["unknown", "recovering", "active", "closed", "deleted"]
 
 

@@ -12,6 +12,7 @@ from nobleflow.journal.messages import (
     EntryKind,
     TransferLeadership,
 )
+from nobleflow.journal.roster import encode_roster
 from nobleflow.protocol.identifiers import ProcessId
 
 if TYPE_CHECKING:
@@ -50,11 +51,30 @@ class Leadership:
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
-        self._quorum_time = now = replica.context.clock.now
+        self._quorum_time = replica.context.clock.now
         self._proposal_times: deque[tuple[int, float]] = deque()
+        self._followers: dict[ProcessId, Progress] = {}
+        self.update_followers()
+
+    def update_followers(self) -> None:
+        last_index, now = self._log.last_index, self._context.clock.now
         self._followers = {
-            peer_id: Progress(self.first_index, self.first_index - 1, now) for peer_id in replica.peer_ids
+            peer_id: self._followers.get(peer_id) or Progress(last_index + 1, last_index, now)
+            for peer_id in self._replica.peer_ids
         }
+
+    def list_possible_stayers(self) -> list[ProcessId]:
+        """Return the followers with which this leader could commit a new roster now."""
+        is_free = self.is_announced and not (self.is_closing or self._replica.is_forced())
+        if not is_free or self._log.get_pending_roster() or not self._context.storage.is_healthy():
+            return []
+        return [peer_id for peer_id, progress in self._followers.items() if progress.is_serving]
+
+    def propose_roster(self, stayer_id: ProcessId, added_id: ProcessId | None) -> None:
+        assert stayer_id in self.list_possible_stayers(), f"{stayer_id=} cannot commit a roster now"
+        member_ids = (self._replica.process_id, stayer_id) + (() if added_id is None else (added_id,))
+        roster = self._log.roster.build_successor(self._replica.segment_id, member_ids)
+        self.append_entry(EntryKind.ROSTER, encode_roster(roster))
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
         self._log.append_entry(Entry(self._log.term, kind, payload))
@@ -65,15 +85,23 @@ class Leadership:
     def advance_commit(self) -> None:
         """Commit what any two members hold durably. The leader need not be one of them."""
         durable_index = self._log.get_durable_index()
-        first, second = self._followers.values()
-        commit_index = sorted((durable_index, first.counted_index, second.counted_index))[1]
+        indexes = {peer_id: progress.counted_index for peer_id, progress in self._followers.items()}
+        indexes[self._replica.process_id] = durable_index
+        commit_index = sorted(indexes.values())[-2]
+        pending = self._log.get_pending_roster()
         if self._replica.is_forced():
-            commit_index = durable_index
+            commit_index, pending = durable_index, None
+        elif pending:
+            # From a roster entry on, nothing may depend on the member that it removes.
+            stayer_index = min(indexes[stayer_id] for stayer_id in self._log.get_stayer_ids())
+            commit_index = min(commit_index, max(stayer_index, pending[0] - 1))
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
         self._replica.commit_index = commit_index
         while self._proposal_times and self._proposal_times[0][0] <= commit_index:
             self._context.commit_durations.record_duration(self._context.clock.now - self._proposal_times.popleft()[1])
+        if pending and commit_index >= pending[0]:
+            self._replica.adopt_roster(pending[1])
 
     def receive_reply(self, sender: ProcessId, reply: AppendAccepted | AppendRejected) -> None:
         progress = self._followers[sender]
@@ -94,7 +122,7 @@ class Leadership:
             self._receive_rejection(sender, progress, reply)
 
     def send_entries(self, unacknowledged_bytes: dict[ProcessId, int]) -> None:
-        """Fill both send windows. `unacknowledged_bytes` accumulates over the segments of one flush."""
+        """Fill the send windows. `unacknowledged_bytes` accumulates over the segments of one flush."""
         log = self._log
         for peer_id, progress in self._followers.items():
             if progress.is_probing or progress.acknowledged_index == log.last_index:

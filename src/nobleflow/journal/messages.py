@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from nobleflow.journal.roster import ProcessIdField, Roster
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
 
 SegmentIdField = Annotated[bytes, msgspec.Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
@@ -21,6 +22,8 @@ class EntryKind(IntEnum):
     DATA = 1
     NO_OP = 2
     CLOSE = 3
+    ROSTER = 4
+    """The payload is the next `Roster`, which takes effect when the entry commits."""
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -37,6 +40,7 @@ class ReplicaMessage(JournalMessageBase):
     """A message about an open segment. It carries the header, so any of them introduces the segment to a member."""
 
     header_boot_ids: HeaderBootIds
+    roster: Roster
     boot_id: int
     term: Term
 
@@ -101,6 +105,16 @@ class TermReport(ReplicaMessage, tag="jr"):
     querier_boot_id: int
 
 
+class SegmentQuery(JournalMessageBase, tag="jl"):
+    """Any process may ask. One that knows the segment answers with a `Notice`."""
+
+
+class RosterNotice(JournalMessageBase, tag="jm"):
+    """Sent in answer to a message of an older generation, and periodically to former members."""
+
+    roster: Roster
+
+
 class SegmentClosed(JournalMessageBase, tag="jc"):
     """The closing entry is committed. Sent in answer to a `ReplicaMessage`, and periodically."""
 
@@ -108,11 +122,17 @@ class SegmentClosed(JournalMessageBase, tag="jc"):
     close_index: Index
     item_count: ItemCount
     remaining_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+    added_ids: tuple[ProcessIdField, ...] = ()
+    """The holders that the segment id does not name. Receivers form the union."""
 
 
 class SegmentDeleted(JournalMessageBase, tag="jd"):
     has_tombstone: bool
     """False if the sender only knows that the segment is older than the tombstones that it has dropped."""
+    added_ids: tuple[ProcessIdField, ...] = ()
+
+
+Notice = RosterNotice | SegmentClosed | SegmentDeleted
 
 
 class ItemRequest(JournalMessageBase, tag="jf"):
@@ -133,6 +153,8 @@ JournalMessage = (
     | TransferLeadership
     | TermQuery
     | TermReport
+    | SegmentQuery
+    | RosterNotice
     | SegmentClosed
     | SegmentDeleted
     | ItemRequest

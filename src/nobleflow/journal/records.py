@@ -10,7 +10,7 @@ from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 FORMAT_VERSION = 1
 
 STATE_RECORD_KIND = 0
-"""A member's term and the segment's header. The other kinds are those of `EntryKind`."""
+"""A member's term and roster, and the segment's header. The other kinds are those of `EntryKind`."""
 
 _MAGIC = b"NOBLEJNL"
 _CHECKSUM = struct.Struct("<I")

@@ -23,8 +23,9 @@ from nobleflow.journal.messages import (
     VoteRequest,
 )
 from nobleflow.journal.recovery import Recovery
+from nobleflow.journal.roster import Roster
 from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +40,7 @@ class Replica:
         self.segment_id = log.segment_id
         self.process_id = context.member.process_id
         self.boot_id = context.member.boot_id
-        self.peer_ids = context.list_peers(self.segment_id)
+        self._update_peers()
         self.leader_id: ProcessId | None = None
         self.leadership: Leadership | None = None
         self.election = Election(self)
@@ -55,8 +56,10 @@ class Replica:
         self.is_force_requested = False
         self.disowning_peer_ids: set[ProcessId] = set()
         """The peers that consider this segment older than their tombstones."""
-        self._member_index = get_segment_members(self.segment_id).index(self.process_id)
-        self._recovery = None if log.header_boot_ids[self._member_index] == self.boot_id else Recovery()
+        self.excluding_roster: Roster | None = None
+        """A committed roster without this member, which must then drop its copy."""
+        is_named_boot = log.roster.generation == 0 and log.header_boot_ids[self._get_member_index()] == self.boot_id
+        self._recovery = None if is_named_boot else Recovery(set(self.peer_ids))
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
         self._serving_index = 0
@@ -83,9 +86,9 @@ class Replica:
     def is_forced(self) -> bool:
         return self.log.term >= FORCED_TERM_STEP
 
-    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, int, int]:
+    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, Roster, int, int]:
         """Return the fields of `ReplicaMessage`."""
-        return self.segment_id, self.log.header_boot_ids, self.boot_id, self.log.term
+        return self.segment_id, self.log.header_boot_ids, self.log.roster, self.boot_id, self.log.term
 
     def send_message(self, peer_id: ProcessId, message: JournalMessage) -> None:
         """No message leaves before its term is durable. Until then, the newest of each type waits."""
@@ -147,7 +150,7 @@ class Replica:
     def query_terms(self) -> None:
         if self._recovery is not None:
             for peer_id in self.peer_ids:
-                if peer_id not in self._recovery.reporter_ids:
+                if peer_id in self._recovery.awaited_ids:
                     self.send_message(peer_id, TermQuery(*self.get_envelope()))
 
     def raise_term(self, term: int) -> None:
@@ -157,6 +160,29 @@ class Replica:
         self._matched_index = 0
         if self._recovery is not None:
             self._recovery.catch_up_index = None
+        self.context.request_flush()
+
+    def adopt_roster(self, roster: Roster) -> None:
+        """Move to a later, committed generation. Messages of earlier ones no longer reach this replica."""
+        if self.process_id not in roster.member_ids:
+            self.excluding_roster = roster
+            return
+        # A member that stays sees every generation, so one that skips any was removed in between.
+        must_recover = self._recovery is not None or roster.generation > self.log.roster.generation + 1
+        self.log.write_roster(roster)
+        self._update_peers()
+        self.disowning_peer_ids.clear()
+        self._deferred_messages.clear()
+        self.election.abandon_campaign()
+        if must_recover:
+            self.step_down("removed")
+            self._recovery = Recovery(set(self.peer_ids))
+            self.query_terms()
+        elif self.leadership is not None:
+            self.leadership.update_followers()
+            self.leadership.send_heartbeats()
+        elif self.leader_id not in self.peer_ids:
+            self.leader_id = None
         self.context.request_flush()
 
     def lead_first_term(self) -> None:
@@ -178,7 +204,7 @@ class Replica:
 
     def force_leadership(self) -> None:
         self.is_force_requested = False
-        self.raise_term((self.log.term // FORCED_TERM_STEP + 1) * FORCED_TERM_STEP + self._member_index)
+        self.raise_term((self.log.term // FORCED_TERM_STEP + 1) * FORCED_TERM_STEP + self._get_member_index())
         self.become_leader()
 
     def step_down(self, reason: str) -> None:
@@ -205,7 +231,7 @@ class Replica:
         self.commit_index = min(self.commit_index, first_index - 1)
         self.close_notice = None
         self.election = Election(self)
-        self._recovery = Recovery()
+        self._recovery = Recovery(set(self.peer_ids))
         self._matched_index = 0
 
     def get_unapplied_count(self) -> int:
@@ -225,6 +251,13 @@ class Replica:
         elif (leadership := self.leadership) and not leadership.is_announced and entry.term == self.log.term:
             leadership.is_announced = True
             self.context.observer.start_leading(self.segment_id)
+
+    def _update_peers(self) -> None:
+        self.peer_ids = [member_id for member_id in self.log.roster.member_ids if member_id != self.process_id]
+        self.context.add_holders(self.segment_id, self.log.roster.added_ids)
+
+    def _get_member_index(self) -> int:
+        return self.log.roster.member_ids.index(self.process_id)
 
     def _receive_append(self, sender: ProcessId, message: Append) -> None:
         log = self.log
@@ -290,7 +323,7 @@ class Replica:
         recovery = self._recovery
         if recovery is None or recovery.has_adopted_term() or report.querier_boot_id != self.boot_id:
             return
-        recovery.reporter_ids.add(sender)
+        recovery.awaited_ids.discard(sender)
         if not recovery.has_adopted_term():
             return
         # An earlier boot may have voted in this term, and in none above it.

@@ -8,8 +8,9 @@ import msgspec
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds
 from nobleflow.journal.records import RECORD_HEADER_BYTES, STATE_RECORD_KIND, Record
+from nobleflow.journal.roster import Roster, build_first_roster, decode_roster
 from nobleflow.journal.write_ahead_log import Position, WriteAheadLog
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 FIRST_TERM = 1
 MAX_CACHED_DURABLE_ENTRIES = 128
@@ -18,12 +19,21 @@ UNKNOWN_BOOT_IDS: HeaderBootIds = (-1, -1, -1)
 """Stands in for a header that was lost to corruption. It names no boot, which is the safe direction."""
 
 
+class _StateRecord(msgspec.Struct, array_like=True):
+    first_boot_id: int
+    second_boot_id: int
+    third_boot_id: int
+    roster: Roster | None = None
+    """Absent in format 1."""
+
+
 class SegmentLog:
     """Entries start at index 1. Memory holds 24 bytes per entry, plus the entries that are unsynced or unapplied."""
 
     def __init__(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, write_ahead_log: WriteAheadLog) -> None:
         self.segment_id = segment_id
         self.header_boot_ids = header_boot_ids
+        self.roster = build_first_roster(segment_id)
         self.term = FIRST_TERM
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
@@ -32,6 +42,7 @@ class SegmentLog:
         self._positions = array("Q", [0])
         self._cumulative_bytes = array("Q", [0])
         self._cache: dict[int, Entry] = {}
+        self._roster_entries: list[tuple[int, Roster]] = []
 
     def restore_record(self, position: Position, record: Record) -> None:
         """Replay a record of an earlier boot.
@@ -41,14 +52,17 @@ class SegmentLog:
         """
         self.term = max(self.term, record.term)
         if record.kind == STATE_RECORD_KIND:
-            self.header_boot_ids = msgspec.msgpack.decode(record.payload, type=HeaderBootIds)
+            state = msgspec.msgpack.decode(record.payload, type=_StateRecord)
+            self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
+            self.roster = state.roster or self.roster
             return
         index = record.entry_index
         if self.has_entry(index - 1, record.previous_term) and not self.has_entry(index, record.term):
             self.truncate_entries(index)
-            self._index_entry(record.term, position, len(record.payload))
+            self._index_entry(record, position)
 
-    def write_header(self) -> None:
+    def write_header(self, roster: Roster) -> None:
+        self.roster = roster
         self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -56,7 +70,23 @@ class SegmentLog:
         self.term = term
         self._term_position = self._append_state_record()
 
+    def write_roster(self, roster: Roster) -> None:
+        self.roster = roster
+        self.write_term(self.term)
+
+    def get_pending_roster(self) -> tuple[int, Roster] | None:
+        """Return the entry that proposes the next generation, with its index."""
+        if self._roster_entries and self._roster_entries[-1][1].generation > self.roster.generation:
+            return self._roster_entries[-1]
+        return None
+
+    def get_stayer_ids(self) -> set[ProcessId]:
+        """Return the two members that the pending roster keeps, or none without one."""
+        pending = self.get_pending_roster()
+        return set(pending[1].member_ids).intersection(self.roster.member_ids) if pending else set()
+
     def is_term_durable(self) -> bool:
+        """The roster shares the term's record."""
         return self._term_position < self._write_ahead_log.durable_position
 
     def get_durable_index(self) -> int:
@@ -89,13 +119,15 @@ class SegmentLog:
     def append_entry(self, entry: Entry) -> None:
         index = self.last_index + 1
         record = Record(entry.kind, self.segment_id, entry.term, index, self._terms[-1], entry.payload)
-        self._index_entry(entry.term, self._write_ahead_log.append_record(record), len(entry.payload))
+        self._index_entry(record, self._write_ahead_log.append_record(record))
         self._cache[index] = entry
 
     def truncate_entries(self, first_index: int) -> None:
         """Remove the entries from `first_index` on. On disk, the next appended entry has that effect."""
         while self._cache and next(reversed(self._cache)) >= first_index:
             self._cache.popitem()
+        while self._roster_entries and self._roster_entries[-1][0] >= first_index:
+            self._roster_entries.pop()
         del self._terms[first_index:], self._positions[first_index:], self._cumulative_bytes[first_index:]
         self.last_index = first_index - 1
 
@@ -117,12 +149,14 @@ class SegmentLog:
         for index in range(self.last_index - len(self._cache) + 1, last_evicted_index + 1):
             del self._cache[index]
 
-    def _index_entry(self, term: int, position: Position, payload_bytes: int) -> None:
-        self._terms.append(term)
+    def _index_entry(self, record: Record, position: Position) -> None:
+        self._terms.append(record.term)
         self._positions.append(position)
-        self._cumulative_bytes.append(self._cumulative_bytes[-1] + RECORD_HEADER_BYTES + payload_bytes)
+        self._cumulative_bytes.append(self._cumulative_bytes[-1] + RECORD_HEADER_BYTES + len(record.payload))
         self.last_index += 1
+        if record.kind == EntryKind.ROSTER:
+            self._roster_entries.append((self.last_index, decode_roster(record.payload)))
 
     def _append_state_record(self) -> Position:
-        header = msgspec.msgpack.encode(self.header_boot_ids)
+        header = msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.roster))
         return self._write_ahead_log.append_record(Record(STATE_RECORD_KIND, self.segment_id, self.term, 0, 0, header))

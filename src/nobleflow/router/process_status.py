@@ -6,8 +6,8 @@ from pathlib import Path
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessLoad
-from nobleflow.journal.interface import REPLICA_COUNT
 from nobleflow.journal.journal import Journal
+from nobleflow.journal.roster import REPLICA_COUNT
 from nobleflow.journal.statistics import JournalStatistics
 from nobleflow.protocol.identifiers import SegmentId
 from nobleflow.streams.metrics import StreamMetrics
@@ -58,7 +58,7 @@ def build_segment_health(journal: Journal, membership: MembershipView) -> Segmen
         [
             segment_id
             for segment_id in open_ids + journal.list_closed_segments()
-            if 1 + len(alive_ids.intersection(journal.list_peers(segment_id))) < REPLICA_COUNT
+            if 1 + len(alive_ids.intersection(journal.find_members(segment_id))) < REPLICA_COUNT
         ],
     )
 

@@ -43,6 +43,7 @@ class Process:
                 observer=self,
                 send_message=lambda receiver, message: self.loop.call_soon(self.deliver_message, receiver, message),
                 request_flush=lambda: self.loop.call_soon(self.journal.flush),
+                list_alive_peers=list,
             )
         except Exception:
             self.storage.close()

@@ -1,0 +1,47 @@
+"""Who the members of an open segment are. The log decides each change; see journal/member-replacement.md."""
+
+from typing import Annotated
+
+import msgspec
+
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+
+REPLICA_COUNT = 3
+
+ProcessIdField = Annotated[ProcessId, msgspec.Meta(ge=0, lt=1 << 40)]
+
+
+class Roster(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """This is a stored format. A roster outside a log entry is always committed."""
+
+    generation: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+    member_ids: Annotated[tuple[ProcessIdField, ...], msgspec.Meta(min_length=2, max_length=REPLICA_COUNT)]
+    added_ids: tuple[ProcessIdField, ...] = ()
+    """The present and former members that the segment id does not name."""
+
+    def has_vacancy(self) -> bool:
+        return len(self.member_ids) < REPLICA_COUNT
+
+    def is_valid(self, segment_id: SegmentId) -> bool:
+        if self.generation == 0 and self != build_first_roster(segment_id):
+            return False
+        return len(set(self.member_ids).intersection(list_holders(segment_id, self.added_ids))) == len(self.member_ids)
+
+    def build_successor(self, segment_id: SegmentId, member_ids: tuple[ProcessId, ...]) -> "Roster":
+        stayer_count = len(set(member_ids).intersection(self.member_ids))
+        assert stayer_count == 2, f"{member_ids=} must keep exactly two of {self.member_ids}"
+        holder_ids = list_holders(segment_id, self.added_ids + member_ids)
+        return Roster(self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:])
+
+
+def build_first_roster(segment_id: SegmentId) -> Roster:
+    return Roster(0, get_segment_members(segment_id))
+
+
+def list_holders(segment_id: SegmentId, added_ids: tuple[ProcessId, ...]) -> tuple[ProcessId, ...]:
+    """Return the named members and then the added ones, each once. All of them keep the segment once it is closed."""
+    return tuple(dict.fromkeys(get_segment_members(segment_id) + added_ids))
+
+
+encode_roster = msgspec.msgpack.Encoder().encode
+decode_roster = msgspec.msgpack.Decoder(Roster).decode

@@ -1,0 +1,44 @@
+"""Decides which of the logs on the disk belong to segments that are still open here."""
+
+from nobleflow.journal.catalog import Catalog
+from nobleflow.journal.roster import list_holders
+from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+
+class ForeignDataError(ValueError):
+    """The directory belongs to another process id."""
+
+
+def restore_logs(write_ahead_log: WriteAheadLog, catalog: Catalog, process_id: ProcessId) -> list[SegmentLog]:
+    """Return the logs of the open segments, newest first, and release the others."""
+    logs: dict[SegmentId, SegmentLog] = {}
+    for position, record in write_ahead_log.scan_records():
+        if record.segment_id not in logs:
+            logs[record.segment_id] = SegmentLog(record.segment_id, UNKNOWN_BOOT_IDS, write_ahead_log)
+        logs[record.segment_id].restore_record(position, record)
+    for segment_id in catalog.markers:
+        if process_id not in list_holders(segment_id, catalog.added_ids.get(segment_id, ())):
+            raise _build_foreign_data_error(segment_id, process_id)
+    open_logs = []
+    for segment_id, log in sorted(logs.items(), reverse=True):
+        departure = catalog.departures.get(segment_id)
+        has_left = departure is not None and departure.generation > log.roster.generation
+        if has_left or segment_id in catalog.markers or segment_id in catalog.tombstones:
+            write_ahead_log.release_segment(segment_id)
+        elif process_id in log.roster.member_ids:
+            catalog.departures.pop(segment_id, None)
+            open_logs.append(log)
+        elif log.header_boot_ids == UNKNOWN_BOOT_IDS:
+            write_ahead_log.release_segment(segment_id)  # An added member has lost its roster to corruption.
+        else:
+            raise _build_foreign_data_error(segment_id, process_id)
+    return open_logs
+
+
+def _build_foreign_data_error(segment_id: SegmentId, process_id: ProcessId) -> ForeignDataError:
+    return ForeignDataError(
+        f"the data directory holds segment_id={segment_id.hex()}, which does not have {process_id=} as a member; "
+        "was the router id changed?"
+    )
