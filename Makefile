@@ -34,6 +34,7 @@ install: .venv/installed-dev
 	scripts/install-postgres
 	scripts/install-test-tools
 	npm ci --prefix clients/javascript --no-audit --no-fund
+	$(BIN)/nobleflow compile
 	$(MAKE) fastpath
 
 # `nobleflow bench` with its native module, which needs a C++20 compiler and OpenSSL 3's headers.

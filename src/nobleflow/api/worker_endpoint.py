@@ -53,9 +53,16 @@ logger = logging.getLogger(__name__)
 
 class WorkerEndpoint:
     def __init__(
-        self, *, secrets: Secrets, revocations: RevocationList, attach_worker: AttachWorker, max_connections: int
+        self,
+        *,
+        secrets: Secrets,
+        revocations: RevocationList,
+        attach_worker: AttachWorker,
+        batch_reads: Callable[[asyncio.Transport], None],
+        max_connections: int,
     ) -> None:
         self.attach_worker = attach_worker
+        self.batch_reads = batch_reads
         self.revocations = revocations
         self.attached_sockets: dict[_WorkerSocket, WorkerCredential] = {}
         """Those whose Hello the pool has received."""
@@ -195,6 +202,7 @@ class _WorkerSocket(WSListener):
             return
         self._timer.cancel()
         self._endpoint.attached_sockets[self] = self._credential
+        self._endpoint.batch_reads(self._transport.underlying_transport)
         self._listener = self._endpoint.attach_worker(self._worker_id, self)
         self._listener.receive_frame(frame)
 

@@ -13,7 +13,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "chat": ("cli", ("chat",)),
     "worker": ("worker", ("worker", "fingerprint")),
     "pause": ("worker", ("pause", "resume")),
-    "router": ("router", ("router", "config")),
+    "router": ("router", ("router", "compile", "config")),
     "operations": ("cli", ("status", "drain", "segment")),
     "secrets": ("cli", ("secrets",)),
     "ledger_node": ("router", ("ledger",)),  # Adds its commands to the group of cli/ledger.py.

@@ -1,5 +1,6 @@
 """`nobleflow router`, and the commands for its configuration file."""
 
+import importlib
 import os
 from inspect import Parameter
 from pathlib import Path
@@ -10,6 +11,7 @@ import typer
 
 from nobleflow.cli.common import JsonOption, print_record
 from nobleflow.cli.option_groups import set_signature
+from nobleflow.network.errors import ConfigError
 from nobleflow.router.config_sources import (
     CONFIG_FILE_VARIABLE,
     Setting,
@@ -19,7 +21,7 @@ from nobleflow.router.config_sources import (
     load_config,
 )
 from nobleflow.router.security import load_security
-from nobleflow.router.startup import run_router
+from nobleflow.router.vocabulary_files import read_model_vocabulary
 
 app = typer.Typer()
 config_app = typer.Typer(no_args_is_help=True, help="Print or validate a router's configuration file.")
@@ -33,7 +35,20 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
     flags = {
         name: value if isinstance(value, list) else [str(value)] for name, value in options.items() if value is not None
     }
-    raise typer.Exit(run_router(load_config(config, os.environ, flags)))
+    settings = load_config(config, os.environ, flags)
+    compile_data_plane()
+    from nobleflow.router.startup import run_router
+
+    raise typer.Exit(run_router(settings))
+
+
+@app.command("compile")
+def compile_data_plane() -> None:
+    """Compile the routers' data plane into $XDG_CACHE_HOME/nobleflow, so that their first start does not have to."""
+    try:
+        importlib.import_module("nobleflow.router.core")
+    except OSError as error:
+        raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {error}") from error
 
 
 def _build_annotation(setting: Setting) -> Any:
@@ -69,6 +84,8 @@ def validate_config(config_file: Path, as_json: JsonOption = False) -> None:
     """Check a file, the environment, and the secrets and certificates that they name. Print the effective settings."""
     config = load_config(config_file, os.environ, {})
     load_security(config)
+    for model in config.models:
+        read_model_vocabulary(model)
     settings = msgspec.structs.asdict(config)
     print_record(
         settings if as_json else {name: format_toml_value(settings[name]) for name in settings}, as_json=as_json

@@ -17,7 +17,7 @@ from nobleflow.cluster.messages import MemberRecord
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
-PEER_SERVICE = "peer/1"
+PEER_SERVICE = "peer/2"
 IDLE_TIMEOUT_SECONDS = 10.0
 RECONNECT_DELAY_SECONDS = 0.1
 

@@ -22,6 +22,7 @@ from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
 from nobleflow.router.core_ticks import compute_tick_delay
 from nobleflow.router.data_directory import read_members, write_members
+from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
 from nobleflow.router.retirement import RetiringMembership
 from nobleflow.router.security import Security
@@ -59,7 +60,6 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self.call_later = self._loop.call_later
         self.worker_sockets = ReaderBatch()
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred
@@ -82,7 +82,7 @@ class Driver:
             client_options=LinkOptions(PEER_SERVICE, security.secrets, security.link_client_context),
         )
         self.caller = PeerCaller(info.process_id, self._send_frame, answer_request)
-        self.core = RouterCore(
+        core = RouterCore(
             config=config,
             info=info,
             clock=time,
@@ -93,6 +93,7 @@ class Driver:
             ledger=ledger,
             host=self,
         )
+        self.core = guard_methods(core)
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
@@ -106,6 +107,9 @@ class Driver:
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
         self.membership.check_timeouts()
+
+    def call_later(self, delay: float, callback: Callable[[], None]) -> None:
+        self._loop.call_later(delay, call_core, callback)
 
     def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
         self._send_frame(process_id, CoreBatch(messages))

@@ -8,7 +8,6 @@ import signal
 import time
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
@@ -21,6 +20,7 @@ from nobleflow.journal.records import FormatVersionError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.event_loop import move_reader
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.network.logs import BoundedQueueHandler
@@ -31,6 +31,7 @@ from nobleflow.router.admin import AdminApi
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS
 from nobleflow.router.data_directory import DataDirectory
+from nobleflow.router.defects import guard_methods, handle_loop_exception
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import GarbageCollector
 from nobleflow.router.huge_pages import maintain_huge_pages
@@ -55,30 +56,12 @@ logger = logging.getLogger(__name__)
 
 async def serve_process(config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> int:
     """Serve until SIGTERM, drain, and return the exit code."""
-    asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
+    asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
     try:
         process = RouterProcess(config, process_index, log_handler)
     except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
     return await process.serve()
-
-
-def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """Stop at once after a defect, which may have left the core half updated. Followers take the streams over.
-
-    An error in a client's connection or task costs only that connection, or any client could stop the process.
-    """
-    error = context.get("exception")
-    # aiofastnet reports a connection that is lost during the TLS handshake with a class, not an instance.
-    if not isinstance(error, Exception) or isinstance(error, OSError):
-        logger.debug("connection failed", extra={"reason": context["message"]})
-        return
-    if "future" in context or "protocol" in context:
-        logger.error("connection failed", exc_info=error, extra={"reason": context["message"]})
-        return
-    logger.critical("router process failed", exc_info=error, extra={"reason": context["message"]})
-    logging.shutdown()
-    os._exit(1)
 
 
 class RouterProcess:
@@ -122,7 +105,7 @@ class RouterProcess:
         self._core = self._driver.core
         self._data_directory.record_owner()
         self._api_context = ApiContext(
-            stream_service=self._core.stream_service,
+            stream_service=guard_methods(self._core.stream_service),
             membership=self._driver.membership,
             process=self._info,
             ledger=self._ledger,
@@ -138,6 +121,7 @@ class RouterProcess:
             secrets=security.secrets,
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
+            batch_reads=partial(move_reader, batch=self._driver.worker_sockets),
             max_connections=config.max_worker_connections,
         )
         application = build_application(self._api_context)

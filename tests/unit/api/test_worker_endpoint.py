@@ -84,6 +84,7 @@ async def endpoint() -> AsyncIterator[Endpoint]:
             secrets=SECRETS,
             revocations=RevocationList(SECRETS),
             attach_worker=endpoint.attach_worker,
+            batch_reads=lambda transport: None,
             max_connections=2,
         ).start_server(listening_socket, None)
         yield endpoint

@@ -1,0 +1,59 @@
+"""An unexpected exception in the core may leave it half updated, so it stops the process, wherever it is raised.
+
+Followers take the streams over, and the supervisor starts a new process.
+"""
+
+import asyncio
+import logging
+import os
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NoReturn, TypeVar, cast
+
+from nobleflow.streams.reader import Reader
+
+Target = TypeVar("Target")
+
+logger = logging.getLogger(__name__)
+
+
+def stop_process(error: Exception, reason: str) -> NoReturn:
+    logger.critical("router process failed", exc_info=error, extra={"reason": reason})
+    logging.shutdown()
+    os._exit(1)
+
+
+def call_core(function: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+    try:
+        result = function(*arguments, **options)
+    except Exception as error:
+        stop_process(error, f"{function.__qualname__} failed")
+    return guard_methods(result) if isinstance(result, Reader) else result
+
+
+def guard_methods(target: Target) -> Target:
+    """Return a proxy for a part of the core, so that no caller, such as an HTTP handler, can survive its exceptions."""
+    return cast(Target, _GuardedObject(target))
+
+
+class _GuardedObject:
+    __slots__ = ("_target",)
+
+    def __init__(self, target: object) -> None:
+        self._target = target
+
+    def __getattr__(self, name: str) -> Any:
+        value = getattr(self._target, name)
+        return partial(call_core, value) if callable(value) else value
+
+
+def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Outside the core, an error in a client's connection or task costs only that connection."""
+    error = context.get("exception")
+    # aiofastnet reports a connection that is lost during the TLS handshake with a class, not an instance.
+    if not isinstance(error, Exception) or isinstance(error, OSError):
+        logger.debug("connection failed", extra={"reason": context["message"]})
+    elif "future" in context or "protocol" in context:
+        logger.error("connection failed", exc_info=error, extra={"reason": context["message"]})
+    else:
+        stop_process(error, context["message"])

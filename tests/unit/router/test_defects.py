@@ -1,0 +1,35 @@
+import subprocess
+import sys
+
+import pytest
+
+SCRIPT = """
+from nobleflow.router.defects import guard_methods
+from nobleflow.streams.reader import Reader
+
+class BrokenReader(Reader):
+    def __init__(self):
+        pass
+
+    def close(self):
+        raise OSError("defect")
+
+class Service:
+    def read_stream(self):
+        return BrokenReader()
+
+    def query_stream(self):
+        raise KeyError("defect")
+
+try:
+    guard_methods(Service()).{call}
+except Exception:
+    print("survived")
+"""
+
+
+@pytest.mark.parametrize("call", ["query_stream()", "read_stream().close()"])
+def test_caller_cannot_survive_an_exception_in_the_core(call):
+    result = subprocess.run([sys.executable, "-c", SCRIPT.format(call=call)], capture_output=True, text=True)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "router process failed" in result.stderr and "defect" in result.stderr
