@@ -81,6 +81,8 @@ class Accepted(Frame, tag="accepted"):
     receipt: Name
     handle: Handle
     prompt_token_count: Count
+    cached_token_count: Count = 0
+    """The context's leading tokens that need no prefill."""
 
 
 class Refused(Frame, tag="refused"):

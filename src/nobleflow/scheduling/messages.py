@@ -56,6 +56,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     wallet_id: str = ""
     avoids_prefill_queue: bool = False
     """A slot behind long prefills is denied as `queued`, so that other pools are asked first."""
+    conversation_key: int = 0
+    """Equal for all turns of a conversation; 0 if the request is not one."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):

@@ -9,6 +9,7 @@ from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.fair_share import WalletShares
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Priority
+from nobleflow.scheduling.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
@@ -23,6 +24,7 @@ class WorkerPool:
         self.used_slot_count = 0
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.shares = WalletShares()
+        self.affinity = ConversationAffinity()
         self.keeps_newcomer_slot = False
         """One pool of the fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
         self.demand_count = 0

@@ -24,6 +24,7 @@ from nobleflow.scheduling.job_table import JobTable
 from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRuns, RequestSlot
 from nobleflow.scheduling.monitor import WorkerMonitor
 from nobleflow.scheduling.pool import WorkerPool
+from nobleflow.scheduling.prompt_caches import CacheScopes
 from nobleflow.scheduling.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
@@ -35,6 +36,7 @@ class ProtocolError(Exception):
 
 class WorkerSession:
     __slots__ = (
+        "_cache_scopes",
         "_context",
         "connection",
         "is_closed",
@@ -63,6 +65,7 @@ class WorkerSession:
         self.connection = connection
         self.jobs = JobTable(context, pool, worker)
         self.monitor = WorkerMonitor(context, pool, worker, self.jobs)
+        self._cache_scopes = CacheScopes(hello.slot_count)
         self.is_closed = False
         self.known_router_urls: list[str] = []
         self.next_move_at = now
@@ -103,6 +106,8 @@ class WorkerSession:
         job.progress_at = now
         job.prompt_token_count = accepted.prompt_token_count
         job.context_token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
+        # Cached tokens are no sample of the worker's speed. The report of the last token ends the prefill.
+        job.prefill_position = min(accepted.cached_token_count, job.context_token_count - 1)
         if worker.prefilling_jobs[0] is job:
             worker.prefill_progress_at = now
         worker.row.heard_at, worker.row.is_watched = now, True
@@ -160,7 +165,10 @@ class WorkerSession:
         job.progress_at = now
         job.prefix_token_count = len(command.prefix_token_ids)
         request = msgspec.Raw(command.generation_request)
-        self.connection.send_frame(Prepare(job.receipt, request, command.max_tokens, command.prefix_token_ids))
+        scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
+        self.connection.send_frame(
+            Prepare(job.receipt, request, command.max_tokens, command.prefix_token_ids, cache_scope=scope)
+        )
         self.worker.detector.expect_reply(now)
 
     def extend_job(self, job: Job, command: ExtendJob, now: float) -> None:

@@ -52,7 +52,10 @@ class SlotAllocator:
         # The slot for a newcomer must be a free one, because the reader of an unread job may return.
         kept_count = is_shared and pool.keeps_newcomer_slot and bool(pool.preemptible_jobs[Priority.UNREAD])
         has_free_slot = pool.free_slot_count > kept_count
-        worker = select_worker(pool.workers, request, self._config, self._random, now) if has_free_slot else None
+        worker = None
+        if has_free_slot:
+            worker = self._find_cache_holder(pool, request, now)
+            worker = worker or select_worker(pool.workers, request, self._config, self._random, now)
         victim = None
         if worker is None and may_preempt and request.max_first_token_seconds is None:
             victim, worker = self._select_victim(pool, request, now)
@@ -74,6 +77,7 @@ class SlotAllocator:
             request.receipt, worker.worker_id, seconds, is_disruptive(worker, request.context_token_count)
         )
         session.hold_slot(request, leader_id, now)
+        pool.affinity.record_turn(request, worker.worker_id, pool.slot_count)
         return offer
 
     def check_share(self, model: str, wallet_id: str, priority: Priority, now: float) -> Denial | None:
@@ -121,6 +125,19 @@ class SlotAllocator:
         priority = _get_share_priority(request)
         slot_count = self._count_slots_within_share(pool, request.wallet_id, usage, priority, now)
         return slot_count < min(worker.free_slot_count, pool.count_spare_slots(now, priority))
+
+    def _find_cache_holder(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
+        """Return the worker of the conversation's previous turn, if that turn has ended and the worker is ready."""
+        worker_id, receipt = pool.affinity.find_previous_turn(request) or ("", "")
+        session = self._sessions.get(worker_id)
+        if session is None or session.pool is not pool:
+            return None
+        worker = session.worker
+        is_cache_free = receipt not in worker.jobs or not worker.jobs[receipt].holds_slot
+        is_quick = not worker.is_slow and worker.predict_queue_seconds(now) <= self._config.max_first_token_seconds
+        return (
+            worker if is_cache_free and is_quick and worker.free_slot_count and is_eligible(worker, request) else None
+        )
 
     def _select_victim(
         self, pool: WorkerPool, request: RequestSlot, now: float

@@ -16,6 +16,7 @@ from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.messages import Priority, RequestSlot
+from nobleflow.scheduling.prompt_caches import compute_conversation_key
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.leader import LeaderContext
 from nobleflow.streams.metrics import increment_count
@@ -123,6 +124,7 @@ class Admission:
                 excluded_worker_ids=(),
                 wallet_id=request.wallet_id,
                 avoids_prefill_queue=True,
+                conversation_key=compute_conversation_key(request.generation_request),
             )
             self._holds.start_hold(slot_request, now)
 

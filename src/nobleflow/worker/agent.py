@@ -96,7 +96,7 @@ class WorkerAgent:
     # GeneratorListener
 
     def handle_job_accepted(self, job: Job) -> None:
-        self._link.send(Accepted(job.receipt, job.handle, job.prompt_token_count))
+        self._link.send(Accepted(job.receipt, job.handle, job.prompt_token_count, job.prefill_position))
 
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None:
         self._link.send(Refused(job.receipt, reason, job.prompt_token_count))

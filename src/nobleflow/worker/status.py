@@ -41,6 +41,8 @@ class ClaimAnswered(Event, tag="claim"):
             return f"Earned {self.amount:,} credits for {self.receipt}."
         if self.status == "fenced":
             return f"Earned nothing for {self.receipt}: it was handed off or interrupted."
+        if self.status == "refused":
+            return f"Earned nothing for {self.receipt}: the ledger refused its settlement. Tell the operator."
         return f"The routers no longer store {self.receipt}; the ledger has any pay for it."
 
 
@@ -137,6 +139,6 @@ class StatusObserver(WorkerObserver):
         if status == "pending":
             return
         self.totals.paid_job_count += status == "paid"
-        self.totals.unpaid_job_count += status == "fenced"
+        self.totals.unpaid_job_count += status in ("fenced", "refused")
         self.totals.earned_credits += amount
         self._print_event(ClaimAnswered(receipt, epoch, status, amount))
