@@ -270,19 +270,19 @@ class Journal:
 
     def flush(self) -> None:
         """Send new entries, start one write for all segments, and replay a slice of any backlog."""
+        self.send_entries()
+        self._write_ahead_log.start_write()
+        if replicas := [replica for replica in self._replicas.values() if replica.applied_index < replica.commit_index]:
+            self._replay_entries(replicas)
+
+    def send_entries(self) -> None:
         self._context.clock.advance_time()
         unacknowledged_bytes: dict[ProcessId, int] = {}
-        lagging_replicas = []
         for replica in self._replicas.values():
             if replica.is_force_requested:
                 replica.force_leadership()
             if replica.leadership is not None and replica.log.is_term_durable():
                 replica.leadership.send_entries(unacknowledged_bytes)
-            if replica.applied_index < replica.commit_index:
-                lagging_replicas.append(replica)
-        self._write_ahead_log.start_write()
-        if lagging_replicas:
-            self._replay_entries(lagging_replicas)
 
     def check_timeouts(self) -> None:
         context = self._context

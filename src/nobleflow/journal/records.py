@@ -7,7 +7,8 @@ from zlib import crc32
 
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 only adds record kinds and trailing fields, so the files of version 1 are read as they are."""
 
 STATE_RECORD_KIND = 0
 """A member's term and roster, and the segment's header. The other kinds are those of `EntryKind`."""
@@ -49,15 +50,15 @@ def encode_file_header(version: int = FORMAT_VERSION) -> bytes:
 
 
 def check_format_version(file_name: str, data: bytes) -> None:
-    """Refuse an intact header of another version. A corrupt header passes, because the content has checksums."""
+    """Refuse an intact header of an unknown version. A corrupt header passes, because the content has checksums."""
     fields = remove_checksum(data[:FILE_HEADER_BYTES])
     if fields is None or len(fields) != _FILE_FIELDS.size:
         return
     magic, version = _FILE_FIELDS.unpack(fields)
-    if magic == _MAGIC and version != FORMAT_VERSION:
+    if magic == _MAGIC and not 1 <= version <= FORMAT_VERSION:
         raise FormatVersionError(
             f"journal file {file_name!r} has format_version={version}, but this release reads only "
-            f"format_version={FORMAT_VERSION}; run the release that wrote it, or start with an empty data directory"
+            f"versions 1 to {FORMAT_VERSION}; run the release that wrote it, or start with an empty data directory"
         )
 
 
