@@ -13,6 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 from nobleflow.cluster.interface import ProcessLoad
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import PROTOCOL_VERSION, Hello
 from nobleflow.scheduling.config import SchedulingConfig
@@ -39,7 +40,7 @@ class Session:
         self._fleet, self._pool, self._worker = fleet, pool, worker
 
     def hold_slot(self, request, leader_id, now):
-        job = Job(request.receipt, None, request.context_token_count, now, wallet_id=request.wallet_id)
+        job = Job(request.receipt, None, request.context_token_count, wallet_id=request.wallet_id)
         job.priority = Priority.HANDOFF
         self._pool.add_job(job, self._worker)
         self._add_used_slots(1)
@@ -68,7 +69,7 @@ class Process:
         self.pool = WorkerPool(CONFIG)
         hello = Hello(PROTOCOL_VERSION, MODEL, SIMULATED_MODEL.fingerprint, 3, 1700, 40, 512, 1, [])
         for index in range(worker_count):
-            self.pool.add_worker(WorkerState(f"worker{index}", hello, CONFIG, 0))
+            self.pool.add_worker(WorkerState(f"worker{index}", hello, CONFIG, WorkerRow(), 0))
         sessions = {worker.worker_id: Session(fleet, self.pool, worker) for worker in self.pool.workers}
         self.load = ProcessLoad(pools={MODEL: self.pool.get_load(0)})
         self.slots = SlotAllocator(CONFIG, process_id, {MODEL: self.pool}, sessions, fleet.random)
