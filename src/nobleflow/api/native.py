@@ -192,6 +192,7 @@ def _describe_stream(summary: StreamSummary) -> dict[str, object]:
         "token_count": summary.token_count,
         "end": summary.end and _describe_end(summary.end),
         "is_settled": summary.is_settled,
+        "is_settlement_refused": summary.is_settlement_refused,
         "assignments": [msgspec.structs.asdict(assignment) for assignment in summary.assignments],
     }
 

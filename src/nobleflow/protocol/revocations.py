@@ -8,6 +8,7 @@ from nobleflow.protocol.credentials import (
     compute_secret_id,
 )
 from nobleflow.protocol.ledger import Revocations
+from nobleflow.protocol.streams import NewStream
 
 
 class RevocationList:
@@ -43,6 +44,9 @@ class RevocationList:
     def is_secret_retired(self, secret_id: str) -> bool:
         """An empty id, as in a stream of journal format 1, names no secret."""
         return bool(secret_id) and secret_id not in map(compute_secret_id, self._secrets.signing_secrets)
+
+    def is_stream_revoked(self, request: NewStream) -> bool:
+        return (request.wallet_id, request.key_id) in self._keys or self.is_secret_retired(request.secret_id)
 
     def is_grant_revoked(self, grant: ResumeGrant) -> bool:
         return grant.key_digest in self._key_digests or self.is_secret_retired(grant.secret_id)

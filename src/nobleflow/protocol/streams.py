@@ -36,6 +36,8 @@ class NewStream(Struct, kw_only=True, gc=False):
     """OpenAI's protocol. `idempotency_key` is then at most a derived one."""
     vocabulary_digest: bytes = b""
     """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
+    secret_id: str = ""
+    """Names the secret that signed the API key."""
 
 
 class StreamInfo(Struct, array_like=True, gc=False):
@@ -84,10 +86,12 @@ class StreamSummary(Struct, array_like=True, gc=False):
     token_count: int
     end: StreamEnd | None
     is_settled: bool
+    is_settlement_refused: bool = False
+    """The ledger has no such reservation, as after a restore, or holds another settlement. This is final."""
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""
-        if self.end is None or self.end.is_interrupted or not self.assignments:
+        if self.end is None or self.end.is_interrupted or self.is_settlement_refused or not self.assignments:
             return None, 0
         worker_id = self.assignments[-1].worker_id
         # A worker has several epochs, all in a row, only if it was preempted and then chosen again.

@@ -1,6 +1,6 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from random import Random
 from typing import Protocol, cast
@@ -21,6 +21,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
@@ -35,6 +36,7 @@ from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalan
 from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.scheduling.remote_pools import RemotePoolCache
 from nobleflow.scheduling.search import SlotSearch
+from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import LeaderContext, StreamLeader
@@ -143,9 +145,6 @@ class RouterCore:
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
         return self._registry.attach_worker(worker_id, connection)
 
-    def revoke_workers(self, worker_ids: Iterable[str]) -> None:
-        self._registry.revoke_workers(worker_ids)
-
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
         self._dispatch_messages(sender_id, messages)
@@ -227,8 +226,16 @@ class RouterCore:
     def is_drained(self) -> bool:
         return self._drain is not None and self._drain.is_complete()
 
+    def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
+        """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
+        for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
+            stream.end_stream("cancelled")
+
     def force_close_segment(self, segment_id: SegmentId) -> None:
         self._table.force_close(segment_id)
+
+    def get_worker_sessions(self) -> Mapping[str, WorkerSession]:
+        return self._registry.sessions
 
     def list_failed_checks(self) -> list[str]:
         checks = {

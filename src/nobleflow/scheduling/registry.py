@@ -1,6 +1,5 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
-from collections.abc import Iterable
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
@@ -64,7 +63,6 @@ class WorkerRegistry:
         self._info = info
         self._membership = membership
         self._random = random
-        self._revoked_worker_ids: set[str] = set()
         self._router_urls: list[str] = []
         self.pools = {model.name: WorkerPool(self._config) for model in self._config.models}
         self.penalties = context.penalties
@@ -78,7 +76,7 @@ class WorkerRegistry:
         return FrameDispatcher(self, self._context, worker_id, connection)
 
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
-        if rejection := self._check_hello(worker_id, hello):
+        if rejection := self._check_hello(hello):
             return rejection
         if previous_session := self.sessions.get(worker_id):
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
@@ -113,13 +111,6 @@ class WorkerRegistry:
 
         self._context.answer_claim(session.worker.worker_id, claim, send_result)
 
-    def revoke_workers(self, worker_ids: Iterable[str]) -> None:
-        for worker_id in worker_ids:
-            self._revoked_worker_ids.add(worker_id)
-            if session := self.sessions.get(worker_id):
-                session.connection.send_frame(_build_revocation(worker_id))
-                self.close_session(session, keeps_jobs=False)
-
     def move_worker(self, session: WorkerSession, router_url: str | None, now: float) -> None:
         if now >= session.next_move_at:
             session.next_move_at = now + _MOVE_INTERVAL_SECONDS
@@ -141,9 +132,7 @@ class WorkerRegistry:
         sampled_urls = self._random.sample(urls, min(len(urls), _MAX_ADVERTISED_ROUTERS))
         session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls))
 
-    def _check_hello(self, worker_id: str, hello: Hello) -> Rejected | None:
-        if worker_id in self._revoked_worker_ids:
-            return _build_revocation(worker_id)
+    def _check_hello(self, hello: Hello) -> Rejected | None:
         if hello.protocol_version != PROTOCOL_VERSION:
             return Rejected(f"protocol_version={hello.protocol_version} must be {PROTOCOL_VERSION}", is_permanent=True)
         served = [(model.name, model.fingerprint) for model in self._config.models]
@@ -295,7 +284,3 @@ class WorkerRegistry:
         peers = (self._membership.get_peer(id_) for id_ in member_ids if not is_same_router(id_, self._info.process_id))
         urls = [peer.info.worker_url for peer in peers if peer is not None]
         return self._random.choice(urls) if urls else None
-
-
-def _build_revocation(worker_id: str) -> Rejected:
-    return Rejected(f"the credential of {worker_id=} was revoked", is_permanent=True)

@@ -41,6 +41,7 @@ class WorkerState:
     def __init__(self, worker_id: str, hello: Hello, config: SchedulingConfig, row: WorkerRow, now: float) -> None:
         self.row = row
         self.worker_id = worker_id
+        self.model = hello.model
         self.connection_number = hello.connection_number
         self.slot_count = hello.slot_count
         self.estimates = WorkerEstimates(hello, row)

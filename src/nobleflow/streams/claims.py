@@ -13,6 +13,8 @@ def judge_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestEr
     if outcome.end is None:
         is_replaced = claim.epoch < len(outcome.assignments)
         return ClaimResult(claim.receipt, "fenced" if is_replaced else "pending", 0)
+    if outcome.is_settlement_refused:
+        return ClaimResult(claim.receipt, "refused", 0)
     payee_id, amount = outcome.get_payment()
     if payee_id != worker_id or claim.epoch != len(outcome.assignments):
         return ClaimResult(claim.receipt, "fenced", 0)

@@ -312,8 +312,8 @@ class StreamLeader:
             return
         if result.status == "conflict":
             self._context.metrics.settlement_conflict_count += 1
-            logger.error("the ledger holds another settlement", extra={"receipt": self.receipt})
-        self._segment.append_record(Settled(self._stream_index))
+            logger.error("the ledger refused a settlement", extra={"receipt": self.receipt})
+        self._segment.append_record(Settled(self._stream_index, is_refused=result.status == "conflict"))
 
     # Readers.
 

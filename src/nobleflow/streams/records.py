@@ -71,7 +71,8 @@ class End(StreamRecord, tag=6):
 
 
 class Settled(StreamRecord, tag=7):
-    pass
+    is_refused: bool = False
+    """The ledger answered with a conflict, so this stream's charge and payment were not applied."""
 
 
 Record = Intent | Open | Accept | Reject | Acknowledge | Assign | TextTokens | Tokens | End | Settled

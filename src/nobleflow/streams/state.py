@@ -86,9 +86,12 @@ class StreamState:
         request = self.opening.request
         return not self.is_acknowledged and (request.is_buffered or (request.is_background and not self.token_count))
 
-    def build_summary(self, *, is_settled: bool = False) -> StreamSummary:
+    def build_summary(self, settlement: Settled | None = None) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
-        return StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled)
+        summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
+        if settlement:
+            summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
+        return summary
 
     def apply_record(self, record: Accept | Acknowledge | Assign | End) -> None:
         assert self.end is None and (self.info is None) == isinstance(record, Accept), (
@@ -186,7 +189,7 @@ def _apply_transition(
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
             log, tokens = stream.token_log, stream.token_log.get_view()
             token_ids = tokens.token_ids[len(tokens.stored_texts) :].tobytes()
-            summary = stream.build_summary(is_settled=True)
+            summary = stream.build_summary(record)
             archived = ArchivedStream(summary, log.text_lines, token_ids, log.vocabulary_digest)
             observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
             observer.remove_stream(record.stream_index)
