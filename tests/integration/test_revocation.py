@@ -4,10 +4,11 @@ import pytest
 
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secret, sign_api_key
-from nobleflow.protocol.ledger import RevokeWorker, WithdrawEarnings
+from nobleflow.protocol.ledger import RevokeKey, RevokeWorker, WithdrawEarnings
 from nobleflow.protocol.worker import Earnings, Rejected
 from tests.integration.commands import run_json_command
 from tests.integration.probe import ENDLESS, Probe, build_done
+from tests.integration.test_management_api import call_api
 from tests.support import wait_until
 
 
@@ -74,3 +75,54 @@ async def test_reissued_credential_keeps_the_id_and_the_earnings_and_outlives_a_
     stream = probe.create_stream(5)
     assert await stream.wait_for_end() == build_done(5)
     assert (await probe.wait_for_settlement(stream.receipt))["paid_worker_id"] == worker.worker_id
+
+
+@pytest.mark.parametrize("cause", ["revoked"])
+async def test_streams_of_an_invalid_key_stop_billing_and_those_of_other_keys_continue(
+    probe: Probe, cause: str
+) -> None:
+    cluster, new_secret, wallet = probe.cluster, generate_secret(), probe.wallet
+    await change_signing_secrets(probe, [new_secret, *cluster.secrets.signing_secrets])
+    await probe.add_scripted_worker()
+    other_wallet = wallet._replace(api_key=sign_api_key(cluster.secrets, wallet.wallet_id, "other"))
+    probe.wallet = wallet
+    streams = [await probe.start_stream(ENDLESS, background=is_background) for is_background in (False, True)]
+    await streams[1].disconnect()
+    probe.wallet = other_wallet
+    other_stream = await probe.start_stream(ENDLESS)
+
+    if cause == "revoked":
+        await cluster.ledger_client.execute(RevokeKey(wallet.wallet_id, "default"))
+    else:
+        await change_signing_secrets(probe, [new_secret])
+
+    assert (await streams[0].wait_for_end())["reason"] == "cancelled"
+    await probe.wait_for_settlement(streams[1].receipt)
+    info = await call_api(probe, "GET", f"/receipts/{streams[1].receipt}")
+    assert (info["end_reason"], info["model"], info["key_id"]) == ("cancelled", cluster.model, "default")
+    for stream, expected_status in ((streams[0], 401), (other_stream, 200)):
+        path = f"/v1/streams/{stream.receipt}/assignments?resume_token={stream.resume_token}"
+        assert (await probe.send_request("GET", path)).status == expected_status
+    await other_stream.wait_for_new_tokens()
+    await probe.cancel_stream(other_stream)
+    await probe.verify_streams(streams[0], probe.resume_stream(streams[1].receipt), other_stream)
+
+
+async def test_new_leader_cancels_a_stream_whose_key_was_revoked_before_the_takeover(probe: Probe) -> None:
+    cluster = probe.cluster
+    leader, *followers = cluster.routers
+    await probe.add_scripted_worker(leader)
+    await probe.add_scripted_worker(followers[0])
+    stream = await probe.start_stream(ENDLESS, background=True, router=leader)
+    await stream.disconnect()
+    for router in cluster.routers:
+        router.pause()
+    await cluster.ledger_client.execute(RevokeKey(probe.wallet.wallet_id, "default"))
+    await cluster.kill([leader])
+    for router in followers:
+        router.resume()
+
+    async def get_end_reason() -> str | None:
+        return (await call_api(probe, "GET", f"/receipts/{stream.receipt}"))["end_reason"]
+
+    assert await wait_until(get_end_reason) == "cancelled"

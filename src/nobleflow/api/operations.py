@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nobleflow.protocol.ledger import WorkerAccount
+
 RouterState = Literal["serving", "unready", "draining", "down"]
 
 
@@ -87,3 +89,34 @@ class ForceCloseResult(Struct):
     segment_id: str
     outcome: Literal["closing", "released", "already_closed"]
     released_reservation_count: int = 0
+
+
+class WorkerConnectionStatus(Struct):
+    """The speeds are the router's measurements, which start from those that the worker declares."""
+
+    router_id: str
+    model: str
+    slot_count: int
+    used_slot_count: int
+    decode_tokens_per_second: float
+    prefill_tokens_per_second: float
+    """At an empty context."""
+    round_trip_seconds: float
+
+
+class QuarantineStatus(Struct):
+    count: int
+    """Routers may forget it an hour after the last quarantine."""
+    remaining_seconds: float
+    last_cause: str
+
+
+class WorkerStatus(WorkerAccount):
+    connection: WorkerConnectionStatus | None = None
+    quarantine: QuarantineStatus | None = None
+
+
+class WorkerPage(Struct):
+    workers: list[WorkerStatus]
+    silent_process_count: int
+    """Live processes that did not answer. Their workers lack `connection`, or are missing."""

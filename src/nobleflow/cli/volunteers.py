@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from nobleflow.api.operations import WorkerPage, WorkerStatus
 from nobleflow.cli.account_options import (
     AmountArgument,
     IdArgument,
@@ -12,14 +13,17 @@ from nobleflow.cli.account_options import (
     TransferIdOption,
     compute_start_time,
 )
+from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
     DEFAULT_DATA_DIR,
     DataDirOption,
     ForceOption,
     JsonOption,
     SecretsFileOption,
+    print_json,
     print_record,
     print_records,
+    print_table,
     resolve_secrets,
 )
 from nobleflow.cli.ledger_access import LedgerAccess
@@ -38,6 +42,9 @@ from nobleflow.protocol.ledger import (
 app = typer.Typer()
 volunteer_app = typer.Typer(no_args_is_help=True, help="Enroll, list, pay and revoke volunteers.")
 app.add_typer(volunteer_app, name="volunteer")
+
+_CONNECTION_COLUMNS = ("router", "model", "slots", "tokens/s", "prefill/s", "rtt ms")
+_LIST_COLUMNS = ("worker", *_CONNECTION_COLUMNS, "handoffs", "quarantines", "last cause", "earnings", "balance")
 
 
 @volunteer_app.command("enroll")
@@ -77,6 +84,23 @@ def revoke_volunteer(
         typer.confirm(f"Revoke {worker_id=} permanently?", abort=True, err=True)
     ledger.execute(RevokeWorker(worker_id))
     print_record({"worker_id": worker_id, "is_revoked": True}, as_json=as_json)
+
+
+@volunteer_app.command("list")
+@expand_option_groups
+def list_volunteers(admin: AdminAccess, as_json: JsonOption = False) -> None:
+    """List the workers that are connected or have served, with their speeds, handoffs, quarantines and earnings."""
+    client, path = AdminClient(admin), "/admin/workers"
+    workers: list[WorkerStatus] = []
+    while (page := client.send_request("GET", path, WorkerPage)).workers:
+        if page.silent_process_count:
+            typer.echo(f"warning: {page.silent_process_count} router processes did not list their workers", err=True)
+        workers += page.workers
+        path = f"/admin/workers?after={workers[-1].worker_id}"
+    if as_json:
+        print_json(workers)
+    else:
+        print_table(_LIST_COLUMNS, map(_build_row, workers))
 
 
 @volunteer_app.command("earnings")
@@ -125,6 +149,31 @@ def list_self_dealing(
     """List wallets whose answers are far longer on one worker, as when a user cancels until its own is assigned."""
     report = ledger.execute_long_scan(ListSelfDealing(compute_start_time(hours), min_paid, limit), timeout_seconds)
     print_records(SelfDealingPair, report.pairs, as_json=as_json)
+
+
+def _build_row(worker: WorkerStatus) -> list[object]:
+    connection_cells: list[object] = [None] * len(_CONNECTION_COLUMNS)
+    if connection := worker.connection:
+        connection_cells = [
+            connection.router_id,
+            connection.model,
+            f"{connection.used_slot_count}/{connection.slot_count}",
+            round(connection.decode_tokens_per_second),
+            round(connection.prefill_tokens_per_second),
+            round(1000 * connection.round_trip_seconds),
+        ]
+    quarantine_cells: list[object] = [0, None]
+    if quarantine := worker.quarantine:
+        remainder = f" ({quarantine.remaining_seconds} s left)" if quarantine.remaining_seconds else ""
+        quarantine_cells = [quarantine.count, quarantine.last_cause + remainder]
+    return [
+        worker.worker_id,
+        *connection_cells,
+        worker.handoff_count,
+        *quarantine_cells,
+        worker.earnings,
+        worker.balance,
+    ]
 
 
 def _print_account(result: WorkerAccountList, *, as_json: bool) -> None:

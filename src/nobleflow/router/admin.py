@@ -8,10 +8,10 @@ from aiohttp import web
 
 from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
+from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
 from nobleflow.api.responses import build_json_response
 from nobleflow.cluster.interface import ProcessInfo
-from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
     SEGMENT_ID_BYTES,
@@ -21,26 +21,37 @@ from nobleflow.protocol.identifiers import (
     get_segment_members,
     parse_receipt,
 )
-from nobleflow.protocol.ledger import ReleaseSegment
+from nobleflow.protocol.ledger import ListWorkerAccounts, ReleaseSegment
 from nobleflow.router.cluster_status import build_cluster_status
 from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.peer_calls import (
     ForceCloseSegment,
     GetStatus,
     InspectSegment,
+    ListWorkers,
     PeerCaller,
     SegmentCopy,
     StartDrain,
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
+from nobleflow.router.worker_list import build_worker_page
+from nobleflow.scheduling.penalties import PenaltyTable
 
 STATUS_CACHE_SECONDS = 0.1
+WORKER_PAGE_SIZE = 5000
 
 
 class AdminApi:
-    def __init__(self, context: ApiContext, caller: PeerCaller, list_process_indexes: Callable[[], list[int]]) -> None:
+    def __init__(
+        self,
+        context: ApiContext,
+        caller: PeerCaller,
+        penalties: PenaltyTable,
+        list_process_indexes: Callable[[], list[int]],
+    ) -> None:
         self._context = context
         self._caller = caller
+        self._penalties = penalties
         self._list_process_indexes = list_process_indexes
         self._local_statuses: asyncio.Task[dict[int, ProcessStatus | None]] | None = None
         self._local_statuses_time = 0.0
@@ -51,6 +62,7 @@ class AdminApi:
             web.get("/readyz", self._check_readiness),
             web.get("/metrics", self._export_metrics),
             web.get("/admin/status", self._get_cluster_status),
+            web.get("/admin/workers", self._list_workers),
             web.post("/admin/routers/{router_id}/drain", self._drain_router),
             web.get("/admin/segments/{segment}", self._inspect_segment),
             web.post("/admin/segments/{segment}/force-close", self._force_close_segment),
@@ -78,6 +90,15 @@ class AdminApi:
         statuses = await self._collect_statuses([info.process_id for info in processes])
         reports = list(zip(processes, statuses, strict=True))
         return build_json_response(build_cluster_status(self._context.process.router_id, reports))
+
+    async def _list_workers(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        after = request.query.get("after")
+        accounts = (await call_ledger(self._context, ListWorkerAccounts(after, WORKER_PAGE_SIZE))).accounts
+        query = ListWorkers(after or "", WORKER_PAGE_SIZE)
+        process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
+        answers = await self._caller.call_processes(process_ids, query)
+        return build_json_response(build_worker_page(query, accounts, answers, self._penalties.penalties))
 
     async def _drain_router(self, request: web.Request) -> web.Response:
         authorize_admin(request)
@@ -119,10 +140,7 @@ class AdminApi:
             if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:
                 raise RequestError("unavailable", "the member with the best copy did not answer")
             return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
-        try:
-            released = await self._context.ledger.execute(ReleaseSegment(segment_id))
-        except LedgerUnavailableError as error:
-            raise RequestError("unavailable", str(error)) from error
+        released = await call_ledger(self._context, ReleaseSegment(segment_id))
         return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
 
     async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:

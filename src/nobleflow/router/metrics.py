@@ -94,6 +94,12 @@ METRIC_DEFINITIONS = (
         "Connections closed for an invalid frame or a limit.",
         lambda status: status.runtime.worker_rejection_count,
     ),
+    Definition(
+        "worker_quarantines_total",
+        "Quarantines that this process started.",
+        lambda status: status.runtime.quarantine_counts,
+        label="cause",
+    ),
     Definition("pool_workers", "Workers in the pool.", _map_pools("worker_count"), label="model"),
     Definition("pool_free_slots", "Free slots.", _map_pools("free_slot_count"), label="model"),
     Definition(

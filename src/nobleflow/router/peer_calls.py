@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
+from nobleflow.api.operations import WorkerConnectionStatus
 from nobleflow.journal.interface import LogPosition, SegmentPhase
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.router.process_status import ProcessStatus
@@ -38,8 +39,19 @@ class SegmentCopy(Struct, tag=True):
     """The greatest is the best copy."""
 
 
-Request = GetStatus | StartDrain | InspectSegment | ForceCloseSegment
-Answer = ProcessStatus | SegmentCopy
+class ListWorkers(Struct, tag=True):
+    """Ask for the first `limit` connected workers whose ids follow `after`."""
+
+    after: str
+    limit: int
+
+
+class ConnectedWorkers(Struct, tag=True):
+    workers: dict[str, WorkerConnectionStatus]
+
+
+Request = ListWorkers | GetStatus | StartDrain | InspectSegment | ForceCloseSegment
+Answer = ConnectedWorkers | ProcessStatus | SegmentCopy
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

@@ -35,7 +35,15 @@ from nobleflow.router.defects import guard_methods, handle_loop_exception
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import GarbageCollector
 from nobleflow.router.huge_pages import maintain_huge_pages
-from nobleflow.router.peer_calls import Answer, ForceCloseSegment, InspectSegment, Request, SegmentCopy, StartDrain
+from nobleflow.router.peer_calls import (
+    Answer,
+    ForceCloseSegment,
+    InspectSegment,
+    ListWorkers,
+    Request,
+    SegmentCopy,
+    StartDrain,
+)
 from nobleflow.router.process_status import (
     DRAIN_CHECK,
     ProcessStatus,
@@ -46,6 +54,7 @@ from nobleflow.router.process_status import (
 from nobleflow.router.retirement import wait_for_retirement
 from nobleflow.router.security import load_security
 from nobleflow.router.supervisor import EXIT_RETIRED
+from nobleflow.router.worker_list import describe_connected_workers
 
 REVOCATION_INTERVAL_SECONDS = 1.0
 FINAL_SEND_SECONDS = 0.1
@@ -126,7 +135,9 @@ class RouterProcess:
         )
         application = build_application(self._api_context)
         application.add_routes(
-            AdminApi(self._api_context, self._driver.caller, self._list_process_indexes).list_routes()
+            AdminApi(
+                self._api_context, self._driver.caller, self._core.penalties, self._list_process_indexes
+            ).list_routes()
         )
         self._api_server = ApiServer(application)
 
@@ -225,8 +236,11 @@ class RouterProcess:
 
     def _enforce_revocations(self) -> None:
         self._worker_endpoint.close_revoked_connections()
+        self._core.cancel_streams(self._api_context.revocations.is_stream_revoked)
 
     def _answer_request(self, request: Request) -> Answer:
+        if isinstance(request, ListWorkers):
+            return describe_connected_workers(self._core.get_worker_sessions(), self._info.router_id, request)
         journal = self._core.journal
         if isinstance(request, ForceCloseSegment) and journal.get_log_position(request.segment_id):
             logger.warning("segment force-closed", extra={"segment_id": request.segment_id})
@@ -260,6 +274,7 @@ class RouterProcess:
                 client_connection_count=self._api_server.connection_count,
                 worker_connection_count=self._worker_endpoint.connection_count,
                 worker_rejection_count=self._worker_endpoint.rejection_count,
+                quarantine_counts=dict(self._core.penalties.cause_counts),
                 peer_link_count=self._driver.network.get_link_count(),
                 alive_peer_count=sum(peer.is_alive for peer in peers),
                 dead_peer_count=sum(not peer.is_alive for peer in peers),

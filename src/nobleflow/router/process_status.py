@@ -25,6 +25,7 @@ class RuntimeMetrics(Struct, kw_only=True):
     client_connection_count: int
     worker_connection_count: int
     worker_rejection_count: int
+    quarantine_counts: dict[str, int]
     peer_link_count: int
     alive_peer_count: int
     dead_peer_count: int

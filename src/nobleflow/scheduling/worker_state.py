@@ -24,6 +24,7 @@ class WorkerState:
         "free_slot_count",
         "has_given_notice",
         "jobs",
+        "model",
         "prefilling_jobs",
         "row",
         "slot_count",
