@@ -60,9 +60,11 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: Annotated[float, Meta(ge=0, le=1)] | None = None
     top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] | None = None
+    min_p: Annotated[float, Meta(ge=0, le=1)] | None = None
     seed: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)] | None = None
     frequency_penalty: Penalty | None = None
     presence_penalty: Penalty | None = None
+    repetition_penalty: Annotated[float, Meta(gt=0, le=10)] | None = None
     stop: StopStrings | None = None
 
 
@@ -132,6 +134,8 @@ def build_new_stream(
             seed=options.seed,
             frequency_penalty=options.frequency_penalty,
             presence_penalty=options.presence_penalty,
+            min_p=options.min_p,
+            repetition_penalty=options.repetition_penalty,
         )
     )
     request_hash = b""

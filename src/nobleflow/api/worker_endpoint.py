@@ -20,6 +20,7 @@ from picows import (
     ws_create_server,
 )
 
+from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE, check_upgrade_request
 from nobleflow.protocol.credentials import Secrets, WorkerCredential, verify_worker_credential
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
@@ -92,8 +93,10 @@ class WorkerEndpoint:
             worker_socket.reject_if_revoked()
 
     def _route_request(self, request: WSUpgradeRequest) -> WSListener | WSUpgradeResponseWithListener:
-        if request.path != WORKER_PATH.encode():
+        if request.path.partition(b"?")[0] != WORKER_PATH.encode():
             return _build_refusal(HTTPStatus.NOT_FOUND, f"workers connect to {WORKER_PATH}")
+        if refusal := check_upgrade_request(request):
+            return WSUpgradeResponseWithListener(refusal, None)
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         credential = verify_worker_credential(self._secrets, token) if scheme.lower() == "bearer" else None
         if credential is None:
@@ -104,7 +107,9 @@ class WorkerEndpoint:
 
 
 def _build_refusal(status: HTTPStatus, message: str) -> WSUpgradeResponseWithListener:
-    return WSUpgradeResponseWithListener(WSUpgradeResponse.create_error_response(status, message.encode()), None)
+    headers = {"WWW-Authenticate": AUTHENTICATION_CHALLENGE} if status == HTTPStatus.UNAUTHORIZED else {}
+    response = WSUpgradeResponse.create_error_response(status, message.encode(), headers)
+    return WSUpgradeResponseWithListener(response, None)
 
 
 class _WorkerSocket(WSListener):

@@ -7,9 +7,9 @@ import struct
 from http import HTTPStatus
 from urllib.parse import urlsplit
 
-from picows import WSCloseCode, WSError, WSFrame, WSHandshakeError, WSListener, WSMsgType, WSTransport, ws_connect
+from picows import WSCloseCode, WSError, WSFrame, WSHandshakeError, WSListener, WSMsgType, WSTransport
 
-from nobleflow.network.dialing import connect_socket
+from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE, connect_websocket
 from nobleflow.protocol.worker import MAX_ROUTER_FRAME_BYTES, WORKER_PATH
 from nobleflow.worker.interface import ConnectionListener
 
@@ -76,23 +76,17 @@ class WebSocketConnection(WSListener):
     async def _connect(self, url: str, credential: str, ssl_context: ssl.SSLContext | None) -> None:
         try:
             parts = urlsplit(url)
-            await ws_connect(
-                lambda: self,
-                url if parts.path.strip("/") else parts._replace(path=WORKER_PATH).geturl(),
-                ssl_context=ssl_context,
-                socket_factory=lambda parsed_url: connect_socket(parsed_url.host, parsed_url.port),
-                extra_headers={"Authorization": f"Bearer {credential}"},
-                max_frame_size=MAX_ROUTER_FRAME_BYTES,
-                read_buffer_init_size=4096,
-                # A redirect could send the credential to another host, or without TLS.
-                max_redirects=0,
-            )
+            url = url if parts.path.strip("/") else parts._replace(path=WORKER_PATH).geturl()
+            headers = {"Authorization": f"Bearer {credential}"}
+            await connect_websocket(url, self, headers, ssl_context, MAX_ROUTER_FRAME_BYTES)
         except WSHandshakeError as error:
-            status = error.response.status if error.response else None
-            if status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
-                self._fail(f"the router refused the credential (HTTP {status})", is_permanent=True)
-            elif status == HTTPStatus.NOT_FOUND:
+            response = error.response
+            if response and response.headers.get("WWW-Authenticate") == AUTHENTICATION_CHALLENGE:
+                self._fail(f"the router refused the credential (HTTP {response.status})", is_permanent=True)
+            elif response and response.status == HTTPStatus.NOT_FOUND:
                 self._fail("HTTP 404: this is not a router's worker port, which differs from its client port")
+            elif response and response.status == HTTPStatus.UPGRADE_REQUIRED:
+                self._fail("HTTP 426: a proxy removed the headers of the WebSocket upgrade")
             else:
                 self._fail(str(error))
         except (OSError, WSError, ValueError) as error:

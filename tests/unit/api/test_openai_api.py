@@ -37,16 +37,24 @@ async def test_models_are_listed_and_retrieved(sdk: openai.AsyncOpenAI) -> None:
 async def test_chat_completion_passes_sampling_and_reports_usage(api: Api, sdk: openai.AsyncOpenAI) -> None:
     api.stream_service.set_answer("The", "", " 潮", end_reason="length")
     sampling = {"temperature": 0.2, "top_p": 0.5, "seed": 7, "frequency_penalty": 1, "presence_penalty": -1}
+    extra_sampling = {"min_p": 0.05, "repetition_penalty": 1.1}
     messages = [
         {"role": "developer", "content": "Be brief."},
         {"role": "assistant", "content": "Hi", "refusal": None, "annotations": []},
         {"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]},
     ]
     completion = await sdk.chat.completions.create(
-        model=MODEL.name, messages=messages, max_completion_tokens=3, n=1, tools=[], user="someone", **sampling
+        model=MODEL.name,
+        messages=messages,
+        max_completion_tokens=3,
+        n=1,
+        tools=[],
+        user="someone",
+        extra_body=extra_sampling,
+        **sampling,
     )
     expected_messages = [ChatMessage("system", "Be brief."), ChatMessage("assistant", "Hi"), ChatMessage("user", "ab")]
-    assert get_generation_request(api) == GenerationRequest(messages=expected_messages, **sampling)
+    assert get_generation_request(api) == GenerationRequest(messages=expected_messages, **sampling, **extra_sampling)
     assert (completion.id, api.stream_service.streams[0].info.max_tokens) == (
         api.stream_service.streams[0].info.receipt,
         3,

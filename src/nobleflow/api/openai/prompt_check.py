@@ -1,10 +1,12 @@
 """Delays a streamed response until a worker has tokenized a long prompt, so that an overflow can be an HTTP status."""
 
+from functools import partial
+
 from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import build_early_end_error
-from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
+from nobleflow.api.sinks import ReaderOpener, RequestSink
 from nobleflow.api.validation import get_model
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
@@ -49,4 +51,4 @@ async def wait_for_prompt_check(request: web.Request, new_stream: NewStream, ope
     await sink.run_reader(open_reader)
     if sink.stream_end is not None and sink.stream_end.reason == "invalid_prompt":
         raise build_early_end_error(request, sink.info, sink.stream_end)
-    return build_reader_opener(request, sink.info.receipt, new_stream.wallet_id)
+    return partial(request.app[CONTEXT_KEY].stream_service.rejoin_stream, sink.info.receipt, new_stream)

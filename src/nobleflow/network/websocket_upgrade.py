@@ -1,0 +1,117 @@
+"""The opening handshake of RFC 6455, section 4, where picows differs from it or from what proxies send.
+
+picows compares `Connection` and `Upgrade` with one word, although both are lists. So each side checks the lists here
+and passes on the word.
+"""
+
+import asyncio
+import logging
+import ssl
+from http import HTTPStatus
+
+from picows import WSAutoPingStrategy, WSListener, WSUpgradeRequest, WSUpgradeResponse
+from picows.picows import WSProtocol  # type: ignore[attr-defined]
+from picows.url import parse_url
+
+from nobleflow.network.dialing import connect_socket
+
+AUTHENTICATION_CHALLENGE = 'Bearer realm="nobleflow"'
+"""Tells a router's 401 from that of a proxy or a captive portal."""
+
+_UPGRADE_TOKENS = {"connection": "upgrade", "upgrade": "websocket"}
+_VERSION = "13"
+_MAX_HEAD_BYTES = 16 << 10
+_HANDSHAKE_TIMEOUT_SECONDS = 5.0
+
+
+def check_upgrade_request(request: WSUpgradeRequest) -> WSUpgradeResponse | None:
+    """Return the refusal of a request that is no upgrade to this version of WebSocket. Normalize any other."""
+    is_upgrade = all(_has_token(request.headers.getall(name, []), token) for name, token in _UPGRADE_TOKENS.items())
+    if not is_upgrade or request.headers.get("Sec-WebSocket-Version") != _VERSION:
+        refusal: WSUpgradeResponse = WSUpgradeResponse.create_error_response(
+            HTTPStatus.UPGRADE_REQUIRED,
+            b"a proxy must pass on Connection: Upgrade, Upgrade: websocket and Sec-WebSocket-Version: 13",
+            {"Upgrade": "websocket", "Sec-WebSocket-Version": _VERSION},
+        )
+        return refusal
+    request.headers.update(_UPGRADE_TOKENS)
+    return None
+
+
+async def connect_websocket(
+    url: str, listener: WSListener, headers: dict[str, str], ssl_context: ssl.SSLContext | None, max_frame_bytes: int
+) -> None:
+    """Like `picows.ws_connect`, without redirects, which could send a credential to another host or without TLS."""
+    parsed_url = parse_url(url)
+    protocol = WSProtocol(
+        host_port=parsed_url.netloc,
+        ws_path=parsed_url.resource_name,
+        is_client_side=True,
+        ws_listener_factory=lambda: listener,
+        logger=logging.getLogger("picows.client"),
+        disconnect_on_exception=True,
+        websocket_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+        enable_auto_ping=False,
+        auto_ping_idle_timeout=0,
+        auto_ping_reply_timeout=0,
+        auto_ping_strategy=WSAutoPingStrategy.PING_WHEN_IDLE,
+        enable_auto_pong=True,
+        max_frame_size=max_frame_bytes,
+        extra_headers=headers,
+        read_buffer_init_size=4096,
+    )
+    await asyncio.get_running_loop().create_connection(
+        lambda: _UpgradeResponseFilter(protocol),
+        sock=await connect_socket(parsed_url.host, parsed_url.port),
+        ssl=(ssl_context or True) if parsed_url.is_secure else None,
+        server_hostname=parsed_url.host if parsed_url.is_secure else None,
+    )
+    await protocol.wait_until_handshake_complete()
+    if protocol.listener is None:
+        raise ConnectionResetError("the connection was closed before the upgrade response")
+
+
+class _UpgradeResponseFilter(asyncio.Protocol):
+    """Reads the response's head, and then gives the transport to `protocol`."""
+
+    def __init__(self, protocol: asyncio.BufferedProtocol) -> None:
+        self._protocol = protocol
+        self._data = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+        self._protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        self._data += data
+        head, separator, frames = self._data.partition(b"\r\n\r\n")
+        if len(head) > _MAX_HEAD_BYTES:
+            self._transport.close()
+        elif separator:
+            self._transport.set_protocol(self._protocol)
+            data = _normalize_response_head(head) + separator + frames
+            while data and not self._transport.is_closing():
+                buffer = memoryview(self._protocol.get_buffer(len(data)))
+                byte_count = min(len(buffer), len(data))
+                buffer[:byte_count], data = data[:byte_count], data[byte_count:]
+                self._protocol.buffer_updated(byte_count)
+
+
+def _normalize_response_head(head: bytes) -> bytes:
+    """Also drop the framing headers, which RFC 9112, section 6.3, makes void in a 101, and allow no reason phrase."""
+    status_line, *header_lines = head.decode("latin-1").split("\r\n")
+    lines = [f"{status_line} "]
+    for line in header_lines:
+        name, _, value = line.lower().partition(":")
+        if name in _UPGRADE_TOKENS:
+            lines += [f"{name}: {_UPGRADE_TOKENS[name]}"] if _has_token([value], _UPGRADE_TOKENS[name]) else []
+        elif name not in ("content-length", "transfer-encoding"):
+            lines.append(line)
+    return "\r\n".join(lines).encode("latin-1")
+
+
+def _has_token(header_values: list[str], token: str) -> bool:
+    return any(element.strip().lower() == token for value in header_values for element in value.split(","))

@@ -1,0 +1,99 @@
+"""The agent's dialer and the router's endpoint, with a proxy between them that rewrites the opening handshake."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.worker import WORKER_PATH, Stop, encode_frame
+from nobleflow.worker.websocket import WebSocketDialer
+from tests.support import wait_until
+from tests.unit.api.test_worker_endpoint import HELLO, SECRETS, Endpoint, endpoint  # noqa: F401
+
+CONNECTION = b"Connection: Upgrade"
+STATUS_LINE = b"HTTP/1.1 101 Switching Protocols"
+UNCHANGED = (b"", b"")
+
+
+async def dial_through_proxy(router: Endpoint, request_change: tuple, response_change: tuple) -> tuple | None:
+    """Return the reason and the permanence of the failure, or None after a frame has passed each way."""
+
+    async def copy_data(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, change: tuple) -> None:
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            head = (await reader.readuntil(b"\r\n\r\n")).replace(b"Connection: upgrade", CONNECTION)
+            assert change[0] in head
+            for byte in head.replace(*change, 1):
+                writer.write(bytes([byte]))
+                await writer.drain()
+                await asyncio.sleep(0)
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+    async def forward_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        router_reader, router_writer = await asyncio.open_connection("127.0.0.1", router.port)
+        await asyncio.gather(
+            copy_data(reader, router_writer, request_change), copy_data(router_reader, writer, response_change)
+        )
+
+    failures, frames = [], []
+    listener = SimpleNamespace(
+        handle_open=lambda: connection.send(encode_frame(HELLO)),
+        handle_data=frames.append,
+        handle_close=lambda *failure: failures.append(failure),
+    )
+    async with await asyncio.start_server(forward_connection, "127.0.0.1", 0) as server:
+        url = f"ws://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        connection = WebSocketDialer(sign_worker_credential(SECRETS, "w1")).dial(url, listener)
+        with contextlib.closing(connection):
+            await wait_until(lambda: failures or router.listeners)
+            if failures:
+                return failures[0]
+            router.listeners["w1"].connection.send_frame(Stop("receipt"))
+            assert await wait_until(lambda: frames) == [encode_frame(Stop("receipt"))]
+            return None
+
+
+@pytest.mark.parametrize(
+    ("request_change", "response_change"),
+    [
+        ((CONNECTION, b"Connection: keep-alive, Upgrade"), UNCHANGED),
+        ((CONNECTION, b"connection: keep-alive\r\nconnection: upgrade"), UNCHANGED),
+        ((b"Upgrade: websocket", b"Upgrade: WebSocket, h2c"), UNCHANGED),
+        ((WORKER_PATH.encode(), WORKER_PATH.encode() + b"?zone=a"), UNCHANGED),
+        (UNCHANGED, (CONNECTION, b"Connection: Upgrade, Keep-Alive")),
+        (UNCHANGED, (CONNECTION, b"Connection: keep-alive\r\nConnection: upgrade")),
+        (UNCHANGED, (CONNECTION, CONNECTION + b"\r\nTransfer-Encoding: chunked")),
+        (UNCHANGED, (STATUS_LINE, b"HTTP/1.1 101")),
+    ],
+)
+async def test_valid_handshake_succeeds(endpoint: Endpoint, request_change: tuple, response_change: tuple) -> None:  # noqa: F811
+    assert await dial_through_proxy(endpoint, request_change, response_change) is None
+
+
+@pytest.mark.parametrize(
+    ("request_change", "response_change", "expected_text", "is_permanent"),
+    [
+        ((CONNECTION, b"Connection: close"), UNCHANGED, "426", False),
+        ((b"Version: 13", b"Version: 8"), UNCHANGED, "426", False),
+        ((b"GET", b"POST"), UNCHANGED, "400", False),
+        ((b"Bearer ", b"Bearer x"), UNCHANGED, "refused the credential", True),
+        (UNCHANGED, (CONNECTION, b"Connection: keep-alive"), "connection header", False),
+        (UNCHANGED, (b"Accept: ", b"Accept: x"), "sec-websocket-accept", False),
+        (UNCHANGED, (STATUS_LINE, b"HTTP/1.1 401 Unauthorized"), "401", False),
+        (UNCHANGED, (STATUS_LINE, b"HTTP/1.1 403 Forbidden"), "403", False),
+        (UNCHANGED, (STATUS_LINE, b"HTTP/1.1 302 Found\r\nLocation: ws://127.0.0.1:1"), "302", False),
+        (UNCHANGED, (CONNECTION, b"Long: " + b"x" * 20_000), "closed before", False),
+    ],
+    ids=range(10),
+)
+async def test_only_the_routers_refusal_of_the_credential_is_permanent(
+    endpoint: Endpoint,  # noqa: F811
+    request_change: tuple,
+    response_change: tuple,
+    expected_text: str,
+    is_permanent: bool,
+) -> None:
+    failure = await dial_through_proxy(endpoint, request_change, response_change)
+    assert failure is not None and expected_text in failure[0] and failure[1] == is_permanent
