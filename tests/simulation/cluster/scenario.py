@@ -14,6 +14,7 @@ from tests.simulation.cluster.limits import randomize_limits
 from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
 from tests.simulation.cluster.timing_checks import (
     check_billing_follows_reader,
+    check_handoffs_have_causes,
     check_interruption_has_cause,
     check_latency,
     check_unreceived_is_free,
@@ -31,17 +32,16 @@ def run_scenario(kind, seed):
     """Raise AssertionError if a promise is broken. Return counts of what happened."""
     random = Random(f"{kind}-{seed}")
     with randomize_limits(random):
-        return _finish_run(SCENARIOS[kind](random), kind)
+        return _finish_run(SCENARIOS[kind](random))
 
 
-def run_faults(random, is_strict=False):
+def run_faults(random):
     """A few streams under many overlapping faults."""
     cluster = build_cluster(random)
     for _ in range(random.randint(2, 6)):
         add_small_worker(cluster)
     cluster.advance_time(1)
-    if is_strict:
-        LivenessMonitor(cluster)
+    LivenessMonitor(cluster)
     injector = FaultInjector(cluster)
     # Each run uses a few kinds of fault, which finds deeper interleavings than a uniform mix.
     faults = random.sample(injector.list_faults(), random.randint(2, 8))
@@ -65,6 +65,7 @@ def run_busy(random):
             decode_tokens_per_second=random.choice([15, 40]),
             round_trip_seconds=random.choice([0.005, 0.05, 0.25]),
         )
+    LivenessMonitor(cluster)
     cluster.advance_time(1.5)
     start_client = partial(start_random_client, cluster, [WALLET_ID, OTHER_WALLET_ID], prompt_length=20, max_tokens=50)
     for _ in range(random.randint(340, 400)):
@@ -131,32 +132,23 @@ def run_overload(random):
     return cluster
 
 
-def run_strict(random):
-    return run_faults(random, is_strict=True)
-
-
-SCENARIOS = {
-    "faults": run_faults,
-    "busy": run_busy,
-    "workers": run_workers,
-    "overload": run_overload,
-    "strict": run_strict,
-}
+SCENARIOS = {"faults": run_faults, "busy": run_busy, "workers": run_workers, "overload": run_overload}
 
 
 def _count_waiting_clients(cluster):
     return sum(client.is_connected and not client.is_finished for client in cluster.clients)
 
 
-def _finish_run(cluster, kind):
+def _finish_run(cluster):
     cluster.run_until(lambda: not cluster.describe_remaining_work(), QUIESCENCE_TIMEOUT_SECONDS, step_seconds=0.5)
     for client in cluster.clients:
         client.disconnect()
     counts = Counter(client.error.code for client in cluster.clients if client.error)
     for stream in cluster.checker.check_final_state():
         check_billing_follows_reader(cluster, stream)
-        check_interruption_has_cause(cluster, stream) if kind not in ("faults", "busy") else None
-        check_unreceived_is_free(cluster, stream) if kind == "strict" else None
+        check_unreceived_is_free(cluster, stream)
+        check_interruption_has_cause(cluster, stream)
+        check_handoffs_have_causes(cluster, stream)
         counts["timed_tokens"] += check_latency(cluster, stream)
         counts["tokens"] += len(stream.token_ids)
         counts["handoffs"] += len(stream.summary.assignments[1:])

@@ -167,15 +167,24 @@ def _check_authors(cluster, stream):
     assert epochs or not stream.token_ids
     for assignment, end_offset in epochs:
         prefix = stream.token_ids[: assignment.start_offset]
-        own_token_ids = stream.token_ids[assignment.start_offset : end_offset]
-        jobs = [
-            job
-            for job in cluster.get_worker(assignment.worker_id).list_jobs()
-            if (job.receipt, job.epoch) == (stream.receipt, assignment.epoch)
-        ]
-        assert all(job.prefix_token_ids == prefix for job in jobs), f"{assignment} got another prefix"
-        is_author = any(job.token_ids[: len(own_token_ids)] == own_token_ids for job in jobs)
-        assert is_author or not own_token_ids, f"{stream.receipt}: {assignment} did not write its tokens"
+        for job in cluster.get_worker(assignment.worker_id).list_jobs():
+            if (job.receipt, job.epoch) == (stream.receipt, assignment.epoch):
+                assert job.prefix_token_ids == prefix, f"{assignment} got another prefix"
+        is_written = end_offset == assignment.start_offset or find_author(cluster, stream, assignment, end_offset)
+        assert is_written, f"{stream.receipt}: {assignment} did not write its tokens"
+
+
+def find_author(cluster, stream, assignment, end_offset):
+    """Return the job that wrote the epoch's tokens. With early tokens, its assignment may never have reached it."""
+    for job in cluster.get_worker(assignment.worker_id).list_jobs():
+        if (
+            job.receipt == stream.receipt
+            and job.epoch in (0, assignment.epoch)
+            and len(job.prefix_token_ids) == assignment.start_offset
+            and (job.prefix_token_ids + job.token_ids)[:end_offset] == stream.token_ids[:end_offset]
+        ):
+            return job
+    return None
 
 
 def _check_payment(cluster, stream):

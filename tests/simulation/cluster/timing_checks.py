@@ -1,12 +1,13 @@
 """Checks that compare when a worker generated each token with when clients were connected and received it."""
 
 from bisect import bisect_left
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import inf
 
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
+from tests.simulation.cluster.stream_checks import find_author
 from tests.simulation.cluster.workers import MAX_JITTER_SECONDS
 
 RECOVERY_SECONDS = 4.0
@@ -88,18 +89,30 @@ def check_interruption_has_cause(cluster, stream):
         assert cluster.fault_log.has_fault([ROUTERS, *cluster.workers]), f"{stream.receipt}: too many were accepted"
 
 
+def check_handoffs_have_causes(cluster, stream):
+    """A handoff costs a volunteer the stream's pay, so a correct worker must keep its epoch.
+
+    Before its first token it has earned nothing, and a quicker worker may overtake it.
+    """
+    for replaced, assignment in pairwise(stream.summary.assignments):
+        scopes = [cluster.get_worker(replaced.worker_id)]
+        if assignment.cause not in ("lost", "invalid", "notice"):
+            if assignment.start_offset == replaced.start_offset:
+                continue
+            scopes.append(ROUTERS)
+        is_deserved = assignment.cause == "preempted" or cluster.fault_log.has_fault(scopes)
+        assert is_deserved, f"{stream.receipt}: {assignment} replaces {replaced.worker_id}, which had no fault"
+
+
 def list_emissions(cluster, stream):
     """Return for each token its worker, and the time from which that worker could send it."""
     emissions = []
     for assignment, end_offset in stream.list_epochs():
         worker = cluster.get_worker(assignment.worker_id)
         if token_count := end_offset - assignment.start_offset:
-            [state] = [
-                state
-                for state in worker.simulated_jobs
-                if (state.job.receipt, state.job.epoch) == (stream.receipt, assignment.epoch)
-            ]
-            times = [max(time, state.assigned_at) for time in state.emit_times[:token_count]]
+            job = find_author(cluster, stream, assignment, end_offset)
+            [state] = [state for state in worker.simulated_jobs if state.job is job]
+            times = [max(time, state.assigned_at or 0) for time in state.emit_times[:token_count]]
             emissions += [(worker, time - START_MONOTONIC_TIME) for time in times]
     return emissions
 

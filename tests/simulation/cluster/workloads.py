@@ -1,5 +1,6 @@
 """Random clusters and clients."""
 
+from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 from tests.simulation.cluster.responses import NativeResponse
@@ -17,6 +18,7 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
         predictive_handoff=random.random() < 0.8,
         interference_limit=random.random() < 0.8,
         slow_worker_replacement=random.random() < 0.8,
+        early_decode=random.random() < 0.6,
         reserve_share=random.choice([0, 0.3]),
         comparison_threshold_seconds=random.choice([0.01, 0.7]),
         fence_delay_seconds=random.choice([0, 0.85]),
@@ -89,10 +91,13 @@ def start_random_client(cluster, wallet_ids=(WALLET_ID, WALLET_ID, OTHER_WALLET_
 
 
 def request_as_other_wallet(cluster, owner):
-    """Read or cancel the owner's stream with another wallet's key, which must fail."""
+    """Read or cancel the owner's stream with another wallet's key, which must fail.
+
+    The receipt is the owner's, or one that names the same stream and has the other wallet's tag.
+    """
 
     def check_outcome(response):
-        assert response.status in (None, 404), f"{owner.receipt}: another wallet got status={response.status}"
+        assert response.status in (None, 404, 503), f"{owner.receipt}: another wallet got status={response.status}"
 
     if owner.receipt:
         request = cluster.build_request(
@@ -100,7 +105,8 @@ def request_as_other_wallet(cluster, owner):
             api=owner.request.api,
             answer_length=0,
         )
-        data = cluster.random.choice(
-            [request.encode_read(owner.receipt, -1), request.encode_cancellation(owner.receipt)]
+        receipt = cluster.random.choice(
+            [owner.receipt, build_receipt(*parse_receipt(owner.receipt), request.wallet_id)]
         )
+        data = cluster.random.choice([request.encode_read(receipt, -1), request.encode_cancellation(receipt)])
         NativeResponse(cluster.random.choice(cluster.list_processes()), data, handle_update=check_outcome)
