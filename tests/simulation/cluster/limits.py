@@ -4,7 +4,23 @@ No promise may depend on any of them. A name that no longer exists fails every s
 """
 
 from contextlib import ExitStack, contextmanager
+from random import Random
 from unittest.mock import patch
+
+from nobleflow.protocol.simulated_model import FIRST_BYTE_TOKEN_ID
+from nobleflow.worker.simulated_text import generate_tokens
+
+_UNUSUAL_TEXTS = ['"', "\\", "\n\n", "\r", "\0", "\x1b", "\u2028", "\x85", "data: ", "é", "🌊", "s t", "ee"]
+_UNUSUAL_BYTES = [*(text.encode() for text in _UNUSUAL_TEXTS), b"\xff", b"\x80", b"\xc0\xaf", b"\xe2\x82", b"\xf4\x90"]
+
+
+def generate_mixed_tokens(request, prefix_token_ids, nonce, token_count):
+    """Replace some words by single bytes, which spell what an encoder must escape, and invalid UTF-8."""
+    token_ids, random = generate_tokens(request, prefix_token_ids, nonce, token_count), Random(nonce)
+    for index in range(1, token_count, 6):
+        token_ids[index:index] = [FIRST_BYTE_TOKEN_ID + byte for byte in random.choice(_UNUSUAL_BYTES)]
+    return token_ids[:token_count]
+
 
 _ALTERNATIVES = [
     # From this many readers on, a process is in the batched mode.
@@ -21,6 +37,15 @@ _ALTERNATIVES = [
     [{"journal.anti_entropy.MAX_REQUESTED_ITEMS": 2}],
     [{"journal.write_ahead_log.MAX_FILE_AGE_SECONDS": 2.0}],
     [{"worker.job.MAX_RUN_TOKENS": 2}],
+    # Regions of the arenas grow, move and are reused.
+    [
+        {
+            "dataplane.tables._MIN_REGION_SIZE": 2,
+            "dataplane.token_store._INITIAL_CAPACITY": 1,
+            "dataplane.readers._INITIAL_TEXT_BYTES": 1,
+        }
+    ],
+    [{"worker.simulated.generate_tokens": generate_mixed_tokens}],
 ]
 
 

@@ -1,5 +1,7 @@
 """Router processes: the production core, membership and HTTP server on simulated disks and an unreliable network."""
 
+from collections import deque
+from functools import partial
 from math import inf
 from random import Random
 
@@ -75,6 +77,8 @@ class RouterProcess:
         )
         self.loop = SimulatedEventLoop(self.machine)
         self.killed_at = inf
+        self._defers_worker_reads = False
+        self._unread_worker_input = deque()
         self.refuses_connections = False
         self.connections = {}
         """Client and worker connections, which are reset when the process is killed."""
@@ -144,10 +148,19 @@ class RouterProcess:
         self.machine.call_later(max(delay_seconds, self.cluster.min_flush_seconds), callback)
 
     def defer_worker_reads(self, is_deferred):
-        """Frames reach the core as they arrive. It still parses reports only when it flushes."""
+        self._defers_worker_reads = is_deferred
+        if not is_deferred:
+            self.machine.call_later(0, self.read_worker_sockets)
 
     def read_worker_sockets(self):
-        pass
+        while self._unread_worker_input:
+            self._unread_worker_input.popleft()()
+
+    def receive_worker_input(self, callback, *arguments):
+        """A frame or a close has reached a worker's socket."""
+        self._unread_worker_input.append(partial(callback, *arguments))
+        if not self._defers_worker_reads:
+            self.read_worker_sockets()
 
     def send_messages(self, process_id, messages):
         self.send_membership_message(process_id, CoreBatch(messages))

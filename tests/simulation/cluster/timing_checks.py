@@ -14,10 +14,12 @@ RECOVERY_SECONDS = 4.0
 """The time after a fault, or after a worker's move to another router, in which no latency is expected."""
 ATTACHMENT_SECONDS = 0.5
 """The time in which a new reader gets the tokens that waited at the worker, beyond that worker's round trip."""
-FLUSHES_PER_TOKEN = 3
-"""The leader's proposal, a follower's write and the commit."""
-COMMIT_SECONDS = 0.012
+TICK_SHARES = (1.1, 1.1, 0.35)
+"""The waits of a token: for a flush of its worker's process, for one of its leader, and for a follower's write."""
+COMMIT_SECONDS = 0.008
 """Two disk writes and up to four messages between routers."""
+MIN_DECODE_SPEED = 12
+"""In tokens per second. With several jobs, a slower worker may be replaced although it has no fault."""
 READER_LEASE_SECONDS = 2.5
 """How much later than its edge a remote leader may notice that a reader has left."""
 
@@ -25,8 +27,10 @@ READER_LEASE_SECONDS = 2.5
 def check_latency(cluster, stream):
     """Every token that no fault delayed must arrive within the configured batching. Return how many were judged."""
     config = cluster.config
-    flush_seconds = max(config.max_flush_interval_seconds, cluster.min_flush_seconds)
-    max_added_seconds = config.max_token_hold_seconds + FLUSHES_PER_TOKEN * flush_seconds + COMMIT_SECONDS
+    tick_seconds = sum(
+        max(share * config.max_flush_interval_seconds, cluster.min_flush_seconds) for share in TICK_SHARES
+    )
+    max_added_seconds = config.max_token_hold_seconds + tick_seconds + COMMIT_SECONDS
     emissions, judged_count = list_emissions(cluster, stream), 0
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
@@ -95,13 +99,18 @@ def check_handoffs_have_causes(cluster, stream):
     Before its first token it has earned nothing, and a quicker worker may overtake it.
     """
     for replaced, assignment in pairwise(stream.summary.assignments):
-        scopes = [cluster.get_worker(replaced.worker_id)]
+        worker = cluster.get_worker(replaced.worker_id)
+        is_slow = assignment.cause == "slow" and worker.profile.decode_tokens_per_second < MIN_DECODE_SPEED
+        if is_slow or assignment.cause == "preempted":
+            continue
+        scopes = [worker]
         if assignment.cause not in ("lost", "invalid", "notice"):
             if assignment.start_offset == replaced.start_offset:
                 continue
             scopes.append(ROUTERS)
-        is_deserved = assignment.cause == "preempted" or cluster.fault_log.has_fault(scopes)
-        assert is_deserved, f"{stream.receipt}: {assignment} replaces {replaced.worker_id}, which had no fault"
+        assert cluster.fault_log.has_fault(scopes), (
+            f"{stream.receipt}: {assignment} replaces {replaced.worker_id}, which had no fault"
+        )
 
 
 def list_emissions(cluster, stream):

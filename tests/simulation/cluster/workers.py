@@ -30,7 +30,7 @@ class WorkerLink:
 
     def send(self, data):
         if not self._worker.behavior:
-            self._upstream.send(self._receive_at_router, data)
+            self._send_upstream(self._receive_at_router, data)
             return
         frames = [decode_worker_frame(data)]
         for trait in self._worker.behavior:
@@ -39,17 +39,17 @@ class WorkerLink:
             self.send_frame(frame)
 
     def send_frame(self, frame):
-        self._upstream.send(self._receive_at_router, encode_frame(frame))
+        self._send_upstream(self._receive_at_router, encode_frame(frame))
 
     def cut(self):
         """Both ends see a reset, and the frames on their way to the agent are lost."""
-        self._upstream.send(self._close_at_router)
+        self._send_upstream(self._close_at_router)
         self._worker.machine.run_event(self._close_at_agent)
 
     def close(self):
         self._is_agent_open = False
         if not self._worker.is_silent:
-            self._upstream.send(self._close_at_router)
+            self._send_upstream(self._close_at_router)
 
     def reset(self):
         self._is_router_open = False
@@ -59,6 +59,9 @@ class WorkerLink:
     def send_to_agent(self, frame):
         if self._is_router_open:
             self._downstream.send(self._call_agent, self._receive_at_agent, encode_frame(frame))
+
+    def _send_upstream(self, callback, *arguments):
+        self._upstream.send(self.process.receive_worker_input, callback, *arguments)
 
     def _accept(self):
         self.process.connections[self] = None

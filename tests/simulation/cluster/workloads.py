@@ -33,7 +33,8 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
     cluster.ledger.create_wallet(POOR_WALLET_ID, random.randint(0, 300))
     for router in cluster.routers:
         router.clock_rate = random.uniform(0.99, 1.01)
-        router.unix_offset_seconds = random.uniform(-30, 30)
+        # Whole seconds keep the routers' ticks aligned.
+        router.unix_offset_seconds = random.choice([random.uniform, random.randint])(-30, 30)
     return cluster.start()
 
 
