@@ -146,7 +146,7 @@ def list_self_dealing(
     timeout_seconds: Annotated[float, typer.Option(min=1)] = 3600,
     as_json: JsonOption = False,
 ) -> None:
-    """List wallets whose answers are far longer on one worker, as when a user cancels until its own is assigned."""
+    """List wallets that spend far more on one worker, as when a user cancels until its own is assigned."""
     report = ledger.execute_long_scan(ListSelfDealing(compute_start_time(hours), min_paid, limit), timeout_seconds)
     print_records(SelfDealingPair, report.pairs, as_json=as_json)
 

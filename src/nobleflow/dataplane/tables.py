@@ -61,13 +61,21 @@ def find_row(rows: Sequence[TableRowType], handle: int) -> TableRowType:
     return rows[index if index < len(rows) and rows[index].handle == handle else 0]
 
 
+class _OpaqueProperty(property):
+    """Hides its getter: on Python 3.13, `dataclass(slots=True)` fails on a property whose getter is not a function."""
+
+    fget = None
+
+
 class RowField(Generic[Value]):
     """An attribute that is the field of the same name in its owner's `row`."""
 
     def __set_name__(self, owner_type: type, name: str) -> None:
         # A property with a getter in C is three times as fast as this class's own methods would be.
         setattr(
-            owner_type, name, property(attrgetter(f"row.{name}"), lambda owner, value: setattr(owner.row, name, value))
+            owner_type,
+            name,
+            _OpaqueProperty(attrgetter(f"row.{name}"), lambda owner, value: setattr(owner.row, name, value)),
         )
 
     if TYPE_CHECKING:

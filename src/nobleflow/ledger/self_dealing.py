@@ -1,15 +1,16 @@
 """Finds wallets that steer their credits to a worker, such as by cancelling requests until it is assigned.
 
-A client cannot choose its worker, so an honest wallet's answers are about equally long on all of them. The test
-compares those lengths and ignores how the short ones ended, because a stop string ends an answer as well as a cancel.
+An honest wallet's answers are about equally long on all workers, and are spread over many. The test ignores how the
+short ones ended, because a stop string ends an answer as well as a cancel. It also reports a wallet that spent nearly
+everything on one worker: placement prefers a router's own workers, so with few of them no cancel is needed.
 """
 
 from nobleflow.ledger.state import get_time_bound
 from nobleflow.ledger.storage import LedgerStorage, Query
 from nobleflow.protocol.ledger import ListSelfDealing, SelfDealingPair, SelfDealingReport
 
-MIN_LENGTH_RATIO = 5
-"""Of the mean payment to the worker to the mean charge of the wallet's other receipts."""
+MIN_RATIO = 5
+"""Of the payments to the worker to the charges of the wallet's other receipts, in their means or in their sums."""
 
 _PAIRS = f"""
     SELECT * FROM (
@@ -23,7 +24,8 @@ _PAIRS = f"""
             FROM receipts WHERE receipt >= $1 AND state = 'settled' GROUP BY wallet_id, worker_id
         ) AS pairs WINDOW wallet AS (PARTITION BY wallet_id)
     ) AS comparisons
-    WHERE paid >= $2 AND paid * other_receipt_count > {MIN_LENGTH_RATIO} * other_charged * receipt_count
+    WHERE paid >= $2 AND (paid * other_receipt_count > {MIN_RATIO} * other_charged * receipt_count
+                          OR paid > {MIN_RATIO} * other_charged)
     ORDER BY paid DESC, wallet_id, worker_id LIMIT $3"""
 
 

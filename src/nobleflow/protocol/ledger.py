@@ -312,7 +312,7 @@ class SelfDealingReport(LedgerMessage, tag="self_dealing_report"):
 
 
 class ListSelfDealing(Operation[SelfDealingReport], tag="list_self_dealing"):
-    """List the wallets whose answers are far longer on one worker than on the others, the most credits first."""
+    """List the wallets that spend far more on one worker than on the others, the most credits first."""
 
     since: UnixSeconds
     min_paid: Amount

@@ -153,8 +153,9 @@ async def test_workers_are_listed_with_their_handoffs_and_receipts(ledger):
 
 async def test_only_wallets_that_steer_credits_are_reported(ledger):
     random = Random(1)
-    await ledger.create_wallets(["cancels", "stops", "honest", "impatient", "single"], 10**6)
-    streams = [("single", 25_000, "w0", "length"), ("cancels", 25_000, "own", "length"), ("stops", 6000, "own", "stop")]
+    await ledger.create_wallets(["cancels", "stops", "honest", "impatient", "local"], 10**6)
+    streams = [("cancels", 25_000, "own", "length"), ("stops", 6000, "own", "stop")]
+    streams += [("local", 1000, "own", "length")] * 10 + [("local", 1000, "w0", "length")]
     for index in range(7):
         streams += [("cancels", 1, f"w{index}", "cancelled"), ("stops", 3, f"w{index}", "stop")]
     for _ in range(100):
@@ -164,6 +165,7 @@ async def test_only_wallets_that_steer_credits_are_reported(ledger):
 
     assert (await ledger.execute(ListSelfDealing(0, 5000))).pairs == [
         SelfDealingPair("cancels", "own", 25_000, 1, 0, 7, 7, 7),
+        SelfDealingPair("local", "own", 10_000, 10, 0, 1000, 1, 0),
         SelfDealingPair("stops", "own", 6000, 1, 0, 21, 7, 0),
     ]
     assert (await ledger.execute(ListSelfDealing(int(time.time()) + 60, 1))).pairs == []
