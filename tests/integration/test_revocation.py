@@ -77,7 +77,7 @@ async def test_reissued_credential_keeps_the_id_and_the_earnings_and_outlives_a_
     assert (await probe.wait_for_settlement(stream.receipt))["paid_worker_id"] == worker.worker_id
 
 
-@pytest.mark.parametrize("cause", ["revoked"])
+@pytest.mark.parametrize("cause", ["revoked", "retired"])
 async def test_streams_of_an_invalid_key_stop_billing_and_those_of_other_keys_continue(
     probe: Probe, cause: str
 ) -> None:

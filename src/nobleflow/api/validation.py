@@ -146,6 +146,7 @@ def build_new_stream(
     return NewStream(
         wallet_id=api_key.wallet_id,
         key_id=api_key.key_id,
+        secret_id=api_key.secret_id,
         model=model.name,
         generation_request=generation_request,
         prompt_token_estimate=min(prompt_token_estimate, model.context_tokens),
