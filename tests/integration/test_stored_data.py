@@ -32,7 +32,7 @@ async def wait_for_healthy_status(probe: Probe) -> None:
     async def is_healthy() -> bool:
         status = await probe.get_document("/admin/status", token=probe.cluster.admin_token)
         counts = [status["totals"][f"{name}_count"] for name in ("unavailable_segment", "degraded_segment")]
-        return counts == [0, 0] and all(router["state"] in ("serving", "retired") for router in status["routers"])
+        return counts == [0, 0] and all(router["state"] == "serving" for router in status["routers"])
 
     await wait_until(is_healthy, interval_seconds=0.1)
     await run_json_command(probe.cluster, "status")

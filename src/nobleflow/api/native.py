@@ -22,7 +22,7 @@ from nobleflow.dataplane.templates import FIRST_OFFSET, NUMBER, TOKEN_IDS, TOKEN
 from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, TokenId
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 
 _END_EVENT_ID = "end"
@@ -157,7 +157,7 @@ async def inspect_stream(request: web.Request) -> web.Response:
     authorize_admin(request)
     receipt = get_receipt_parameter(request)
     summary, leader_id = await query_stream(request, receipt, None)
-    member_ids = get_segment_members(parse_receipt(receipt).segment_id)
+    member_ids = context.stream_service.find_members(receipt)
     paid_worker_id, paid_amount = summary.get_payment()
     return build_json_response(
         {

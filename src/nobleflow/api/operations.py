@@ -6,6 +6,9 @@ from msgspec import Struct
 
 from nobleflow.protocol.ledger import WorkerAccount
 
+MIN_ROUTER_COUNT = 3
+RECOVERY_CHECK = "recovery"
+
 RouterState = Literal["serving", "unready", "draining", "down"]
 
 
@@ -59,12 +62,18 @@ class ClusterStatus(Struct):
 
     def is_healthy(self) -> bool:
         """Return whether all routers serve, the ledger answers and every stream has three reachable copies."""
-        totals = self.totals
-        has_storage_fault = (
-            totals.unavailable_segment_count or totals.degraded_segment_count or totals.missing_copy_count
-        )
         are_all_serving = all(router.state == "serving" for router in self.routers)
-        return are_all_serving and not has_storage_fault and not totals.ledger_outage_seconds
+        return are_all_serving and self.is_redundant() and not self.totals.ledger_outage_seconds
+
+    def is_redundant(self) -> bool:
+        """Return whether every stream, and every new one, has three reachable copies."""
+        totals = self.totals
+        running = [router for router in self.routers if router.state != "down"]
+        return (
+            len(running) >= MIN_ROUTER_COUNT
+            and not any(RECOVERY_CHECK in router.failed_checks for router in running)
+            and not (totals.unavailable_segment_count or totals.degraded_segment_count or totals.missing_copy_count)
+        )
 
 
 class DrainResult(Struct):

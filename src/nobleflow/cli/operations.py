@@ -1,13 +1,21 @@
 """`nobleflow status`, `drain` and `segment`."""
 
 import time
+from collections.abc import Callable
 from typing import Annotated
 from urllib.parse import quote
 
 import typer
 from msgspec.structs import asdict, astuple
 
-from nobleflow.api.operations import ClusterStatus, DrainResult, ForceCloseResult, SegmentMember, SegmentReport
+from nobleflow.api.operations import (
+    MIN_ROUTER_COUNT,
+    ClusterStatus,
+    DrainResult,
+    ForceCloseResult,
+    SegmentMember,
+    SegmentReport,
+)
 from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
     CommandError,
@@ -69,11 +77,14 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
 def drain_router(
     admin: AdminAccess,
     router_id: Annotated[str | None, typer.Argument(help="Default: the router at --router-url.")] = None,
-    timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the router to exit.")] = 3660,
+    timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the exit and the copies.")] = 3660,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Move a router's streams and workers to the others and stop it, as SIGTERM does."""
+    """Retire a router: move its streams and workers to the others, stop it, and wait until they have copied its data.
+
+    It also retires a router that is already down. Starting the router again undoes this.
+    """
     client = AdminClient(admin)
     if router_id is None and len(client.router_urls) > 1:
         raise ConfigError("name the router to drain, or give exactly one --router-url")
@@ -84,20 +95,34 @@ def drain_router(
         serving_count = sum(router.state == "serving" for router in others)
         prompt = f"{serving_count} of the {len(others)} other routers are serving. Drain and stop {router_id!r}?"
         typer.confirm(prompt, abort=True, err=True)
-    client.send_request("POST", f"/admin/routers/{quote(router_id, safe='')}/drain", DrainResult)
+    path = f"/admin/routers/{quote(router_id, safe='')}"
+    if len(others) == len(status.routers) or _is_running(status, router_id):
+        client.send_request("POST", f"{path}/drain", DrainResult)
     client.router_urls += [router.url for router in others]
     deadline = time.monotonic() + timeout_seconds
-    while any(router.router_id == router_id and router.state != "down" for router in _get_status(client).routers):
-        if time.monotonic() > deadline:
-            raise CommandError(f"{router_id=} is still running after {timeout_seconds=}")
-        time.sleep(0.2)
-    print_record(DrainResult(router_id, "down"), as_json=as_json)
+
+    def wait_for_status(is_expected: Callable[[ClusterStatus], bool], failure: str) -> None:
+        while not is_expected(_get_status(client)):
+            if time.monotonic() > deadline:
+                raise CommandError(f"{failure} after {timeout_seconds=}")
+            time.sleep(0.2)
+
+    wait_for_status(lambda status: not _is_running(status, router_id), f"{router_id=} is still running")
+    result = client.send_request("DELETE", path, DrainResult)
+    if sum(router.state == "serving" for router in others) >= MIN_ROUTER_COUNT:
+        wait_for_status(
+            lambda status: status.is_redundant() and all(router.router_id != router_id for router in status.routers),
+            "some streams still have fewer than three copies",
+        )
+    else:
+        typer.echo(f"Fewer than {MIN_ROUTER_COUNT} routers serve, so streams lack a copy until one starts.", err=True)
+    print_record(result, as_json=as_json)
 
 
 @segment_app.command("show")
 @expand_option_groups
 def show_segment(admin: AdminAccess, segment: SegmentArgument, as_json: JsonOption = False) -> None:
-    """Show what each of the segment's three members holds."""
+    """Show what each of the segment's present members holds."""
     client = AdminClient(admin)
     report = client.send_request("GET", _build_segment_path(segment), SegmentReport)
     if as_json:
@@ -122,6 +147,10 @@ def force_close_segment(
         phases = ", ".join(f"{member.router_id!r} is {member.phase}" for member in members)
         typer.confirm(f"{phases}. Will the unreachable members never return with their disks?", abort=True, err=True)
     print_record(client.send_request("POST", f"{path}/force-close", ForceCloseResult), as_json=as_json)
+
+
+def _is_running(status: ClusterStatus, router_id: str) -> bool:
+    return any(router.router_id == router_id and router.state != "down" for router in status.routers)
 
 
 def _get_status(client: AdminClient) -> ClusterStatus:

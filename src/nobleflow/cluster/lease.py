@@ -1,8 +1,9 @@
 """Tracks the process that answers for a stream, on behalf of a reader or a job."""
 
-from collections.abc import Sequence
+from msgspec import Struct
 
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.protocol.identifiers import ProcessId
 
 RENEWAL_INTERVAL_SECONDS = 0.2
 LEASE_TIMEOUT_SECONDS = 0.7
@@ -11,7 +12,7 @@ MAX_SEARCH_INTERVAL_SECONDS = 1.0
 
 
 class SourceLease:
-    """The holder renews with its source, or asks all three members while it has none. Only a source answers.
+    """The holder renews with its source, or asks all members while it has none. Only a source answers.
 
     A lease with the local process needs no renewal, because local messages are never lost.
     """
@@ -47,11 +48,11 @@ class SourceLease:
             self.start_search(now)
         return now >= self._next_send_at
 
-    def start_renewal(self, now: float) -> Sequence[ProcessId]:
-        """Return the processes to send the renewal to."""
+    def send_renewal(self, outbox: Outbox, message: Struct, now: float) -> None:
         if self.source_id is not None:
             self._next_send_at = now + RENEWAL_INTERVAL_SECONDS
-            return (self.source_id,)
+            outbox.send(self.source_id, message)
+            return
         backoff_seconds = SEARCH_INTERVAL_SECONDS + self.get_search_seconds(now) / 8
         self._next_send_at = now + min(backoff_seconds, MAX_SEARCH_INTERVAL_SECONDS)
-        return get_segment_members(parse_receipt(self._receipt).segment_id)
+        outbox.send_to_members(self._receipt, message)

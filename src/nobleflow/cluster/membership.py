@@ -32,6 +32,9 @@ REPLICA_COUNT = 3
 _encode_load = msgspec.msgpack.Encoder().encode
 _decode_load = msgspec.msgpack.Decoder(ProcessLoad).decode
 _EMPTY_LOAD = _encode_load(ProcessLoad())
+_RETIRED_LOAD = b""
+_RETIREMENT_VERSION_STEP = 1000
+"""Exceeds the number of last heartbeats that only other processes have seen."""
 
 logger = logging.getLogger(__name__)
 
@@ -64,8 +67,12 @@ class Member:
         # Most loads are forwarded and replaced without being read, so they are decoded on demand.
         if self._decoded_from is not self.encoded_load:
             self._decoded_from = self.encoded_load
-            self._decoded_load = _decode_load(self.encoded_load)
+            self._decoded_load = _decode_load(self.encoded_load or _EMPTY_LOAD)
         return self._decoded_load
+
+    @property
+    def is_retired(self) -> bool:
+        return self.encoded_load == _RETIRED_LOAD
 
     def build_heartbeat(self, now: float) -> Heartbeat:
         return self.info.process_id, self.version, self.info.boot_id, now - self.heartbeat_time, self.encoded_load
@@ -99,7 +106,7 @@ class Membership:
         self._peers = list(self._members.values())
         self._neighbor_ids: list[ProcessId] = []
         self._is_ring_stale = False
-        self._has_unsaved_members = False
+        self._saved_members = [member.info for member in self._peers]
         self._round_count = 0
         self._round_seconds = MIN_CYCLE_SECONDS
         self._failure_timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS
@@ -115,6 +122,16 @@ class Membership:
 
     def publish_load(self, load: ProcessLoad) -> None:
         self._own.encoded_load = _encode_load(load)
+
+    def retire_router(self, router_id: str) -> None:
+        """Issue a last heartbeat for each of its processes. Should one return, its own heartbeats replace that."""
+        for member in self._peers:
+            if member.info.router_id == router_id:
+                self._set_alive(member, False)
+                member.version += _RETIREMENT_VERSION_STEP
+                member.encoded_load = _RETIRED_LOAD
+                silent_time = self._clock.monotonic() - 2 * self._failure_timeout_seconds
+                member.heartbeat_time = min(member.heartbeat_time, silent_time)
 
     def get_own_record(self) -> MemberRecord:
         now = self._clock.monotonic()
@@ -161,9 +178,7 @@ class Membership:
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
             self._expire_members(now)
             self._probe_next_address()
-            if self._has_unsaved_members:
-                self._has_unsaved_members = False
-                self._host.save_members([member.info for member in self._peers])
+            self._save_members()
         if self._is_ring_stale:
             self._select_neighbors()
         if now >= self._next_round_time and self._neighbor_ids:
@@ -172,6 +187,14 @@ class Membership:
             self._renew_heartbeat(now)
             gossip = Gossip([member.build_heartbeat(now) for member in (self._own, *self._peers)])
             self._host.send_membership_message(self._neighbor_ids[self._round_count % len(self._neighbor_ids)], gossip)
+
+    def _save_members(self) -> None:
+        kept = [member.info for member in self._peers if not member.is_retired]
+        has_enough_routers = len({info.router_id for info in (self._own.info, *kept)}) >= REPLICA_COUNT
+        members = kept if has_enough_routers else [member.info for member in self._peers]
+        if members != self._saved_members:
+            self._saved_members = members
+            self._host.save_members(members)
 
     def _renew_heartbeat(self, now: float) -> None:
         self._own.version += 1
@@ -291,4 +314,4 @@ class Membership:
 
     def _handle_members_changed(self) -> None:
         self._peers = list(self._members.values())
-        self._is_ring_stale = self._has_unsaved_members = True
+        self._is_ring_stale = True

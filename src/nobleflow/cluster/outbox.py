@@ -1,10 +1,10 @@
 """Buffers messages by destination. A process addresses itself like any other, so logic is written once for both."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 
 
 class RelayMessage(Struct, array_like=True, gc=False):
@@ -12,9 +12,15 @@ class RelayMessage(Struct, array_like=True, gc=False):
 
 
 class Outbox:
-    def __init__(self, local_id: ProcessId, request_flush: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        local_id: ProcessId,
+        request_flush: Callable[[], None],
+        find_members: Callable[[SegmentId], Sequence[ProcessId]],
+    ) -> None:
         self.local_id = local_id
         self.request_flush = request_flush
+        self._find_members = find_members
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     def send(self, process_id: ProcessId, message: Struct) -> None:
@@ -24,6 +30,14 @@ class Outbox:
             self.request_flush()
         else:
             batch.append(message)
+
+    def find_members(self, receipt: str) -> Sequence[ProcessId]:
+        """Return the processes that hold the stream. The answer can be outdated, and improves with repetition."""
+        return self._find_members(parse_receipt(receipt).segment_id)
+
+    def send_to_members(self, receipt: str, message: Struct) -> None:
+        for process_id in self.find_members(receipt):
+            self.send(process_id, message)
 
     def take_local_messages(self) -> list[Struct] | None:
         return self._batches.pop(self.local_id, None)

@@ -77,6 +77,9 @@ class JournalPort(Protocol):
 
     def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...
 
+    def is_repairing(self) -> bool:
+        """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
+
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""
 

@@ -32,7 +32,6 @@ from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
 from nobleflow.journal.roster import REPLICA_COUNT, Roster, build_first_roster, list_holders
 from nobleflow.journal.scrubber import Scrubber
 from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.journal.startup import ForeignDataError as ForeignDataError
 from nobleflow.journal.startup import restore_logs
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
@@ -65,7 +64,7 @@ class Journal:
         observer: JournalObserver,
         send_message: Callable[[ProcessId, JournalMessage], None],
         request_flush: Callable[[], None],
-        list_alive_peers: Callable[[], Iterable[ProcessId]] = tuple,
+        list_alive_peers: Callable[[], Iterable[ProcessId]],
     ) -> None:
         """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release."""
         running_clock = RunningClock(clock)
@@ -203,7 +202,6 @@ class Journal:
         return list_holders(segment_id, self._context.added_ids.get(segment_id, ()))
 
     def is_repairing(self) -> bool:
-        """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
         return any(
             0 < replica.count_serving_members() < len(replica.log.roster.member_ids)
             for replica in self._replicas.values()

@@ -1,9 +1,10 @@
-"""Process ids, segment ids and receipts. A receipt names its segment's members, so no directory is needed."""
+"""Process ids, segment ids and receipts. A receipt names its segment's first members, so no directory is needed."""
 
 import base64
 import hashlib
 import re
 import zlib
+from collections.abc import Iterable
 from random import Random
 from typing import NamedTuple
 
@@ -34,6 +35,10 @@ def build_process_id(router_id: str, process_index: int) -> ProcessId:
 
 def is_same_router(first_process_id: ProcessId, second_process_id: ProcessId) -> bool:
     return first_process_id >> 8 == second_process_id >> 8
+
+
+def count_routers(process_ids: Iterable[ProcessId]) -> int:
+    return len({process_id >> 8 for process_id in process_ids})
 
 
 def build_segment_id(member_ids: tuple[ProcessId, ProcessId, ProcessId], unix_time: float, random: Random) -> SegmentId:

@@ -12,6 +12,7 @@ from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
 from nobleflow.api.responses import build_json_response
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
     SEGMENT_ID_BYTES,
@@ -45,11 +46,13 @@ class AdminApi:
     def __init__(
         self,
         context: ApiContext,
+        membership: Membership,
         caller: PeerCaller,
         penalties: PenaltyTable,
         list_process_indexes: Callable[[], list[int]],
     ) -> None:
         self._context = context
+        self._membership = membership
         self._caller = caller
         self._penalties = penalties
         self._list_process_indexes = list_process_indexes
@@ -64,6 +67,7 @@ class AdminApi:
             web.get("/admin/status", self._get_cluster_status),
             web.get("/admin/workers", self._list_workers),
             web.post("/admin/routers/{router_id}/drain", self._drain_router),
+            web.delete("/admin/routers/{router_id}", self._retire_router),
             web.get("/admin/segments/{segment}", self._inspect_segment),
             web.post("/admin/segments/{segment}/force-close", self._force_close_segment),
         ]
@@ -86,7 +90,8 @@ class AdminApi:
 
     async def _get_cluster_status(self, request: web.Request) -> web.Response:
         authorize_admin(request)
-        processes = self._list_processes(only_alive=False)
+        peers = self._membership.list_peers()
+        processes = [self._context.process, *(peer.info for peer in peers if not peer.is_retired)]
         statuses = await self._collect_statuses([info.process_id for info in processes])
         reports = list(zip(processes, statuses, strict=True))
         return build_json_response(build_cluster_status(self._context.process.router_id, reports))
@@ -110,6 +115,19 @@ class AdminApi:
             raise RequestError("unavailable", f"{router_id=} did not answer")
         return build_json_response(DrainResult(router_id, "draining"), status=202)
 
+    async def _retire_router(self, request: web.Request) -> web.Response:
+        authorize_admin(request)
+        router_id = request.match_info["router_id"]
+        process_ids = [
+            info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
+        ]
+        if not process_ids:
+            raise RequestError("not_found", f"{router_id=} is not a known router")
+        if any(await self._collect_statuses(process_ids)):
+            raise RequestError("invalid", f"{router_id=} is running; drain it first")
+        self._membership.retire_router(router_id)
+        return build_json_response(DrainResult(router_id, "down"))
+
     async def _inspect_segment(self, request: web.Request) -> web.Response:
         authorize_admin(request)
         segment_id = _parse_segment_id(request.match_info["segment"])
@@ -128,12 +146,13 @@ class AdminApi:
     async def _force_close_segment(self, request: web.Request) -> web.Response:
         authorize_admin(request)
         segment_id = _parse_segment_id(request.match_info["segment"])
-        copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
+        answers = await self._collect_copies(segment_id)
+        copies = {member_id: copy for member_id, copy in answers.items() if copy}
         if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
             return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
         positions = {member_id: copy.log_position for member_id, copy in copies.items() if copy.log_position}
-        # An election needs two members that are not recovering, or all three.
-        if sum(copy.phase == "active" for copy in copies.values()) >= 2 or (len(copies) == 3 and positions):
+        # An election needs two members that are not recovering, or all of them.
+        if sum(copy.phase == "active" for copy in copies.values()) >= 2 or (len(copies) == len(answers) and positions):
             raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
         if positions:
             best_id = max(positions, key=positions.__getitem__)
@@ -157,7 +176,7 @@ class AdminApi:
         return dict(zip(indexes, await self._collect_statuses(process_ids), strict=True))
 
     def _list_processes(self, *, only_alive: bool) -> list[ProcessInfo]:
-        peers = self._context.membership.list_peers()
+        peers = self._membership.list_peers()
         return [self._context.process, *(peer.info for peer in peers if peer.is_alive or not only_alive)]
 
     async def _collect_statuses(self, process_ids: list[ProcessId]) -> list[ProcessStatus | None]:
@@ -166,12 +185,19 @@ class AdminApi:
         return [answer if isinstance(answer, ProcessStatus) else None for answer in map(answers.get, process_ids)]
 
     async def _collect_copies(self, segment_id: SegmentId) -> dict[ProcessId, SegmentCopy | None]:
-        member_ids = get_segment_members(segment_id)
-        answers = await self._caller.call_processes(member_ids, InspectSegment(segment_id))
-        return {
-            member_id: answer if isinstance(answer, SegmentCopy) else None
-            for member_id, answer in zip(member_ids, answers, strict=True)
-        }
+        """Return what each present member holds. Any process may have replaced a member, so all are asked."""
+        named_ids = get_segment_members(segment_id)
+        process_ids = [*{*named_ids, *(info.process_id for info in self._list_processes(only_alive=True))}]
+        answers = zip(
+            process_ids, await self._caller.call_processes(process_ids, InspectSegment(segment_id)), strict=True
+        )
+        copies = {key: copy for key, copy in answers if isinstance(copy, SegmentCopy) and key in copy.holder_ids}
+        rosters = [copy.roster for copy in copies.values() if copy.roster]
+        if rosters and not any(copy.phase in ("closed", "deleted") for copy in copies.values()):
+            member_ids = max(rosters, key=lambda roster: roster.generation).member_ids
+        else:
+            member_ids = named_ids + tuple(key for copy in copies.values() for key in copy.holder_ids)
+        return {member_id: copies.get(member_id) for member_id in member_ids}
 
 
 def _build_check_response(failed_checks: list[str]) -> web.Response:

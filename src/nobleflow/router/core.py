@@ -45,6 +45,7 @@ from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.records import Intent
+from nobleflow.streams.redundancy import RedundancyController
 from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import Segment, SegmentTable
 from nobleflow.streams.service import StreamService
@@ -91,7 +92,7 @@ class RouterCore:
         self.metrics = StreamMetrics()
         self._streams: dict[str, StreamLeader] = {}
         self._ticks = TickSchedule(clock, host, lambda: self.flush(), self._write_log)
-        self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush)
+        self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush, self._find_members)
         self._reader_registry = ReaderRegistry(clock, outbox, random)
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(config, clock, outbox, {}, penalties, Ingress(random))
@@ -133,7 +134,9 @@ class RouterCore:
             observer=self._table,
             send_message=outbox.send,
             request_flush=self._ticks.request_write,
+            list_alive_peers=lambda: (peer.info.process_id for peer in membership.list_peers() if peer.is_alive),
         )
+        self._redundancy = RedundancyController(self.journal, info, membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
         self._workers_read_at = -inf
@@ -192,6 +195,7 @@ class RouterCore:
         if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
+        self._redundancy.review_segments(now, is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
@@ -266,6 +270,9 @@ class RouterCore:
 
     def handle_lost_segment(self, segment: Segment) -> None:
         self._admission.handle_lost_segment(segment)
+
+    def _find_members(self, segment_id: SegmentId) -> Sequence[ProcessId]:
+        return self.journal.find_members(segment_id)
 
     def _check_process(self) -> RequestError | None:
         """Return why this process takes no new stream, if it does not."""

@@ -23,7 +23,9 @@ class Drain:
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
-        return not (self._table.list_led_segments() or self._registry.sessions or has_resumable_reader)
+        # A segment that is already short of a member could not recover from this process's restart.
+        is_needed = self._table.list_led_segments() or self._table.journal.is_repairing()
+        return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
     def advance(self, now: float) -> None:
         elapsed_seconds = now - self._started_at

@@ -15,8 +15,8 @@ from nobleflow.api.server import ApiServer, build_application
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.file_storage import FileStorage
-from nobleflow.journal.journal import ForeignDataError
 from nobleflow.journal.records import FormatVersionError
+from nobleflow.journal.startup import ForeignDataError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
@@ -136,7 +136,11 @@ class RouterProcess:
         application = build_application(self._api_context)
         application.add_routes(
             AdminApi(
-                self._api_context, self._driver.caller, self._core.penalties, self._list_process_indexes
+                self._api_context,
+                self._driver.membership,
+                self._driver.caller,
+                self._core.penalties,
+                self._list_process_indexes,
             ).list_routes()
         )
         self._api_server = ApiServer(application)
@@ -248,7 +252,10 @@ class RouterProcess:
         if isinstance(request, InspectSegment | ForceCloseSegment):
             segment_id = request.segment_id
             is_leader = journal.get_leader(segment_id) == self._info.process_id
-            return SegmentCopy(journal.get_phase(segment_id), is_leader, journal.get_log_position(segment_id))
+            position, holder_ids = journal.get_log_position(segment_id), list(journal.list_holders(segment_id))
+            return SegmentCopy(
+                journal.get_phase(segment_id), is_leader, position, journal.get_roster(segment_id), holder_ids
+            )
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()
             os.kill(os.getppid(), signal.SIGTERM)
@@ -265,7 +272,7 @@ class RouterProcess:
             load=self._core.get_load(),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),
-            segments=build_segment_health(self._core.journal, self._driver.membership),
+            segments=build_segment_health(self._core.journal, self._info.process_id, self._driver.membership),
             runtime=RuntimeMetrics(
                 cpu_utilization=self._driver.cpu_utilization,
                 cpu_seconds=time.process_time(),

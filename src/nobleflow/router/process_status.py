@@ -9,7 +9,7 @@ from nobleflow.cluster.interface import MembershipView, ProcessLoad
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.roster import REPLICA_COUNT
 from nobleflow.journal.statistics import JournalStatistics
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.streams.metrics import StreamMetrics
 
 DRAIN_CHECK = "not_draining"
@@ -37,7 +37,7 @@ class SegmentHealth(Struct):
     unavailable_ids: list[SegmentId]
     """Open segments without a leader."""
     degraded_ids: list[SegmentId]
-    """Open or closed segments with fewer than three live members."""
+    """Open or closed segments that fewer than three live routers hold."""
 
 
 class ProcessStatus(Struct, kw_only=True, tag=True):
@@ -51,15 +51,15 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     runtime: RuntimeMetrics
 
 
-def build_segment_health(journal: Journal, membership: MembershipView) -> SegmentHealth:
-    alive_ids = {peer.info.process_id for peer in membership.list_peers() if peer.is_alive}
+def build_segment_health(journal: Journal, process_id: ProcessId, membership: MembershipView) -> SegmentHealth:
+    alive_ids = {process_id, *(peer.info.process_id for peer in membership.list_peers() if peer.is_alive)}
     open_ids = journal.list_open_segments()
     return SegmentHealth(
         [segment_id for segment_id in open_ids if not journal.count_serving_members(segment_id)],
         [
             segment_id
             for segment_id in open_ids + journal.list_closed_segments()
-            if 1 + len(alive_ids.intersection(journal.find_members(segment_id))) < REPLICA_COUNT
+            if count_routers(alive_ids.intersection(journal.find_members(segment_id))) < REPLICA_COUNT
         ],
     )
 

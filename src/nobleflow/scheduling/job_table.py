@@ -117,5 +117,4 @@ class JobTable:
             refusal,
             job.priority,
         )
-        for process_id in job.lease.start_renewal(now):
-            self._context.outbox.send(process_id, report)
+        job.lease.send_renewal(self._context.outbox, report, now)

@@ -7,7 +7,7 @@ from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members, is_same_router, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId, is_same_router
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
     PROTOCOL_VERSION,
@@ -116,6 +116,10 @@ class WorkerRegistry:
             session.next_move_at = now + _MOVE_INTERVAL_SECONDS
             session.suspend_offers(now + _MOVE_INTERVAL_SECONDS)
             session.connection.send_frame(Move(router_url))
+
+    def has_movable_workers(self) -> bool:
+        """Return whether a worker is connected here, and another router would accept it."""
+        return bool(self.sessions) and any(url != self._info.worker_url for url in self._router_urls)
 
     def move_all_workers(self, now: float) -> None:
         """Send every worker to another router. Close the connections of those that have no job to carry along."""
@@ -280,7 +284,7 @@ class WorkerRegistry:
             self.move_worker(session, self._select_member_url(job.receipt), now)
 
     def _select_member_url(self, receipt: str) -> str | None:
-        member_ids = get_segment_members(parse_receipt(receipt).segment_id)
+        member_ids = self._context.outbox.find_members(receipt)
         peers = (self._membership.get_peer(id_) for id_ in member_ids if not is_same_router(id_, self._info.process_id))
         urls = [peer.info.worker_url for peer in peers if peer is not None]
         return self._random.choice(urls) if urls else None

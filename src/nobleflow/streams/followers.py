@@ -1,10 +1,11 @@
-"""Chooses the two followers of a new segment."""
+"""Chooses the two followers of a new segment, and the replacement of a member that has failed."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from hashlib import blake2s
 from typing import TypeVar
 
 from nobleflow.cluster.interface import Peer, ProcessInfo
-from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
+from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, SegmentId
 
 Item = TypeVar("Item")
 
@@ -36,6 +37,27 @@ def select_followers(
         key=lambda peer: (is_healthy(peer), peer.is_alive, peer.info.zone not in (info.zone, first.info.zone)),
     )
     return (first, second) if is_healthy(first) else None
+
+
+def select_replacement(
+    segment_id: SegmentId,
+    holders: Sequence[ProcessInfo],
+    candidates: Sequence[ProcessInfo],
+    former_ids: Collection[ProcessId],
+) -> ProcessId | None:
+    """Return a process of another router than those of `holders`, if there is one.
+
+    A former member comes first, because it may still have the data, and then another zone. Rendezvous hashing spreads
+    the rest of the copying over the cluster, and gives every holder the same answer.
+    """
+    router_ids, zones = {holder.router_id for holder in holders}, {holder.zone for holder in holders}
+
+    def rank_candidate(info: ProcessInfo) -> tuple[bool, bool, bytes]:
+        digest = blake2s(segment_id + info.process_id.to_bytes(5)).digest()
+        return info.process_id in former_ids, info.zone not in zones, digest
+
+    best = max((info for info in candidates if info.router_id not in router_ids), key=rank_candidate, default=None)
+    return best.process_id if best else None
 
 
 def _rotate(items: list[Item], step_count: int) -> list[Item]:

@@ -1,6 +1,6 @@
 """What the API encodings use to create and read streams."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from nobleflow.dataplane.readers import TokenOutput
@@ -46,6 +46,9 @@ class StreamServicePort(Protocol):
         """Read from offset 0 the stream that an earlier attempt of `request` created."""
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
+
+    def find_members(self, receipt: str) -> Sequence[int]:
+        """Return the ids of the processes that hold the stream. Call it after a query, which has located them."""
 
     def query_stream(
         self,

@@ -94,9 +94,7 @@ class Reader:
 
     def subscribe(self, now: float) -> None:
         if self.lease is not None and not self.is_closed:
-            request = self._build_request()
-            for process_id in self.lease.start_renewal(now):
-                self._context.outbox.send(process_id, request)
+            self.lease.send_renewal(self._context.outbox, self._build_request(), now)
 
     def request_backlog_part(self, now: float) -> None:
         self._is_replay_granted = True

@@ -10,7 +10,7 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import LiveTokens, Query, QueryResult, ReaderMessage, ReaderUpdate, Refusal
@@ -114,5 +114,4 @@ class ReaderRegistry:
 
     def _ask_members(self, query: _PendingQuery, now: float) -> None:
         query.retry_at = now + _QUERY_RETRY_SECONDS
-        for process_id in get_segment_members(parse_receipt(query.message.receipt).segment_id):
-            self._outbox.send(process_id, query.message)
+        self._outbox.send_to_members(query.message.receipt, query.message)

@@ -1,6 +1,6 @@
 """Creates, reads and queries streams for the API. Implements StreamServicePort."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
@@ -46,6 +46,9 @@ class StreamService:
         reader = self._reader_registry.create_reader(wallet_id, next_offset, sink)
         self._attach_reader(reader, receipt)
         return reader
+
+    def find_members(self, receipt: str) -> Sequence[int]:
+        return self._context.outbox.find_members(receipt)
 
     def query_stream(
         self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool = False

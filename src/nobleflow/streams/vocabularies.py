@@ -6,7 +6,7 @@ from typing import Protocol
 
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.vocabulary import Vocabulary, pack_vocabulary
 
 _REQUEST_INTERVAL_SECONDS = 0.5
@@ -53,8 +53,7 @@ class VocabularyCatalog:
         vocabulary, now = self._load_vocabulary(digest), self._clock.monotonic()
         if vocabulary is None and now > self._requested_at.get(digest, -inf) + _REQUEST_INTERVAL_SECONDS:
             self._requested_at[digest] = now
-            for process_id in get_segment_members(parse_receipt(receipt).segment_id):
-                self._outbox.send(process_id, RequestVocabulary(digest))
+            self._outbox.send_to_members(receipt, RequestVocabulary(digest))
         return vocabulary
 
     def receive_message(self, sender_id: ProcessId, message: VocabularyMessage) -> None:

@@ -155,6 +155,9 @@ class FakeStreamService:
             return _refuse_reader(sink, stream)
         return FakeReader(stream, sink, next_offset, self.max_run_length)
 
+    def find_members(self, receipt: str) -> list[int]:
+        return [process.process_id for process in PROCESSES]
+
     def query_stream(self, receipt: str, wallet_id: str | None, callback: Callable, *, cancels: bool = False) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):

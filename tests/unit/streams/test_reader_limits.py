@@ -10,7 +10,7 @@ from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.readers import TokenFormat
 from nobleflow.dataplane.templates import TOKEN_IDS
 from nobleflow.dataplane.token_store import TokenStore
-from nobleflow.protocol.identifiers import build_receipt
+from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
@@ -32,7 +32,7 @@ class Process:
 
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
-        self._outbox = Outbox(PROCESS_ID, lambda: None)
+        self._outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
         self._registry = ReaderRegistry(SimpleNamespace(monotonic=lambda: self.now), self._outbox, Random(0))
         self._streams: dict[str, StreamInfo] = {}
 
@@ -83,7 +83,7 @@ def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> N
 
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
-    outbox = Outbox(PROCESS_ID, lambda: None)
+    outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
     subscriptions = Subscriptions(outbox, {})
     for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
         subscriptions.renew(PROCESSES[1 + reader_id % 2].process_id, reader_id, 0.0, is_live=True)

@@ -1,0 +1,97 @@
+"""Gives a segment three live copies again after one of its processes has failed. See journal/member-replacement.md."""
+
+import logging
+from collections.abc import Sequence
+
+from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
+from nobleflow.journal.journal import Journal
+from nobleflow.journal.roster import REPLICA_COUNT
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.streams.followers import select_replacement
+
+REVIEW_INTERVAL_SECONDS = 0.25
+REPLACE_AFTER_SECONDS = 5.0
+"""Longer than a routine restart."""
+VACATE_AFTER_SECONDS = 30.0
+"""Without a replacement. A removed member cannot help until it is added again, so a short partition keeps its seat."""
+CANDIDATE_AFTER_SECONDS = 2.0
+"""The processes of a router start together, and the one that still has the segment's log should get the seat."""
+
+logger = logging.getLogger(__name__)
+
+
+class RedundancyController:
+    def __init__(self, journal: Journal, info: ProcessInfo, membership: MembershipView) -> None:
+        self._journal = journal
+        self._info = info
+        self._membership = membership
+        self._review_at = 0.0
+        self._running_seconds = 0.0
+        """Counted in reviews, so that a stall of this process is not held against others."""
+        self._health: dict[ProcessId, tuple[bool, float]] = {}
+        """Whether each peer is failing, and since when that has been so."""
+
+    def review_segments(self, now: float, *, is_draining: bool) -> None:
+        if now < self._review_at:
+            return
+        self._review_at = now + REVIEW_INTERVAL_SECONDS
+        self._running_seconds += REVIEW_INTERVAL_SECONDS
+        self._update_health()
+        for segment_id in self._journal.list_open_segments():
+            if stayer_ids := self._journal.list_possible_stayers(segment_id):
+                self._review_open_segment(segment_id, stayer_ids, is_draining)
+        for segment_id in self._journal.list_closed_segments():
+            self._review_closed_segment(segment_id)
+
+    def _update_health(self) -> None:
+        health = {}
+        for peer in self._membership.list_peers():
+            process_id = peer.info.process_id
+            is_failing = not peer.is_alive or self._journal.is_peer_failing(process_id)
+            was_failing, since = self._health.get(process_id, (None, 0.0))
+            health[process_id] = is_failing, since if is_failing == was_failing else self._running_seconds
+        self._health = health
+
+    def _has_failed(self, process_id: ProcessId, min_seconds: float) -> bool:
+        is_failing, since = self._health.get(process_id, (process_id != self._info.process_id, 0.0))
+        return is_failing and self._running_seconds - since >= min_seconds
+
+    def _review_open_segment(self, segment_id: SegmentId, stayer_ids: list[ProcessId], is_draining: bool) -> None:
+        stayer = self._membership.get_peer(stayer_ids[0])
+        if len(stayer_ids) == REPLICA_COUNT - 1 or stayer is None:
+            return
+        kept_ids = self._info.process_id, stayer.info.process_id
+        removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
+        # With the third member down, the segment could not recover from the restart of a second one.
+        is_urgent = is_draining or not stayer.load.accepts_segments
+        if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
+            return
+        added_id = self._select_holder(segment_id, [self._info, stayer.info])
+        may_vacate = removed_id is not None and (is_urgent or self._has_failed(removed_id, VACATE_AFTER_SECONDS))
+        if added_id is not None or may_vacate:
+            fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added_id}
+            logger.info("segment changes its members", extra=fields)
+            self._journal.propose_roster(segment_id, stayer.info.process_id, added_id)
+
+    def _review_closed_segment(self, segment_id: SegmentId) -> None:
+        """Every holder decides alone. They select the same process, and an extra copy would be harmless."""
+        holder_ids = [
+            key for key in self._journal.find_members(segment_id) if not self._has_failed(key, REPLACE_AFTER_SECONDS)
+        ]
+        if count_routers(holder_ids) >= REPLICA_COUNT:
+            return
+        holders = [self._info, *(peer.info for peer in map(self._membership.get_peer, holder_ids) if peer)]
+        added_id = self._select_holder(segment_id, holders)
+        if added_id is not None and self._journal.get_phase(segment_id) == "closed":
+            self._journal.add_holder(segment_id, added_id)
+
+    def _select_holder(self, segment_id: SegmentId, holders: Sequence[ProcessInfo]) -> ProcessId | None:
+        former_ids = self._journal.list_holders(segment_id)
+
+        def is_candidate(peer: Peer) -> bool:
+            is_failing, since = self._health[peer.info.process_id]
+            is_stable = peer.info.process_id in former_ids or self._running_seconds - since >= CANDIDATE_AFTER_SECONDS
+            return not is_failing and is_stable and peer.load.accepts_segments
+
+        candidates = [peer.info for peer in self._membership.list_peers() if is_candidate(peer)]
+        return select_replacement(segment_id, holders, candidates, former_ids)

@@ -1,0 +1,69 @@
+"""Routers that never return: their segments get new members, so that the next fault finds three copies again."""
+
+import signal
+
+import pytest
+
+from nobleflow.localcluster import RouterNode
+from tests.integration.commands import run_json_command
+from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream
+from tests.support import wait_until
+
+
+async def list_replicas(probe: Probe, stream: Stream) -> list[RouterNode]:
+    return [probe.cluster.get_node(key) for key in (await probe.inspect_stream(stream.receipt))["replica_router_ids"]]
+
+
+async def wait_for_copies(probe: Probe, *streams: Stream) -> None:
+    async def has_three_copies() -> bool:
+        paths = [f"/admin/segments/{stream.receipt}" for stream in streams]
+        reports = [await probe.get_document(path, token=probe.cluster.admin_token) for path in paths]
+        return all(sum(item["phase"] in ("active", "closed") for item in report["members"]) == 3 for report in reports)
+
+    await wait_until(has_three_copies, interval_seconds=0.2)
+
+
+async def test_streams_outlive_all_routers_that_their_receipts_name(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_count=6, worker_count=2, router_options={"segment_duration_seconds": 1})
+    cluster = probe.cluster
+    finished_stream = probe.create_stream(20)
+    await finished_stream.wait_for_end()
+    await probe.wait_for_segment_phase(finished_stream, "closed")
+    open_stream = await probe.start_stream(ENDLESS)
+    first, second, third = await list_replicas(probe, open_stream)
+
+    await cluster.kill([first])
+    await wait_for_copies(probe, open_stream, finished_stream)
+    await cluster.kill([second])
+    await open_stream.wait_for_new_tokens()
+    for router in (first, second, third):
+        await run_json_command(cluster, "drain", router.node_id, "--force")
+    assert len((await run_json_command(cluster, "status"))["routers"]) == 3
+
+    await open_stream.wait_for_new_tokens()
+    await probe.cancel_stream(open_stream)
+    assert len(await probe.list_assignments(open_stream)) == 1
+    await probe.verify_streams(finished_stream, open_stream)
+
+
+@pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
+async def test_one_of_two_remaining_routers_restarts(start_probe: ProbeFactory, restarted_index: int) -> None:
+    probe = await start_probe(worker_count=2)
+    cluster = probe.cluster
+    restarted, lost = cluster.routers[restarted_index], cluster.routers[2]
+    stream = await probe.start_stream(ENDLESS, router=cluster.routers[0])
+    await cluster.kill([lost])
+    restarted.send_signal(signal.SIGTERM)
+    assert await restarted.wait_for_exit() == 0
+    await cluster.restart(restarted)
+    await cluster.wait_until_ready([restarted])
+    await stream.wait_for_new_tokens()
+    status = await run_json_command(cluster, "status", expected_code=4)
+    assert (status["totals"]["unavailable_segment_count"], status["totals"]["degraded_segment_count"]) == (0, 1)
+
+    await cluster.restart(lost)
+    await wait_for_copies(probe, stream)
+    await cluster.kill([restarted])
+    await stream.wait_for_new_tokens()
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
