@@ -5,7 +5,9 @@ import json
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
+from bench_fastpath import EventParser, TokenLog
 
 from nobleflow.bench.history import (
     PARTITION_COUNT,
@@ -15,10 +17,14 @@ from nobleflow.bench.history import (
     read_global_records,
     read_stream_records,
 )
+from nobleflow.bench.load import chat_api, native_api
+from nobleflow.bench.load.event_stream import EventStreamParser
+from nobleflow.bench.load.events import Tokens
 from nobleflow.bench.topology import PEER_PORT_OFFSET
 from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
 
 WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
 
@@ -116,6 +122,28 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
     assert sorted(request.request_index for request in merged) == list(range(len(merged)))
     own = list_stream_records(tmp_path / "host-1", RequestRecord)
     assert {request.responses[0].router_id for request in own if request.behaviour != "duplicate"} == {"router-1"}
+
+
+@pytest.mark.parametrize("api", [native_api, chat_api])
+async def test_native_parser_takes_the_token_events_of_a_real_router(cluster, api):
+    """If their layout changed, runs would stay correct, but Python would parse every event at twice the cost."""
+    prompt_fields, _ = api.draw_prompt(np.random.default_rng(1), 10)
+    body = json.dumps({"model": cluster.model, "max_tokens": 30, "ignore_eos": True, **prompt_fields})
+    reader, writer = await asyncio.open_connection(cluster.routers[0].host, cluster.routers[0].port)
+    writer.write(
+        f"POST {api.CREATE_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {cluster.api_key}\r\n"
+        f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+    )
+    log = TokenLog(EventParser(WORD_TEXTS, WORD_TOKEN_COUNT), None)
+    log.offset_limit = 1000
+    decode_event = chat_api.ChatDecoder(log) if api is chat_api else api.decode_event
+    parser = EventStreamParser()
+    while not log.token_count and not parser.is_complete:
+        data = log.record_read(await reader.readuntil(b"\n\r\n"), 0)
+        for event in (decode_event(*fields) for fields in parser.parse_events(data)):
+            log.next_offset += len(event.token_ids) if isinstance(event, Tokens) else 0
+    writer.close()
+    assert log.token_count
 
 
 async def test_hosts_with_different_workloads_both_fail(cluster, allocate_port):

@@ -29,7 +29,7 @@ def encode_event(api, offset, token_ids):
 
 
 def frame_chunk(event):
-    return b"%x\r\n%b\r\n" % (len(event), event)
+    return b"%06x\r\n%b\r\n" % (len(event), event)
 
 
 def create_log(api, next_offset=0, counter=None):
@@ -70,7 +70,7 @@ def test_a_gap_a_partial_chunk_and_the_watched_offset_are_left_to_python(api):
 
     assert log.record_read(first + third, 1.0) == third
     assert log.record_read(first, 2.0) == first
-    assert log.record_read(second + third[:-1], 3.0) == third[:-1]
+    assert log.record_read(frame_chunk(b": keepalive\n\n") + second + third[:-1], 3.0) == third[:-1]
     log.offset_limit = 6
     assert log.record_read(third, 4.0) == third
 

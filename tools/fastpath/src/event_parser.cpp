@@ -18,8 +18,8 @@ std::optional<uint32_t> take_number(std::string_view& data, int base = 10) {
   uint32_t number;
   const auto [end, error] = std::from_chars(data.data(), data.data() + data.size(), number, base);
   const size_t digit_count = end - data.data();
-  // JSON allows no leading zero.
-  if (error != std::errc{} || (digit_count > 1 && data[0] == '0')) return std::nullopt;
+  // JSON allows no leading zero, but a chunk's size does.
+  if (error != std::errc{} || (base == 10 && digit_count > 1 && data[0] == '0')) return std::nullopt;
   data.remove_prefix(digit_count);
   return number;
 }
@@ -36,6 +36,8 @@ std::optional<std::string_view> take_chunk(std::string_view& data) {
   data = rest;
   return content;
 }
+
+bool is_keepalive(std::string_view event) { return event == ": keepalive\n\n" || event == ": keepalive\n"; }
 
 EventParser::EventParser(std::vector<std::string> texts, uint32_t word_token_count)
     : texts_(std::move(texts)), word_token_count_(word_token_count) {

@@ -11,6 +11,8 @@
 // Removes one complete chunk from the front of `data` and returns its content.
 std::optional<std::string_view> take_chunk(std::string_view& data);
 
+bool is_keepalive(std::string_view event);
+
 class EventParser {
  public:
   // Token `id` spells texts[id % texts.size()] if it is less than `word_token_count`. No text needs a JSON escape.

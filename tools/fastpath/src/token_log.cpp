@@ -6,7 +6,12 @@ std::string_view TokenLog::record_read(std::string_view data, double now) {
   static std::vector<uint32_t> event_token_ids;
   read_times_.push_back(now);
   std::string_view rest = data;
+  if (offset_limit == 0) return data;
   while (const std::optional<std::string_view> event = take_chunk(rest)) {
+    if (is_keepalive(*event)) {
+      data = rest;
+      continue;
+    }
     const bool is_token_event = chat_head.empty()
                                     ? parser_->parse_native_event(*event, next_offset, event_token_ids)
                                     : parser_->parse_chat_event(*event, chat_head, next_offset, event_token_ids);

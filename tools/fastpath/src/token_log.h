@@ -20,7 +20,8 @@ class TokenLog {
   TokenLog(std::shared_ptr<EventParser> parser, std::shared_ptr<TokenCounter> counter)
       : parser_(std::move(parser)), counter_(std::move(counter)) {}
 
-  // Records a read, and the token events at its start that end before offset_limit. Returns the remaining bytes.
+  // Records a read, and the token events at its start that end before offset_limit.
+  // Returns the bytes that follow those events and any keepalives among them.
   std::string_view record_read(std::string_view data, double now);
   // Records tokens from next_offset on, which arrived in the last read.
   void record_tokens(std::span<const uint32_t> token_ids);

@@ -54,7 +54,7 @@ class ResponseListener:
 
 def find_longest_gap(times: NDArray[np.float64]) -> tuple[float, float]:
     """Return the longest interval between consecutive `times`, and its end. Both are 0 if there is none."""
-    gaps = np.diff(times)
+    gaps = times[1:] - times[:-1]
     index = int(gaps.argmax()) if len(gaps) else None
     return (0.0, 0.0) if index is None or gaps[index] <= 0 else (float(gaps[index]), float(times[index + 1]))
 
