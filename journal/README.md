@@ -7,6 +7,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Segments and receipts](segments-and-receipts.md) | Short-lived logs instead of snapshots and reconfiguration, and receipts instead of a directory |
 | [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's edge, leader and home |
+| [Admission](admission.md) | A slot before the reservation, fair shares between wallets, and streams without a reader |
+| [Undelivered answers](billing-undelivered-answers.md) | Charging nothing to a caller that got neither text nor a receipt |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |

@@ -130,9 +130,6 @@ def test_background_stream_is_charged_only_if_its_receipt_arrives_whenever_its_r
     for delay_seconds in list_kill_delays(fields, lambda client: client.receipt):
         cluster, client = run_until_kill(fields, max(delay_seconds, 0))
         client.is_connected = False
-        cluster.advance_time(2)
-        if client.receipt:
-            client.connect(cluster.routers[1])
 
         cluster.advance_time(5)
 

@@ -31,7 +31,8 @@ class WalletShares:
         """With their workers and predicted seconds."""
         self._requests: dict[int, tuple[str, float]] = {}
         """The wallet of the latest request at each level of usage, and when to forget it. Levels grow by sqrt(2)."""
-        self._heaviest_wallet_id = ""
+        self._heaviest_wallet_id: str | None = None
+        """None until a denial needs it."""
 
     @property
     def wallet_count(self) -> int:
@@ -40,9 +41,10 @@ class WalletShares:
     def add_job(self, job: Job, worker: WorkerState) -> None:
         usage = self._usages.setdefault(job.wallet_id, _Usage())
         usage.slot_count += 1
-        heaviest = self._usages.get(self._heaviest_wallet_id)
-        if heaviest is None or usage.slot_count > heaviest.slot_count:
-            self._heaviest_wallet_id = job.wallet_id
+        if self._heaviest_wallet_id is not None:
+            heaviest = self._usages.get(self._heaviest_wallet_id)
+            if heaviest is None or usage.slot_count > heaviest.slot_count:
+                self._heaviest_wallet_id = job.wallet_id
         if job.is_prefilling:
             seconds = worker.estimates.predict_prefill_seconds(0, job.context_token_count)
             usage.prefill_weights[job] = (worker.slot_count - 1) * min(seconds / _FULL_WEIGHT_PREFILL_SECONDS, 1)
@@ -58,7 +60,8 @@ class WalletShares:
             del self._usages[job.wallet_id]
 
     def refresh_heaviest_wallet(self) -> None:
-        self._heaviest_wallet_id = max(self._usages, key=lambda id_: self._usages[id_].slot_count, default="")
+        """`add_job` follows a wallet that rises, but not one that is overtaken as its streams end."""
+        self._heaviest_wallet_id = None
 
     def compute_usage(self, wallet_id: str) -> float:
         """Return the rate at which the wallet consumes worker time, in slots."""
@@ -84,5 +87,7 @@ class WalletShares:
 
     def get_dominant_usage(self, slot_count: int) -> float:
         """Return the usage of the heaviest wallet if it has a large share of the pool's `slot_count`, and else 0."""
+        if self._heaviest_wallet_id is None:
+            self._heaviest_wallet_id = max(self._usages, key=lambda id_: self._usages[id_].slot_count, default="")
         usage = self.compute_usage(self._heaviest_wallet_id)
         return usage if usage >= max(2, _DOMINANT_SHARE * slot_count) else 0.0

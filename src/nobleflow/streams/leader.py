@@ -194,13 +194,9 @@ class StreamLeader:
         match record:
             case Accept():
                 metrics.accepted_stream_count += 1
-                self._subscriptions.publish_update(state.info, 0, None)
-                if not self._subscriptions.has_open_reader:
-                    self._caller.handle_missed_receipt()
-                elif not self.request.is_buffered:
-                    self._acknowledge_receipt()
+                self._send_receipt()
             case Acknowledge() if self.request.is_buffered:
-                self._subscriptions.publish_update(state.info, state.token_count, None)
+                self._publish_info()
             case Assign():
                 if record.epoch > 1:
                     increment_count(metrics.handoff_counts, record.cause)
@@ -361,6 +357,19 @@ class StreamLeader:
             self.end_stream("cancelled")
         else:
             self._context.outbox.send(process_id, QueryResult(query.request_id, self.state.build_summary()))
+
+    def _send_receipt(self) -> None:
+        """That of a background stream leaves together with its ACKNOWLEDGE, so that a crash loses both or neither."""
+        if not self._subscriptions.has_open_reader:
+            self._caller.handle_missed_receipt()
+        elif self.request.is_background and not self.is_ending:
+            self._acknowledge_receipt()
+            self._segment.call_when_proposed(self._publish_info)
+        else:
+            self._publish_info()
+
+    def _publish_info(self) -> None:
+        self._subscriptions.publish_update(self.state.info, self.state.token_count, None)
 
     def _acknowledge_receipt(self) -> None:
         if not self._caller.is_acknowledged and not self.is_ending:
