@@ -41,3 +41,8 @@ def test_only_a_possible_marker_is_held_back():
     splitter = ReasoningSplitter(OPEN)
     assert (splitter.split("a <"), splitter.is_settled) == (("a ", ""), False)
     assert (splitter.split("b"), splitter.is_settled) == (("<b", ""), True)
+
+
+def test_held_whitespace_is_bounded():
+    splitter = ReasoningSplitter(OPEN)
+    assert "".join(splitter.split(" ")[0] for _ in range(1000)) == " " * 1000

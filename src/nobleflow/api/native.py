@@ -8,7 +8,7 @@ from aiohttp import web
 from nobleflow.api.authentication import authorize_admin, authorize_api_key, authorize_stream, get_receipt_parameter
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.responses import INTERRUPTION_MESSAGES, build_error_document, build_json_response, encode_json
-from nobleflow.api.sinks import EventStreamSink, query_stream
+from nobleflow.api.sinks import EventStreamSink, EventWriter, query_stream
 from nobleflow.api.validation import (
     GenerationOptions,
     TokenLimit,
@@ -52,7 +52,7 @@ class NativeEncoder:
     def encode_start(self, info: StreamInfo) -> bytes:
         return b""
 
-    def configure_output(self, output: TokenOutput) -> None:
+    def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
         output.set_format(_TOKEN_FORMAT)
 
     def encode_end(self, end: StreamEnd) -> bytes:

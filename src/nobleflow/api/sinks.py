@@ -25,6 +25,8 @@ _EVENT_STREAM_HEADERS = (
 )
 _LAST_CHUNK = b"0\r\n\r\n"
 
+EventWriter = Callable[[bytes], None]
+
 
 class EventEncoder(Protocol):
     """One API's server-sent events. An empty result writes nothing."""
@@ -34,8 +36,8 @@ class EventEncoder(Protocol):
 
     def encode_start(self, info: StreamInfo) -> bytes: ...
 
-    def configure_output(self, output: TokenOutput) -> None:
-        """Set the format of the token events. It follows `encode_start`."""
+    def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
+        """Set the format of the token events. It follows `encode_start`. `write_events` is for intercepted tokens."""
 
     def encode_end(self, end: StreamEnd) -> bytes: ...
 
@@ -154,9 +156,12 @@ class EventStreamSink(RequestSink):
         if not self._is_chunked:
             self._connection.start_close_delimited_body()
         events = self._encoder.encode_start(info) or self._encoder.keepalive
-        output.connect(self._write, self._frame_events(self._encoder.keepalive), is_chunked=self._is_chunked)
-        self._encoder.configure_output(output)
-        self._write(self._build_head({"X-Request-Id": info.receipt}) + self._frame_events(events))
+        output.connect(
+            self._write, _frame_events(self._encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked
+        )
+        # A bound method would make a reference cycle with the encoder.
+        self._encoder.configure_output(output, partial(_write_events, self._write, self._is_chunked))
+        self._write(self._build_head({"X-Request-Id": info.receipt}) + _frame_events(events, self._is_chunked))
 
     def end(self, end: StreamEnd) -> None:
         self._finish(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=self._keeps_connection)
@@ -172,12 +177,7 @@ class EventStreamSink(RequestSink):
         self._is_finished = True
         self._keeps_connection = keeps_connection
         self._complete()
-        self._write(self._frame_events(events) + (_LAST_CHUNK if self._is_chunked else b""))
-
-    def _frame_events(self, events: bytes) -> bytes:
-        if not events.isascii():
-            events = _escape_unicode_line_breaks(events)
-        return b"%x\r\n%b\r\n" % (len(events), events) if self._is_chunked else events
+        self._write(_frame_events(events, self._is_chunked) + (_LAST_CHUNK if self._is_chunked else b""))
 
     def _build_head(self, headers: dict[str, str]) -> bytes:
         if self._is_chunked:
@@ -201,6 +201,17 @@ class _WrittenResponse(web.StreamResponse):
 
     async def write_eof(self, data: bytes = b"") -> None:
         pass
+
+
+def _write_events(write: Callable[[bytes], object], is_chunked: bool, events: bytes) -> None:
+    if events:
+        write(_frame_events(events, is_chunked))
+
+
+def _frame_events(events: bytes, is_chunked: bool) -> bytes:
+    if not events.isascii():
+        events = _escape_unicode_line_breaks(events)
+    return b"%x\r\n%b\r\n" % (len(events), events) if is_chunked else events
 
 
 def _escape_unicode_line_breaks(events: bytes) -> bytes:

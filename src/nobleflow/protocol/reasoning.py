@@ -8,8 +8,12 @@ from msgspec import Meta, Struct
 Marker = Annotated[str, Meta(pattern=r"\A\S", max_length=64)]
 """Whitespace at its end is optional in the model's output, and is skipped where it appears."""
 
+MAX_HELD_WHITESPACE = 256
+
 
 class ReasoningFormat(Struct, frozen=True, forbid_unknown_fields=True):
+    """This is a stored format."""
+
     start: Marker
     end: Marker
     is_open: bool = False
@@ -35,6 +39,10 @@ class ReasoningSplitter:
         self.phase = Phase.CONTENT
         if reasoning_format is not None:
             self.phase = Phase.EMPTY_REASONING if reasoning_format.is_open else Phase.UNDECIDED
+
+    @property
+    def end_marker(self) -> str:
+        return self._format.end.rstrip()
 
     @property
     def is_settled(self) -> bool:
@@ -63,12 +71,12 @@ class ReasoningSplitter:
         return text
 
     def _match_end(self, text: str, is_final: bool) -> tuple[str, str]:
-        marker = self._format.end.rstrip()
+        marker = self.end_marker
         reasoning, separator, content = text.partition(marker)
         if not (separator or is_final):
             held_length = next(n for n in reversed(range(len(marker))) if text.endswith(marker[:n]))
             reasoning = text[: len(text) - held_length]
-        if reasoning.strip():
+        if reasoning.strip() or len(reasoning) > MAX_HELD_WHITESPACE:
             self.phase = Phase.REASONING
         elif self.phase is Phase.EMPTY_REASONING:
             reasoning = ""

@@ -1,10 +1,13 @@
 """Chat Completions: the chunks of a streamed answer, and the document of a whole one."""
 
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
+from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
 from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.reasoning import Phase
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
 
@@ -24,20 +27,17 @@ class ChatEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
+        self._splitter = create_splitter(info)
         self._chunk_prefix = b"data: " + encode_json(_build_envelope(info, "chat.completion.chunk"))[:-1]
         return self._encode_chunk(0, _format_choices(b'{"role":"assistant","content":""}'))
 
-    def configure_output(self, output: TokenOutput) -> None:
-        self._output = output
+    def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
+        self._output, self._write_events = output, write_events
         output.hide_stop_strings(self._info.stop)
-        template = self._format_chunk(NUMBER, _format_content(TEXT))
-        output.set_format(
-            TokenFormat(template=template, number_base=1, first_offset=self._starting_after, keeps_text=True)
-        )
+        self._set_format()
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        held_text = self._output.read_held_text()
-        events = self._encode_chunk(end.token_count + 1, _format_content(encode_json(held_text))) if held_text else b""
+        events = self._encode_text(end.token_count + 1, self._output.read_held_text(), is_final=True)
         if not has_finish_reason(end):
             return events + _encode_error(end.reason, describe_early_end(self._info, end))
         events += self._encode_chunk(end.token_count + 2, _format_choices(b"{}", encode_json(end.reason)))
@@ -48,15 +48,33 @@ class ChatEncoder:
     def encode_error(self, error: RequestError) -> bytes:
         return _encode_error(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
 
+    def _set_format(self) -> None:
+        field = b"content" if self._splitter.phase is Phase.CONTENT else b"reasoning_content"
+        token_format = TokenFormat(
+            template=self._format_chunk(NUMBER, _format_choices(b'{"%b":%b}' % (field, TEXT))),
+            number_base=1,
+            first_offset=self._starting_after,
+            keeps_text=True,
+            intercepted_byte=get_intercepted_byte(self._splitter),
+            intercept=self._write_token,
+        )
+        self._output.set_format(token_format)
+
+    def _write_token(self, offset: int, text: str) -> None:
+        events = self._encode_text(offset + 1, text)
+        self._set_format()
+        self._write_events(events)
+
+    def _encode_text(self, sequence_number: int, text: str, *, is_final: bool = False) -> bytes:
+        parts = zip(("reasoning_content", "content"), self._splitter.split(text, is_final=is_final), strict=True)
+        delta = {field: part for field, part in parts if part}
+        return self._encode_chunk(sequence_number, _format_choices(encode_json(delta))) if delta else b""
+
     def _encode_chunk(self, sequence_number: int, fields: bytes) -> bytes:
         return self._format_chunk(b"%d" % sequence_number, fields) if sequence_number > self._starting_after else b""
 
     def _format_chunk(self, sequence_number: bytes, fields: bytes) -> bytes:
         return b'%b,"sequence_number":%b,%b}\n\n' % (self._chunk_prefix, sequence_number, fields)
-
-
-def _format_content(json_text: bytes) -> bytes:
-    return _format_choices(b'{"content":%b}' % json_text)
 
 
 def _format_choices(delta: bytes, finish_reason: bytes = b"null") -> bytes:
@@ -69,7 +87,10 @@ def has_finish_reason(end: StreamEnd) -> bool:
 
 
 def build_completion(info: StreamInfo, text: str, end: StreamEnd) -> dict[str, object]:
-    message = {"role": "assistant", "content": text, "refusal": None}
+    reasoning, content = split_answer(info, text)
+    message = {"role": "assistant", "content": content, "refusal": None}
+    if reasoning:
+        message["reasoning_content"] = reasoning
     return {
         **_build_envelope(info, "chat.completion"),
         "choices": [{"index": 0, "message": message, "finish_reason": end.reason, "logprobs": None}],

@@ -5,6 +5,7 @@ from aiohttp import web
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import read_answer
 from nobleflow.api.openai.errors import OpenAiError
+from nobleflow.api.openai.reasoning import split_answer
 from nobleflow.api.openai.requests import InputItem, ResponseBody
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
@@ -44,7 +45,7 @@ async def _resolve_item(request: web.Request, wallet_id: str, item_id: str) -> C
             "reference; the Vercel AI SDK does so with providerOptions: {openai: {store: false}}."
         )
         raise OpenAiError(404, "not_found", message, "input")
-    return ChatMessage("assistant", await read_answer(request, summary.info))
+    return ChatMessage("assistant", split_answer(summary.info, await read_answer(request, summary.info))[1])
 
 
 async def _find_ended_stream(

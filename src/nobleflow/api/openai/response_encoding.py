@@ -1,12 +1,15 @@
 """Responses: the response object and its numbered events, both pure functions of the stream's journal."""
 
-import msgspec
-
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
+from nobleflow.api.openai.attributes import decode_attributes
+from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
+from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem, list_ended_items
 from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.reasoning import Phase
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
 _STATUSES = {
@@ -20,16 +23,10 @@ _STATUSES = {
 }
 
 
-class ResponseAttributes(msgspec.Struct, omit_defaults=True):
-    """The request's fields that the response object repeats. They are journaled as the stream's attributes."""
-
-    temperature: float | None = None
-    top_p: float | None = None
-    metadata: dict[str, str] | None = None
-
-
 class ResponseEncoder:
     """Four opening events, then one delta for each token, so the token at offset N has sequence number N + 4.
+
+    With a reasoning format, each item opens when its text begins, and the tokens of a marker have no delta.
 
     It must be given the stream from offset 0, because the closing events repeat the whole text. It omits the events
     up to `starting_after`.
@@ -44,50 +41,25 @@ class ResponseEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._part_location = {"item_id": _build_item_id(info), "output_index": 0, "content_index": 0}
-        self._delta_format = (
-            b'event: response.output_text.delta\ndata: {"type":"response.output_text.delta","logprobs":[],'
-            + encode_json(self._part_location)[1:-1]
-            + b',"sequence_number":%b,"delta":%b}\n\n'
-        )
+        self._splitter = create_splitter(info)
+        self._item: OutputItem | None = None
         response = build_response(info, "in_progress")
-        return b"".join(
-            [
-                self._encode_event("response.created", response=response),
-                self._encode_event("response.in_progress", response=response),
-                self._encode_event("response.output_item.added", output_index=0, item=_build_item(info, "in_progress")),
-                self._encode_event("response.content_part.added", **self._part_location, part=_build_part("")),
-            ]
-        )
+        events = self._encode_event("response.created", response=response)
+        return events + self._encode_event("response.in_progress", response=response) + self._encode_text("")
 
-    def configure_output(self, output: TokenOutput) -> None:
-        self._output, self._first_delta_number = output, self._sequence_number + 1
+    def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
+        self._output, self._write_events = output, write_events
         output.hide_stop_strings(self._info.stop)
-        token_format = TokenFormat(
-            template=self._delta_format % (NUMBER, TEXT),
-            is_per_token=True,
-            number_base=self._first_delta_number,
-            first_offset=self._starting_after + 1 - self._first_delta_number,
-            keeps_text=True,
-        )
-        output.set_format(token_format)
+        self._set_format(0)
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        self._count_deltas()
-        events = []
-        if held_text := self._output.read_held_text():
-            self._sequence_number += 1
-            if self._sequence_number > self._starting_after:
-                events.append(self._delta_format % (b"%d" % self._sequence_number, encode_json(held_text)))
+        self._count_deltas(self._output.row.next_offset)
         text = self._output.read_text()
         response = build_ended_response(self._info, text, end)
         status = _STATUSES[end.reason]
-        events += [
-            self._encode_event("response.output_text.done", **self._part_location, text=text, logprobs=[]),
-            self._encode_event("response.content_part.done", **self._part_location, part=_build_part(text)),
-            self._encode_event(
-                "response.output_item.done", output_index=0, item=_build_ended_item(self._info, text, end)
-            ),
+        events = [
+            self._encode_text(self._output.read_held_text(), is_final=True),
+            self._close_item(split_answer(self._info, text)[1], is_complete=end.reason == "stop"),
             # The API has no event type for a cancelled response.
             self._encode_event(f"response.{'incomplete' if status == 'cancelled' else status}", response=response),
         ]
@@ -97,11 +69,57 @@ class ResponseEncoder:
         return b"".join(events)
 
     def encode_error(self, error: RequestError) -> bytes:
-        self._count_deltas()
+        self._count_deltas(self._output.row.next_offset)
         return self._encode_failure(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
 
-    def _count_deltas(self) -> None:
-        self._sequence_number = self._first_delta_number + self._output.row.next_offset - 1
+    def _set_format(self, next_offset: int) -> None:
+        """The data plane writes one delta of the open item for each token from `next_offset` on."""
+        self._number_base = self._sequence_number + 1 - next_offset
+        token_format = TokenFormat(
+            template=self._item.format_delta(NUMBER, TEXT) if self._item else b"",
+            is_per_token=True,
+            number_base=self._number_base,
+            first_offset=self._starting_after + 1 - self._number_base,
+            keeps_text=True,
+            intercepted_byte=get_intercepted_byte(self._splitter),
+            intercept=self._write_token,
+        )
+        self._output.set_format(token_format)
+
+    def _write_token(self, offset: int, text: str) -> None:
+        self._count_deltas(offset)
+        events = self._encode_text(text)
+        self._set_format(offset + 1)
+        self._write_events(events)
+
+    def _count_deltas(self, next_offset: int) -> None:
+        self._sequence_number = self._number_base + next_offset - 1
+
+    def _encode_text(self, text: str, *, is_final: bool = False) -> bytes:
+        reasoning, content = self._splitter.split(text, is_final=is_final)
+        events = self._encode_delta(REASONING, reasoning) if reasoning else b""
+        if self._splitter.phase is Phase.CONTENT or is_final:
+            events += self._encode_delta(MESSAGE, content)
+        return events
+
+    def _encode_delta(self, kind: ItemKind, text: str) -> bytes:
+        """Open an item of `kind` unless it is open, and append `text`."""
+        events = b""
+        if self._item is None or self._item.kind is not kind:
+            if self._item is not None:
+                events = self._close_item(split_answer(self._info, self._output.read_text())[0], is_complete=True)
+            self._item = OutputItem(kind, self._info.receipt, output_index=int(self._item is not None))
+            events += b"".join(self._encode_event(name, **fields) for name, fields in self._item.list_opening_events())
+        if text:
+            self._sequence_number += 1
+            if self._sequence_number > self._starting_after:
+                events += self._item.format_delta(b"%d" % self._sequence_number, encode_json(text))
+        return events
+
+    def _close_item(self, text: str, *, is_complete: bool) -> bytes:
+        assert self._item is not None
+        events = self._item.list_closing_events(text, is_complete=is_complete)
+        return b"".join(self._encode_event(name, **fields) for name, fields in events)
 
     def _encode_event(self, event_type: str, **fields: object) -> bytes:
         self._sequence_number += 1
@@ -118,7 +136,7 @@ class ResponseEncoder:
 
 def build_response(info: StreamInfo, status: str) -> dict[str, object]:
     """Return the response object of a stream that has not ended. Its output is empty until the end."""
-    attributes = msgspec.msgpack.decode(info.attributes or b"\x80", type=ResponseAttributes)
+    attributes = decode_attributes(info)
     return {
         "id": info.receipt,
         "object": "response",
@@ -142,7 +160,7 @@ def build_response(info: StreamInfo, status: str) -> dict[str, object]:
 
 def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[str, object]:
     response = build_response(info, _STATUSES[end.reason])
-    response["output"] = [_build_ended_item(info, text, end)]
+    response["output"] = list_ended_items(info.receipt, *split_answer(info, text), is_complete=end.reason == "stop")
     response["usage"] = {
         "input_tokens": end.prompt_token_count,
         "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
@@ -161,19 +179,3 @@ def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[st
 def _format_event(event_type: str, sequence_number: int, fields: dict[str, object]) -> bytes:
     data = encode_json({"type": event_type, "sequence_number": sequence_number, **fields})
     return b"event: %b\ndata: %b\n\n" % (event_type.encode(), data)
-
-
-def _build_item_id(info: StreamInfo) -> str:
-    return "msg_" + info.receipt.removeprefix("nf_")
-
-
-def _build_item(info: StreamInfo, status: str) -> dict[str, object]:
-    return {"id": _build_item_id(info), "type": "message", "role": "assistant", "status": status, "content": []}
-
-
-def _build_ended_item(info: StreamInfo, text: str, end: StreamEnd) -> dict[str, object]:
-    return {**_build_item(info, "completed" if end.reason == "stop" else "incomplete"), "content": [_build_part(text)]}
-
-
-def _build_part(text: str) -> dict[str, object]:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}

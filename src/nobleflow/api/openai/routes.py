@@ -6,12 +6,13 @@ from aiohttp import web
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import AnswerSink, build_early_end_error, read_answer
+from nobleflow.api.openai.attributes import StreamAttributes
 from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
 from nobleflow.api.openai.conversations import build_messages
 from nobleflow.api.openai.prompt_check import wait_for_prompt_check
+from nobleflow.api.openai.reasoning import choose_reasoning_format
 from nobleflow.api.openai.requests import ChatCompletionBody, OpenAiBodyDecoder, ResponseBody
 from nobleflow.api.openai.response_encoding import (
-    ResponseAttributes,
     ResponseEncoder,
     build_ended_response,
     build_response,
@@ -35,13 +36,16 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
     body.validate_features()
+    messages = body.list_messages()
+    reasoning = choose_reasoning_format(get_model(request.app[CONTEXT_KEY], body.model), messages)
     new_stream = build_new_stream(
         request.app[CONTEXT_KEY],
         api_key,
         body,
-        messages=body.list_messages(),
+        messages=messages,
         max_tokens=body.max_completion_tokens or body.max_tokens,
         idempotency_key=choose_idempotency_key(request, api_key, body),
+        attributes=msgspec.msgpack.encode(StreamAttributes(reasoning=reasoning)) if reasoning else b"",
     )
     open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
     if body.stream:
@@ -74,15 +78,17 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
     body.validate_features()
+    messages = await build_messages(request, api_key.wallet_id, body)
+    reasoning = choose_reasoning_format(get_model(request.app[CONTEXT_KEY], body.model), messages)
     new_stream = build_new_stream(
         request.app[CONTEXT_KEY],
         api_key,
         body,
-        messages=await build_messages(request, api_key.wallet_id, body),
+        messages=messages,
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
         idempotency_key=choose_idempotency_key(request, api_key, body),
-        attributes=msgspec.msgpack.encode(ResponseAttributes(body.temperature, body.top_p, body.metadata)),
+        attributes=msgspec.msgpack.encode(StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning)),
     )
     open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
     if body.stream:

@@ -1,0 +1,24 @@
+"""What the OpenAI encodings journal with a stream, so that every router encodes it alike for as long as it is kept."""
+
+import msgspec
+
+from nobleflow.protocol.reasoning import ReasoningFormat
+from nobleflow.protocol.streams import StreamInfo
+
+
+class StreamAttributes(msgspec.Struct, omit_defaults=True):
+    """This is a stored format."""
+
+    # The request's fields that a response object repeats.
+    temperature: float | None = None
+    top_p: float | None = None
+    metadata: dict[str, str] | None = None
+
+    reasoning: ReasoningFormat | None = None
+
+
+_decode = msgspec.msgpack.Decoder(StreamAttributes).decode
+
+
+def decode_attributes(info: StreamInfo) -> StreamAttributes:
+    return _decode(info.attributes) if info.attributes else StreamAttributes()

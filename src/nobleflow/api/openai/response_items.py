@@ -1,0 +1,72 @@
+"""The output items of a response, the reasoning and the message, and the events that open and close them."""
+
+from typing import NamedTuple
+
+from nobleflow.api.responses import encode_json
+
+Fields = dict[str, object]
+
+
+class ItemKind(NamedTuple):
+    id_prefix: str
+    part_type: str
+    item_fields: Fields
+    part_fields: Fields
+    text_event_fields: Fields
+
+
+MESSAGE = ItemKind(
+    "msg_",
+    "output_text",
+    {"type": "message", "role": "assistant"},
+    {"annotations": [], "logprobs": []},
+    {"logprobs": []},
+)
+REASONING = ItemKind("rs_", "reasoning_text", {"type": "reasoning", "summary": []}, {}, {})
+
+
+class OutputItem:
+    """It has one part."""
+
+    def __init__(self, kind: ItemKind, receipt: str, output_index: int = 0) -> None:
+        self.kind = kind
+        self._id = kind.id_prefix + receipt.removeprefix("nf_")
+        self._output_index = output_index
+        self._part_location: Fields = {"item_id": self._id, "output_index": output_index, "content_index": 0}
+
+    def list_opening_events(self) -> list[tuple[str, Fields]]:
+        item = self._build_item("in_progress", [])
+        return [
+            ("response.output_item.added", {"output_index": self._output_index, "item": item}),
+            ("response.content_part.added", {**self._part_location, "part": self._build_part("")}),
+        ]
+
+    def format_delta(self, sequence_number: bytes, json_text: bytes) -> bytes:
+        event_type = f"response.{self.kind.part_type}.delta"
+        fields = encode_json({"type": event_type, **self.kind.text_event_fields, **self._part_location})[:-1]
+        values = event_type.encode(), fields, sequence_number, json_text
+        return b'event: %b\ndata: %b,"sequence_number":%b,"delta":%b}\n\n' % values
+
+    def list_closing_events(self, text: str, *, is_complete: bool) -> list[tuple[str, Fields]]:
+        text_fields = {**self._part_location, "text": text, **self.kind.text_event_fields}
+        item = self.build_ended_item(text, is_complete=is_complete)
+        return [
+            (f"response.{self.kind.part_type}.done", text_fields),
+            ("response.content_part.done", {**self._part_location, "part": self._build_part(text)}),
+            ("response.output_item.done", {"output_index": self._output_index, "item": item}),
+        ]
+
+    def build_ended_item(self, text: str, *, is_complete: bool) -> Fields:
+        return self._build_item("completed" if is_complete else "incomplete", [self._build_part(text)])
+
+    def _build_item(self, status: str, parts: list[Fields]) -> Fields:
+        return {"id": self._id, **self.kind.item_fields, "status": status, "content": parts}
+
+    def _build_part(self, text: str) -> Fields:
+        return {"type": self.kind.part_type, "text": text, **self.kind.part_fields}
+
+
+def list_ended_items(receipt: str, reasoning: str, content: str, *, is_complete: bool) -> list[Fields]:
+    """There is always a message, and only its status tells whether the answer was cut short."""
+    items = [OutputItem(REASONING, receipt).build_ended_item(reasoning, is_complete=True)] if reasoning else []
+    return [*items, OutputItem(MESSAGE, receipt).build_ended_item(content, is_complete=is_complete)]
