@@ -37,6 +37,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |
 | [llama-server continuation](llama-server-continuation.md) | Continuing a real model from token ids |
+| [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
+| [Volunteers' installation](volunteer-installation.md) | Extras, Windows and pausing |
 | [Reasoning](reasoning.md) | Splitting an answer as llama-server does, without leaving the data plane |
 
 | Verification | |

@@ -26,8 +26,8 @@ conda-forge CPU build on a shared AMD EPYC virtual machine. The short calls incl
 Single tokens cost 15 to 20% more than streaming. Four are within the noise of the machine (265 is an outlier that was
 not investigated), so a step is four tokens. No GPU was available; there the fixed cost of a call will weigh more.
 
-Short calls also give the worker the steps that the protocol wants. It chooses the prefill chunk (0.4 s at the speed
-measured at start), can prefill a standby without sampling its answer, and predicts each step from recent ones.
+Short calls also give the worker the steps that the protocol wants. It chooses the
+[prefill chunk](llama-server-prefill.md), can prefill a standby without sampling its answer, and predicts each step from recent ones.
 
 ## What went wrong
 
@@ -41,6 +41,27 @@ measured at start), can prefill a standby without sampling its answer, and predi
   mixed with the context length.
 - According to its source, a server with a unified cache clears idle slots when another task starts, which would repeat the
   whole prefill at every step. The worker tests for that at start and asks for `--cache-ram 0`.
+
+## The vocabulary
+
+Routers render text from ids, so they need the bytes of every id as the server would write them.
+
+| Source | Result |
+|---|---|
+| The GGUF file | Not built. It needs NumPy for the `gguf` package, and a second implementation of each tokenizer type's escapes. |
+| `/detokenize` for each id | It replaces the bytes of a partial character with U+FFFD. |
+| One completion with `n_probs` equal to the vocabulary's size | Chosen. Each candidate has its `bytes`, empty for a control token. 49,152 ids took 0.6 s. |
+
+`examples/llama_handoff/compare_text.py` compares 20 nearly random answers of 50 tokens with `/detokenize`. All were equal
+for two tokenizers:
+
+| Tokenizer | Answers with a leading space | Non-ASCII characters | Invalid byte sequences |
+|---|---|---|---|
+| SmolLM2's byte-level BPE | 3 | 22 | 6 |
+| SentencePiece with byte fallback, trained for this test, in a model of random weights that favour byte tokens | 4 | 33 | 327 |
+
+One difference was found and kept: `/detokenize` writes U+FFFD for an incomplete last character. Routers omit it, as the
+server's stream does.
 
 ## The handoff
 
