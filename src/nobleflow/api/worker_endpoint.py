@@ -26,14 +26,15 @@ from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_ROUTER_FRAME_BYTES,
     MAX_WORKER_FRAME_BYTES,
+    PROTOCOL_VERSION,
     REPORT_TAG,
     WORKER_PATH,
     ControlFrame,
-    Hello,
     Rejected,
     RouterFrame,
     decode_control_frame,
     encode_frame,
+    read_protocol_version,
 )
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 
@@ -189,9 +190,12 @@ class _WorkerSocket(WSListener):
 
     def _receive_control_frame(self, payload: bytes) -> None:
         try:
+            if self._listener is None and (version := read_protocol_version(payload)) != PROTOCOL_VERSION:
+                self._reject(f"protocol_version={version} must be {PROTOCOL_VERSION}; upgrade the worker", True)
+                return
             frame = decode_control_frame(payload)
         except (ValueError, RecursionError) as error:
-            self._reject(f"invalid frame: {str(error)[:200]}")
+            self._reject(f"invalid {'frame' if self._listener else 'Hello'}: {str(error)[:200]}")
             return
         if self._listener is None:
             self._receive_hello(frame)
@@ -199,9 +203,6 @@ class _WorkerSocket(WSListener):
             self._listener.receive_frame(frame)
 
     def _receive_hello(self, frame: ControlFrame) -> None:
-        if not isinstance(frame, Hello):
-            self._reject(f"the first frame must be Hello, not {type(frame).__name__}")
-            return
         self.reject_if_revoked()
         if self._is_closed:
             return

@@ -68,7 +68,7 @@ def split_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> Itera
     """Yield one batch for each distinct value in `groups`, which has one item per run."""
     for group in dict.fromkeys(groups.tolist()):
         group_runs, group_token_ids = _select_runs(groups, runs, token_ids, group)
-        yield group, RunBatch(bytearray(group_runs), bytearray(group_token_ids))
+        yield group, RunBatch(bytearray(group_runs.tobytes()), bytearray(group_token_ids.tobytes()))
 
 
 def list_events(events: Sequence[Event]) -> list[tuple[int, int, int]]:

@@ -1,6 +1,6 @@
 """Writes committed tokens to this process's clients: each offset once, in the encoding of each response."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -87,6 +87,24 @@ class ReaderTable:
         self.arena = Arena(np.uint8)
         self.patterns = Arena(np.uint32)
         self.write_functions: dict[int, Callable[[bytes], object]] = {}
+        self._template_starts: dict[bytes, int] = {}
+        self._template_counts: Counter[bytes] = Counter()
+
+    def acquire_template(self, template: bytes) -> int:
+        """Return its start in the arena. Equal templates share one copy, which then stays in the CPU cache."""
+        if not template:
+            return 0
+        if template not in self._template_starts:
+            self._template_starts[template] = self.arena.store_items(np.frombuffer(template, np.uint8))
+        self._template_counts[template] += 1
+        return self._template_starts[template]
+
+    def release_template(self, template: bytes) -> None:
+        if template:
+            self._template_counts[template] -= 1
+            if not self._template_counts[template]:
+                del self._template_counts[template]
+                self.arena.release_region(self._template_starts.pop(template))
 
     def write_tokens(self, batch: TextBatch) -> None:
         """A reader skips the offsets that it has, so the batch is simply repeated for those that had to stop in it."""
@@ -119,14 +137,14 @@ class ReaderTable:
 class TokenOutput:
     """The tokens of one response. Until it has a format, it only counts them."""
 
-    __slots__ = ("_handle_gap", "_intercept", "_is_enabled", "_keepalive", "_readers", "row")
+    __slots__ = ("_handle_gap", "_intercept", "_is_enabled", "_keepalive", "_readers", "_template", "row")
 
     def __init__(self, readers: ReaderTable, next_offset: int, handle_gap: Callable[[], None]) -> None:
         self._readers = readers
         self._handle_gap: Callable[[], None] | None = handle_gap
         self._intercept: Callable[[int, str], None] | None = None
         self._is_enabled = False
-        self._keepalive = b""
+        self._keepalive = self._template = b""
         self.row = readers.table.allocate_row(self)
         self.row.next_offset = next_offset
 
@@ -140,12 +158,12 @@ class TokenOutput:
             self.row.stop_patterns = self._readers.patterns.store_items(build_pattern_set(strings))
 
     def set_format(self, token_format: TokenFormat) -> None:
-        row, arena = self.row, self._readers.arena
+        row = self.row
         if not row.handle:
             return
-        arena.release_region(row.template_start)
-        row.template_start = arena.store_items(np.frombuffer(token_format.template, np.uint8))
-        row.template_size = len(token_format.template)
+        self._readers.release_template(self._template)
+        self._template = token_format.template
+        row.template_start, row.template_size = self._readers.acquire_template(self._template), len(self._template)
         row.is_per_token, row.keeps_text = token_format.is_per_token, token_format.keeps_text
         row.number_base, row.first_offset = token_format.number_base, token_format.first_offset
         row.intercepted_byte, self._intercept = token_format.intercepted_byte, token_format.intercept
@@ -165,7 +183,7 @@ class TokenOutput:
         row, readers = self.row, self._readers
         if row.handle:
             readers.write_functions.pop(row.handle, None)
-            readers.arena.release_region(row.template_start)
+            readers.release_template(self._template)
             readers.arena.release_region(row.text_start)
             readers.patterns.release_region(row.stop_patterns)
             self.row = readers.table.release_row(row)

@@ -131,7 +131,7 @@ class TokenStore:
 
     def _decode_spans(self, spans: Sequence[Span], process_id: ProcessId, token_ids: Words) -> TextBatch:
         arrays = _decode_spans(spans, process_id, token_ids, self._vocabularies.boundaries, self._vocabularies.data)
-        return TextBatch(*map(bytearray, arrays))
+        return TextBatch(*[bytearray(array.tobytes()) for array in arrays])
 
 
 @compile_kernel

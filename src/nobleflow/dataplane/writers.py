@@ -68,6 +68,8 @@ class WriterRow(TableRow):
     """Where the stream's stop strings are in the arena; 0 if it has none."""
     pending_bytes: int
     is_open: bool
+    needs_check: bool
+    """Its owner has timeouts to check even while tokens flow."""
 
 
 class WriterTable(Generic[Owner]):
@@ -75,6 +77,11 @@ class WriterTable(Generic[Owner]):
         self.table: Table[WriterRow, Owner] = Table(WriterRow, random)
         self._vocabularies = vocabularies
         self._patterns = Arena(np.uint32)
+
+    def list_due_owners(self, idle_since: float) -> list[Owner]:
+        """Return those that need a check, or whose stream has had no token since `idle_since`."""
+        is_due = self.table.get_column("needs_check") | (self.table.get_column("last_token_at") < idle_since)
+        return self.table.list_owners(np.flatnonzero(is_due))
 
     def release_writer(self, writer: WriterRow) -> WriterRow:
         self._patterns.release_region(writer.stop_patterns)

@@ -148,7 +148,7 @@ class Link(asyncio.Protocol):
         await self._handshake_finished.wait()
         if self._handler is None:
             raise ConnectionResetError(
-                f"the {self._options.service} handshake failed; check that the secrets and TLS settings match"
+                f"the {self._options.service} handshake failed; check that the releases, secrets and TLS settings match"
             )
 
     def _report_defect(self, error: Exception) -> None:
@@ -170,7 +170,7 @@ class Link(asyncio.Protocol):
                 self.send_frame(self._compute_proof(secret, "server"))
                 self._open()
                 return
-        self.abort("the client proved no cluster secret")
+        self.abort(f"the client proved no cluster secret, or its release does not speak {self._options.service}")
 
     def _check_server(self, proof: bytes) -> None:
         if self._find_secret(proof, "server"):

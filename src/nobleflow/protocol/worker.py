@@ -265,6 +265,15 @@ def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
 
 
+class _AnyHello(Frame, tag="hello"):
+    protocol_version: int
+
+
+def read_protocol_version(data: bytes) -> int:
+    """Read the first frame of a worker of any version. Raise ValueError or RecursionError if it is no Hello."""
+    return msgspec.msgpack.decode(data, type=_AnyHello).protocol_version
+
+
 def decode_worker_frame(data: bytes | bytearray | memoryview) -> WorkerFrame:
     """Raise ValueError or RecursionError if `data` is malformed."""
     if not data or data[0] != REPORT_TAG:

@@ -11,6 +11,8 @@ from typing import Protocol
 from nobleflow.protocol.clock import Clock
 
 _WRITE_DELAY_SHARE = 0.25
+_TIMER_SHARE = 0.75
+"""Periodic work runs late in a tick, when that tick's tokens have been delivered."""
 _EARLY_SHARE = 0.1
 """Of a tick: how early a timer, or a peer's clock, may be."""
 
@@ -19,10 +21,14 @@ class Timers(Protocol):
     def call_later(self, delay: float, callback: Callable[[], None], /) -> object: ...
 
 
-def compute_tick_delay(unix_time: float, tick_seconds: float) -> float:
+def _compute_tick_delay(unix_time: float, tick_seconds: float) -> float:
     """Return the time until the next tick, not counting one that is about to begin."""
     early_seconds = _EARLY_SHARE * tick_seconds
     return tick_seconds + early_seconds - (unix_time + early_seconds) % tick_seconds
+
+
+def compute_timer_delay(unix_time: float, interval_seconds: float) -> float:
+    return _compute_tick_delay(unix_time - _TIMER_SHARE * interval_seconds, interval_seconds)
 
 
 class TickSchedule:
@@ -38,7 +44,7 @@ class TickSchedule:
     def request_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            delay_seconds = self.tick_seconds and compute_tick_delay(self._clock.time(), self.tick_seconds)
+            delay_seconds = self.tick_seconds and _compute_tick_delay(self._clock.time(), self.tick_seconds)
             self._timers.call_later(delay_seconds, self._run_flush)
 
     def request_write(self) -> None:
@@ -46,7 +52,7 @@ class TickSchedule:
             self.request_flush()
         elif not self._is_write_scheduled:
             self._is_write_scheduled = True
-            elapsed_seconds = self.tick_seconds - compute_tick_delay(self._clock.time(), self.tick_seconds)
+            elapsed_seconds = self.tick_seconds - _compute_tick_delay(self._clock.time(), self.tick_seconds)
             self._timers.call_later(max(_WRITE_DELAY_SHARE * self.tick_seconds - elapsed_seconds, 0), self._run_write)
 
     def _run_flush(self) -> None:

@@ -20,7 +20,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
-from nobleflow.router.core_ticks import compute_tick_delay
+from nobleflow.router.core_ticks import compute_timer_delay
 from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
@@ -97,7 +97,7 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        self._loop.call_later(compute_tick_delay(time.time(), TIMER_INTERVAL_SECONDS), self.check_timeouts)
+        self._loop.call_later(compute_timer_delay(time.time(), TIMER_INTERVAL_SECONDS), self.check_timeouts)
         now = time.monotonic()
         sample_time, sample_cpu_seconds = self._utilization_sample
         if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:

@@ -11,6 +11,7 @@ from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
+    PROTOCOL_VERSION,
     WORKER_PATH,
     Hello,
     Notice,
@@ -24,7 +25,7 @@ from nobleflow.scheduling.interface import WorkerConnection
 from tests.support import wait_until
 
 SECRETS = generate_secrets()
-HELLO = Hello(1, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
+HELLO = Hello(PROTOCOL_VERSION, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
 CONTINUATION, TEXT, BINARY, PING = 0, 1, 2, 9
 
 
@@ -182,3 +183,11 @@ async def test_worker_that_does_not_read_is_disconnected(endpoint: Endpoint) -> 
     assert listener.disconnect_count == 0, "send_frame() must not call back into the pool"
     await wait_until(lambda: listener.disconnect_count == 1)
     writer.close()
+
+
+async def test_worker_of_protocol_1_is_told_to_upgrade_even_if_it_has_jobs(endpoint: Endpoint) -> None:
+    websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    old_hello = ["hello", 1, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [["receipt", 1, 0, 9, False]]]
+    await websocket.send_bytes(encode_frame(old_hello))
+    rejection = decode_router_frame(await websocket.receive_bytes())
+    assert rejection.is_permanent and "protocol_version=1 must be 2; upgrade the worker" in rejection.message
