@@ -38,6 +38,8 @@ class NewStream(Struct, kw_only=True, gc=False):
     """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
     secret_id: str = ""
     """Names the secret that signed the API key."""
+    keeps_prompt: bool = False
+    """Retain `generation_request` as long as the tokens, so that a later request can continue the conversation."""
 
 
 class StreamInfo(Struct, array_like=True, gc=False):
@@ -79,7 +81,7 @@ class Assignment(Struct, array_like=True, gc=False):
 
 
 class StreamSummary(Struct, array_like=True, gc=False):
-    """The committed state of a stream, without its prompt and tokens."""
+    """The committed state of a stream, without its tokens."""
 
     info: StreamInfo
     assignments: list[Assignment]
@@ -88,6 +90,8 @@ class StreamSummary(Struct, array_like=True, gc=False):
     is_settled: bool
     is_settlement_refused: bool = False
     """The ledger has no such reservation, as after a restore, or holds another settlement. This is final."""
+    generation_request: bytes = b""
+    """Only if the request has `keeps_prompt`, and in the answer to a query only if that has `includes_prompt`."""
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""

@@ -2,6 +2,8 @@
 
 from functools import lru_cache
 
+import msgspec
+
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRuns, ReleaseJob, StopJob
@@ -114,6 +116,8 @@ class StreamDispatcher:
             elif process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))
         else:
+            if not message.includes_prompt:
+                summary = msgspec.structs.replace(summary, generation_request=b"")
             send(process_id, QueryResult(message.request_id, summary))
 
     def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, TokenView]:
@@ -129,7 +133,7 @@ class StreamDispatcher:
             return self._read_archive(segment_id, stream_index)
         if state.end is None:
             raise _NoCopyError
-        return state.build_summary(), state.token_log.get_view()
+        return state.build_summary(includes_prompt=True), state.token_log.get_view()
 
     def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> tuple[StreamSummary, TokenView]:
         data = self._table.journal.read_archive_item(segment_id, stream_index)

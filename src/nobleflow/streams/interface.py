@@ -57,6 +57,7 @@ class StreamServicePort(Protocol):
         callback: Callable[[StreamSummary | RequestError, int], None],
         *,
         cancels: bool = False,
+        includes_prompt: bool = False,
     ) -> None:
         """Call back with the summary and the id of the process that answered, the leader if the stream is open.
 

@@ -356,7 +356,8 @@ class StreamLeader:
             self._cancel_queries[query.request_id] = process_id
             self.end_stream("cancelled")
         else:
-            self._context.outbox.send(process_id, QueryResult(query.request_id, self.state.build_summary()))
+            summary = self.state.build_summary(includes_prompt=query.includes_prompt)
+            self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
     def _send_receipt(self) -> None:
         """That of a background stream leaves together with its ACKNOWLEDGE, so that a crash loses both or neither."""

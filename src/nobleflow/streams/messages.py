@@ -42,6 +42,7 @@ class Query(RelayMessage, tag="r_query"):
     request_id: int
     wallet_id: str | None
     cancels: bool
+    includes_prompt: bool = False
 
 
 class ReaderUpdate(RelayMessage, tag="r_update"):

@@ -53,10 +53,17 @@ class ReaderRegistry:
         return Reader(self._context, wallet_id, next_offset, sink)
 
     def start_query(
-        self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool, is_local: bool
+        self,
+        receipt: str,
+        wallet_id: str | None,
+        callback: QueryCallback,
+        *,
+        cancels: bool,
+        includes_prompt: bool,
+        is_local: bool,
     ) -> None:
         now = self._clock.monotonic()
-        message = Query(receipt, next(self._request_ids), wallet_id, cancels)
+        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt)
         query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
         self._queries[message.request_id] = query
         if is_local:

@@ -51,10 +51,21 @@ class StreamService:
         return self._context.outbox.find_members(receipt)
 
     def query_stream(
-        self, receipt: str, wallet_id: str | None, callback: QueryCallback, *, cancels: bool = False
+        self,
+        receipt: str,
+        wallet_id: str | None,
+        callback: QueryCallback,
+        *,
+        cancels: bool = False,
+        includes_prompt: bool = False,
     ) -> None:
         self._reader_registry.start_query(
-            receipt, wallet_id, callback, cancels=cancels, is_local=self._dispatcher.can_answer(receipt)
+            receipt,
+            wallet_id,
+            callback,
+            cancels=cancels,
+            includes_prompt=includes_prompt,
+            is_local=self._dispatcher.can_answer(receipt),
         )
 
     def answer_claim(self, worker_id: str, claim: Claim, send_result: Callable[[ClaimResult], None]) -> None:

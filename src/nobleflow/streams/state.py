@@ -32,7 +32,7 @@ class StreamListener(Protocol):
 
 
 class ArchivedStream(Struct, array_like=True, omit_defaults=True, gc=False):
-    """A settled stream, without its prompt. This is a stored format."""
+    """A settled stream. This is a stored format."""
 
     summary: StreamSummary
     text_lines: bytes
@@ -86,11 +86,13 @@ class StreamState:
         request = self.opening.request
         return not self.is_acknowledged and (request.is_buffered or (request.is_background and not self.token_count))
 
-    def build_summary(self, settlement: Settled | None = None) -> StreamSummary:
+    def build_summary(self, settlement: Settled | None = None, *, includes_prompt: bool = False) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
+        if includes_prompt and self.opening.request.keeps_prompt:
+            summary.generation_request = self.opening.request.generation_request
         return summary
 
     def apply_record(self, record: Accept | Acknowledge | Assign | End) -> None:
@@ -189,7 +191,7 @@ def _apply_transition(
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
             log, tokens = stream.token_log, stream.token_log.get_view()
             token_ids = tokens.token_ids[len(tokens.stored_texts) :].tobytes()
-            summary = stream.build_summary(record)
+            summary = stream.build_summary(record, includes_prompt=True)
             archived = ArchivedStream(summary, log.text_lines, token_ids, log.vocabulary_digest)
             observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
             observer.remove_stream(record.stream_index)

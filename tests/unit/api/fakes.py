@@ -158,7 +158,15 @@ class FakeStreamService:
     def find_members(self, receipt: str) -> list[int]:
         return [process.process_id for process in PROCESSES]
 
-    def query_stream(self, receipt: str, wallet_id: str | None, callback: Callable, *, cancels: bool = False) -> None:
+    def query_stream(
+        self,
+        receipt: str,
+        wallet_id: str | None,
+        callback: Callable,
+        *,
+        cancels: bool = False,
+        includes_prompt: bool = False,
+    ) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):
             callback(stream, 0)
@@ -166,7 +174,10 @@ class FakeStreamService:
         if cancels:
             stream.finish("cancelled")
         assignments = [Assignment(1, "worker-1", 0, "first", UNIX_TIME)]
-        callback(StreamSummary(stream.info, assignments, len(stream.texts), stream.end, False), PROCESSES[1].process_id)
+        summary = StreamSummary(stream.info, assignments, len(stream.texts), stream.end, False)
+        if includes_prompt and stream.request.keeps_prompt:
+            summary.generation_request = stream.request.generation_request
+        callback(summary, PROCESSES[1].process_id)
 
     def _add_stream(self, request: NewStream) -> FakeStream:
         receipt = build_receipt(SEGMENT_ID, len(self.streams), request.wallet_id)
