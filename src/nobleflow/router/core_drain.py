@@ -9,6 +9,10 @@ _TRANSFER_AFTER_SECONDS = 0.3
 """Requests that were already admitted get their receipts first."""
 _MOVE_WORKERS_AFTER_SECONDS = 1.0
 _DISMISS_READERS_AFTER_SECONDS = 2.0
+_FAILURE_DETECTION_SECONDS = 1.5
+"""A member that fell silent just before the drain has been noticed by then, at any election_timeout_seconds."""
+_ELECTION_SECONDS = 0.3
+"""A segment reports no repair while it changes its leader."""
 
 
 class Drain:
@@ -19,15 +23,20 @@ class Drain:
         self._registry = registry
         self._reader_registry = reader_registry
         self._started_at = now
+        self._needed_until = now + _FAILURE_DETECTION_SECONDS
+        self._is_needed = True
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
-        # A segment that is already short of a member could not recover from this process's restart.
-        is_needed = self._table.list_led_segments() or self._table.journal.is_repairing()
+        is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
     def advance(self, now: float) -> None:
+        # A segment that is already short of a member could not recover from this process's restart.
+        if self._table.journal.is_repairing():
+            self._needed_until = max(self._needed_until, now + _ELECTION_SECONDS)
+        self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS:
             for segment in self._table.list_led_segments():

@@ -7,7 +7,7 @@ from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.checker import PromiseChecker
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.events import EventQueue
-from tests.simulation.cluster.fault_log import FaultLog
+from tests.simulation.cluster.fault_log import ROUTERS, FaultLog
 from tests.simulation.cluster.ledger import SimulatedLedger
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.routers import PeerNetwork, Router
@@ -29,6 +29,7 @@ class SimulatedCluster:
         self.fault_log = FaultLog(self.events)
         self.checker = PromiseChecker(self)
         self.routers = [Router(self, f"router{index}", process_count) for index in range(router_count)]
+        self.lost_routers = []
         self.workers = []
         self.clients = []
         self._last_action_at = 0.0
@@ -43,6 +44,19 @@ class SimulatedCluster:
             self.add_worker()
         self.advance_time(1.5 if worker_count else 0)
         return self
+
+    def add_router(self):
+        router_id = f"router{len(self.routers) + len(self.lost_routers)}"
+        self.routers.append(Router(self, router_id, len(self.routers[0].disks)))
+        self.routers[-1].start()
+
+    def lose_router(self, router, *, is_power_loss=False):
+        """Kill it for good. Clients stop using it, and its disks no longer count as copies."""
+        router.kill(is_power_loss=is_power_loss)
+        self.routers.remove(router)
+        self.lost_routers.append(router)
+        self.checker.required_copy_count = 1
+        self.fault_log.start_fault(ROUTERS).ended_at = self.events.now + 5
 
     def add_worker(self, *, router=None, round_trip_seconds=0.04, **profile):
         worker = Worker(self, f"worker{len(self.workers)}", build_profile(**profile), round_trip_seconds)

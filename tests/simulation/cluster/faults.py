@@ -12,8 +12,11 @@ class FaultInjector:
         self._schedule = cluster.events.schedule
         self._faulty_nodes = []
         self.active_fault_count = 0
-        # The guarantees assume that at most one member of a segment has lost synced state.
-        self._lossy_router = self._random.choice(cluster.routers)
+        self.select_lossy_router()
+
+    def select_lossy_router(self):
+        """The guarantees assume that at most one member of a segment has lost synced state and not yet recovered."""
+        self._lossy_router = self._random.choice(self._cluster.routers)
         self._snapshots = [MemoryDisk() for _ in self._lossy_router.disks]
 
     def list_faults(self):

@@ -36,6 +36,11 @@ _ALTERNATIVES = [
     [{"journal.journal.MAX_EAGER_APPLY_COUNT": 1}],
     [{"journal.anti_entropy.MAX_REQUESTED_ITEMS": 2}],
     [{"journal.write_ahead_log.MAX_FILE_AGE_SECONDS": 2.0}],
+    [
+        {"streams.redundancy.REPLACE_AFTER_SECONDS": 0.25, "streams.redundancy.VACATE_AFTER_SECONDS": 0.5},
+        {"streams.redundancy.REPLACE_AFTER_SECONDS": 1.0, "streams.redundancy.CANDIDATE_AFTER_SECONDS": 0},
+    ],
+    [{"journal.scrubber.PASS_INTERVAL_SECONDS": 1.0}],
     [{"worker.job.MAX_RUN_TOKENS": 2}],
     # Regions of the arenas grow, move and are reused.
     [

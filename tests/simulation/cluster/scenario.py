@@ -7,6 +7,7 @@ from math import inf
 from random import Random
 
 from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.faults import FaultInjector
@@ -132,7 +133,13 @@ def run_overload(random):
     return cluster
 
 
-SCENARIOS = {"faults": run_faults, "busy": run_busy, "workers": run_workers, "overload": run_overload}
+SCENARIOS = {
+    "faults": run_faults,
+    "busy": run_busy,
+    "workers": run_workers,
+    "overload": run_overload,
+    "attrition": run_attrition,
+}
 
 
 def _count_waiting_clients(cluster):
@@ -154,4 +161,5 @@ def _finish_run(cluster):
         counts["handoffs"] += len(stream.summary.assignments[1:])
         counts[stream.end.reason] += 1
     counts["takeovers"] = sum(process.core.metrics.takeover_count for process in cluster.list_processes())
+    counts["added_holders"] = sum(len(process.core.journal._context.added_ids) for process in cluster.list_processes())
     return counts

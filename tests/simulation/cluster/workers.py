@@ -175,7 +175,8 @@ class Worker(WorkerObserver):
 
     def dial(self, url, listener):
         self.dial_times.append(self.cluster.events.now)
-        router = next(router for router in self.cluster.routers if url.startswith(router.url))
+        routers = self.cluster.routers + self.cluster.lost_routers
+        router = next(router for router in routers if url.startswith(router.url))
         self.link = WorkerLink(self, router.select_process(), listener)
         return self.link
 

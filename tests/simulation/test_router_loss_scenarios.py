@@ -1,0 +1,109 @@
+"""When and with whom a segment replaces a failed member, with production settings."""
+
+from itertools import pairwise
+
+import pytest
+
+from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
+from tests.simulation.cluster.attrition import SECONDS_BETWEEN_LOSSES, drain_router
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def start_stream(router_count, process_count=1):
+    """Return a cluster, a long stream, and the routers that its receipt names."""
+    cluster = SimulatedCluster(router_count=router_count, process_count=process_count).start()
+    for _ in range(2):
+        cluster.add_worker(decode_tokens_per_second=10)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: client.token_ids)
+    member_ids = get_segment_members(parse_receipt(client.receipt).segment_id)
+    return cluster, client, [cluster.network.processes[member_id].router for member_id in member_ids]
+
+
+def get_generation(cluster, client):
+    rosters = [
+        item.core.journal.get_roster(parse_receipt(client.receipt).segment_id) for item in cluster.list_processes()
+    ]
+    return max(roster.generation for roster in rosters if roster)
+
+
+def assert_progress(cluster, client):
+    token_count = len(client.token_ids)
+    cluster.run_until(lambda: len(client.token_ids) > token_count + 10, timeout_seconds=10)
+
+
+@pytest.mark.parametrize("first_index", [0, 1], ids=["leader first", "follower first"])
+def test_second_and_third_loss_hang_no_stream(first_index):
+    cluster, client, members = start_stream(6)
+    for router in members[first_index:] + members[:first_index]:
+        cluster.lose_router(router, is_power_loss=True)
+        cluster.advance_time(SECONDS_BETWEEN_LOSSES)
+        assert_progress(cluster, client)
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 120, step_seconds=0.5)
+    [stream] = cluster.checker.check_final_state()
+    assert len(stream.token_ids) == 900
+
+
+def test_replacement_does_not_stall_the_stream():
+    cluster, client, members = start_stream(5)
+    cluster.advance_time(2)
+    cluster.lose_router(next(router for router in members[1:] if router is not client.response.process.router))
+    cluster.advance_time(3)
+    token_count = len(client.token_times)
+    cluster.advance_time(5)
+    times = client.token_times[token_count:]
+    assert get_generation(cluster, client) == 1
+    assert max(later - earlier for earlier, later in pairwise(times)) < 0.15
+
+
+@pytest.mark.parametrize("drained_index", [0, 1], ids=["leader", "follower"])
+def test_graceful_restart_just_after_a_silent_loss_hangs_no_stream(drained_index):
+    """The drained router has no worker and no reader, so nothing else keeps it until the loss is noticed."""
+    cluster = SimulatedCluster().start()
+    drained, other, lost = cluster.routers[drained_index], cluster.routers[1 - drained_index], cluster.routers[2]
+    cluster.add_worker(router=other, decode_tokens_per_second=10)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    cluster.lose_router(lost, is_power_loss=True)
+    drain_router(cluster, drained)
+    drained.kill()
+    drained.start()
+    client.connect(other)
+    assert_progress(cluster, client)
+
+
+@pytest.mark.parametrize("router_count", [3, 5])
+def test_routine_restart_changes_no_roster(router_count):
+    cluster, client, members = start_stream(router_count)
+    for router in members:
+        drain_router(cluster, router)
+        router.kill()
+        cluster.advance_time(3)
+        router.start()
+        cluster.run_until(cluster.is_ready)
+    assert get_generation(cluster, client) == 0
+
+
+def test_three_routers_keep_their_quorum_through_a_partition_that_moves():
+    cluster, client, members = start_stream(3)
+    for router in members:
+        other_ids = [other.router_id for other in members if other is not router]
+        links = [(router.router_id, other_id) for other_id in other_ids]
+        cluster.network.blocked_links[:] = links + [link[::-1] for link in links]
+        cluster.advance_time(10)
+        assert_progress(cluster, client)
+
+
+def test_vacant_seat_returns_to_the_process_that_has_the_log():
+    cluster, client, members = start_stream(3, process_count=3)
+    segment_id = parse_receipt(client.receipt).segment_id
+    members[2].kill()
+    cluster.advance_time(32)
+    assert get_generation(cluster, client) == 1
+    members[2].start()
+    cluster.run_until(lambda: get_generation(cluster, client) == 2 and cluster.is_ready())
+    rosters = [process.core.journal.get_roster(segment_id) for process in cluster.list_processes()]
+    assert [set(roster.member_ids) for roster in rosters if roster] == [set(get_segment_members(segment_id))] * 3
