@@ -40,6 +40,7 @@ class BodyLimiter:
         limit to the others.
         """
         wallet = self._wallets.get(wallet_id) or _WalletBodies()
+        body_bytes = max(body_bytes, 1)  # The wallet's entry lasts while it has reserved bytes.
         if wallet.reserved_bytes + body_bytes > self._free_bytes:
             raise RequestError(
                 "overloaded",
@@ -55,7 +56,7 @@ class BodyLimiter:
             self._free_bytes += body_bytes
             wallet.reserved_bytes -= body_bytes
             if wallet.reserved_bytes == 0:
-                self._wallets.pop(wallet_id, None)
+                del self._wallets[wallet_id]
 
     async def decode_body(self, wallet_id: str, decode: Callable[[bytes], BodyT], body: bytes) -> BodyT:
         """Decode a reserved body. A large one can block the event loop for 0.2 s, so those share a time budget."""

@@ -229,7 +229,7 @@ def build_reader_opener(request: web.Request, receipt: str, wallet_id: str) -> R
 
 
 async def query_stream(
-    request: web.Request, receipt: str, wallet_id: str | None, *, cancels: bool = False
+    request: web.Request, receipt: str, wallet_id: str | None, *, cancels: bool = False, includes_prompt: bool = False
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()
@@ -238,7 +238,9 @@ async def query_stream(
         if not answer.done():
             answer.set_result((result, process_id))
 
-    request.app[CONTEXT_KEY].stream_service.query_stream(receipt, wallet_id, receive_answer, cancels=cancels)
+    request.app[CONTEXT_KEY].stream_service.query_stream(
+        receipt, wallet_id, receive_answer, cancels=cancels, includes_prompt=includes_prompt
+    )
     result, process_id = await answer
     if isinstance(result, RequestError):
         raise result

@@ -105,7 +105,7 @@ async def test_stop_string_is_trimmed_and_a_partial_one_is_kept(
         ("chat/completions", {"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}),
         ("responses", {"tools": [{"type": "web_search"}]}),
         ("responses", {"text": {"format": {"type": "json_schema"}}}),
-        ("responses", {"previous_response_id": "nf_1"}),
+        ("responses", {"conversation": "conv_1"}),
     ],
 )
 async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, fields: dict) -> None:

@@ -39,12 +39,37 @@ async def test_unresolved_item_reference_says_what_to_send(api: Api, case: str) 
     assert len(api.stream_service.streams) == 1
 
 
+async def test_previous_response_brings_its_conversation_but_not_its_instructions(api: Api) -> None:
+    api.stream_service.set_answer("A")
+    response = await create_response(api, input="1", instructions="Be brief.")
+    response = await create_response(api, input="2", previous_response_id=response["id"])
+    api.stream_service.streams[0].is_expired = True
+    await create_response(api, input="3", instructions="Rhyme.", previous_response_id=response["id"])
+    turns = [("user", "1"), ("assistant", "A"), ("user", "2"), ("assistant", "A"), ("user", "3")]
+    assert list_last_messages(api) == [("system", "Rhyme."), *turns]
+
+
+@pytest.mark.parametrize("case", ["expired", "other wallet", "not stored", "open"])
+async def test_unusable_previous_response_is_refused(api: Api, case: str) -> None:
+    api.stream_service.set_answer("a", end_reason=None if case == "open" else "stop")
+    response = await create_response(api, input="Hello", background=True, store=case != "not stored")
+    api.stream_service.streams[0].is_expired = case == "expired"
+    api_key = OTHER_API_KEY if case == "other wallet" else API_KEY
+    result = await create_response(api, api_key, input="More", previous_response_id=response["id"])
+    assert (result["http_status"], result["error"]["param"]) == (400, "previous_response_id")
+    assert result["error"]["code"] == ("invalid" if case == "open" else "previous_response_not_found")
+    assert len(api.stream_service.streams) == 1
+
+
 async def test_references_cannot_build_a_prompt_beyond_the_limits() -> None:
     async with serve_api(max_request_bytes=50_000) as api:
         for text, count in (("", MAX_ITEM_REFERENCES + 1), ("a" * 20_000, 3)):
             api.stream_service.set_answer(text)
             item_id = (await create_response(api, input="Hello"))["output"][0]["id"]
             assert (await create_response(api, input=[{"id": item_id}] * count))["http_status"] == 413
+        response = await create_response(api, input="a" * 20_000)
+        result = await create_response(api, input="a" * 20_000, previous_response_id=response["id"])
+        assert result["http_status"] == 413
 
 
 @pytest.mark.parametrize("item", [{}, {"role": "user"}, {"type": "message", "id": "a"}, {"type": "function_call"}])

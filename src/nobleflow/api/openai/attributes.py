@@ -15,6 +15,8 @@ class StreamAttributes(msgspec.Struct, omit_defaults=True):
     metadata: dict[str, str] | None = None
 
     reasoning: ReasoningFormat | None = None
+    has_instructions: bool = False
+    """The prompt's first message holds `instructions`, which a later response does not inherit."""
 
 
 _decode = msgspec.msgpack.Decoder(StreamAttributes).decode

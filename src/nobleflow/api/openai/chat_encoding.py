@@ -1,8 +1,9 @@
 """Chat Completions: the chunks of a streamed answer, and the document of a whole one."""
 
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
+from nobleflow.api.openai.errors import build_error_event
 from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
-from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.api.responses import encode_json
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -112,4 +113,4 @@ def _build_usage(end: StreamEnd) -> dict[str, int]:
 
 def _encode_error(code: str, message: str) -> bytes:
     """The SDKs raise for an event whose data has the key `error`."""
-    return b"data: %b\n\n" % encode_json(build_error_document(code, message))
+    return b"data: %b\n\n" % encode_json(build_error_event(code, message))

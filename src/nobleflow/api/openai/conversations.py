@@ -1,43 +1,82 @@
 """Builds the prompt of a response that refers to earlier responses. See journal/openai-compatibility.md."""
 
+import contextlib
+
+import msgspec
 from aiohttp import web
 
 from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import read_answer
+from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.openai.reasoning import split_answer
 from nobleflow.api.openai.requests import InputItem, ResponseBody
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.generation import ChatMessage
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
-from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.streams import StreamInfo, StreamSummary
 
 MAX_ITEM_REFERENCES = 256
 
 _RETENTION_NOTE = "An answer is kept for a limited time, 10 minutes by default."
 
+_decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
+
 
 async def build_messages(request: web.Request, wallet_id: str, body: ResponseBody) -> list[ChatMessage]:
+    """What a reference stands for counts toward the limits on bodies, as if the client had sent it."""
+    context = request.app[CONTEXT_KEY]
     items = [InputItem(role="user", content=body.input)] if isinstance(body.input, str) else body.input
     items = [item for item in items if not item.is_reasoning]
     if (reference_count := sum(item.is_reference for item in items)) > MAX_ITEM_REFERENCES:
         raise RequestError("too_large", f"{reference_count=} exceeds {MAX_ITEM_REFERENCES}", "input")
     messages = [ChatMessage("system", body.instructions)] if body.instructions else []
-    max_request_bytes = request.app[CONTEXT_KEY].max_request_bytes
-    referenced_bytes = 0
-    for item in items:
-        if item.is_reference:
-            messages.append(await _resolve_item(request, wallet_id, item.id or ""))
-            referenced_bytes += len(messages[-1].content.encode())
-            if referenced_bytes > max_request_bytes:
-                raise RequestError("too_large", f"the referenced items exceed {max_request_bytes=}", "input")
-        else:
-            messages.append(item.to_chat_message())
+    remaining_bytes = context.max_request_bytes - request.content.total_bytes
+    reservations = contextlib.ExitStack()
+
+    def add_referenced_messages(*referenced_messages: ChatMessage) -> None:
+        nonlocal remaining_bytes
+        byte_count = sum(len(message.content.encode()) for message in referenced_messages)
+        remaining_bytes -= byte_count
+        if remaining_bytes < 0:
+            message = f"the body and what it refers to exceed max_request_bytes={context.max_request_bytes}"
+            raise RequestError("too_large", message, "input")
+        reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, byte_count))
+        messages.extend(referenced_messages)
+
+    with reservations:
+        if body.previous_response_id:
+            summary = await _find_previous_response(request, wallet_id, body.previous_response_id)
+            earlier_messages = _decode_request(summary.generation_request).messages or []
+            add_referenced_messages(*earlier_messages[decode_attributes(summary.info).has_instructions :])
+            add_referenced_messages(await _read_message(request, summary.info))
+        for item in items:
+            if item.is_reference:
+                summary = await _find_item(request, wallet_id, item.id or "")
+                add_referenced_messages(await _read_message(request, summary.info))
+            else:
+                messages.append(item.to_chat_message())
     return messages
 
 
-async def _resolve_item(request: web.Request, wallet_id: str, item_id: str) -> ChatMessage:
+async def _read_message(request: web.Request, info: StreamInfo) -> ChatMessage:
+    _, content = split_answer(info, await read_answer(request, info))
+    return ChatMessage("assistant", content)
+
+
+async def _find_previous_response(request: web.Request, wallet_id: str, receipt: str) -> StreamSummary:
+    summary = await _find_ended_stream(request, wallet_id, receipt, "previous_response_id")
+    if summary is None or not summary.generation_request:
+        message = (
+            f"Previous response with id {receipt[:80]!r} not found. {_RETENTION_NOTE} A prompt is kept only for "
+            "responses without store=false. Send the whole conversation in input instead."
+        )
+        raise OpenAiError(400, "previous_response_not_found", message, "previous_response_id")
+    return summary
+
+
+async def _find_item(request: web.Request, wallet_id: str, item_id: str) -> StreamSummary:
     summary = await _find_ended_stream(request, wallet_id, item_id.replace("msg_", "nf_", 1), "input")
     if summary is None:
         message = (
@@ -45,7 +84,7 @@ async def _resolve_item(request: web.Request, wallet_id: str, item_id: str) -> C
             "reference; the Vercel AI SDK does so with providerOptions: {openai: {store: false}}."
         )
         raise OpenAiError(404, "not_found", message, "input")
-    return ChatMessage("assistant", split_answer(summary.info, await read_answer(request, summary.info))[1])
+    return summary
 
 
 async def _find_ended_stream(
@@ -59,7 +98,7 @@ async def _find_ended_stream(
     if not matches_wallet(receipt, wallet_id):
         return None
     try:
-        summary, _ = await query_stream(request, receipt, wallet_id)
+        summary, _ = await query_stream(request, receipt, wallet_id, includes_prompt=parameter != "input")
     except RequestError as error:
         if error.code in ("not_found", "expired"):
             return None

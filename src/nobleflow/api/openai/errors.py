@@ -28,6 +28,11 @@ class OpenAiError(Exception):
         return build_json_response(self.build_document(), self.status)
 
 
+def build_error_event(code: str, message: str) -> dict[str, dict[str, str | None]]:
+    """Return the error of a stream that has started."""
+    return OpenAiError(400 if code == "invalid_prompt" else 500, code, message).build_document()
+
+
 def convert_refusal(error: RequestError) -> OpenAiError:
     if isinstance(error, UnknownModelError):
         return OpenAiError(404, "model_not_found", error.message, error.parameter)

@@ -79,6 +79,7 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     stream: bool | None = None
     stream_options: StreamOptions | None = None
     metadata: Metadata | None = None
+    store: bool | None = None
 
     # Accepted only with values that ask for nothing.
     tools: list[Any] | None = None
@@ -92,7 +93,6 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     prompt_cache_retention: str | None = None
     safety_identifier: str | None = None
     service_tier: str | None = None
-    store: bool | None = None
     user: str | None = None
 
     def validate_features(self) -> None:
@@ -150,7 +150,6 @@ class ResponseBody(OpenAiBody, kw_only=True):
         super().validate_features()
         is_guided = self.text is not None and _is_guided(self.text.format)
         _refuse_if(is_guided, "text.format", _NOT_TEXT)
-        _refuse_if(bool(self.previous_response_id), "previous_response_id", "prompts are not kept, so send the history")
         _refuse_if(_LOGPROBS_INCLUDE in (self.include or ()), "include", "workers do not report probabilities")
 
 

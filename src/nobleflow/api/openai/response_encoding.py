@@ -2,9 +2,10 @@
 
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
 from nobleflow.api.openai.attributes import decode_attributes
+from nobleflow.api.openai.errors import build_error_event
 from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
 from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem, list_ended_items
-from nobleflow.api.responses import build_error_document, encode_json
+from nobleflow.api.responses import encode_json
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -129,9 +130,9 @@ class ResponseEncoder:
 
     def _encode_failure(self, code: str, message: str) -> bytes:
         """Encode the event that makes the SDKs raise. It repeats the last number, which stays a valid cursor."""
-        document = build_error_document(code, message)
+        document = build_error_event(code, message)
         cursor = max(self._sequence_number, self._starting_after)
-        return _format_event("error", cursor, {**document["error"], "param": None, **document})
+        return _format_event("error", cursor, {**document["error"], "type": "error", **document})
 
 
 def build_response(info: StreamInfo, status: str) -> dict[str, object]:

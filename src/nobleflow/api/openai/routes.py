@@ -80,6 +80,7 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     body.validate_features()
     messages = await build_messages(request, api_key.wallet_id, body)
     reasoning = choose_reasoning_format(get_model(request.app[CONTEXT_KEY], body.model), messages)
+    attributes = StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning, bool(body.instructions))
     new_stream = build_new_stream(
         request.app[CONTEXT_KEY],
         api_key,
@@ -88,8 +89,9 @@ async def create_response(request: web.Request) -> web.StreamResponse:
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
         idempotency_key=choose_idempotency_key(request, api_key, body),
-        attributes=msgspec.msgpack.encode(StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning)),
+        attributes=msgspec.msgpack.encode(attributes),
     )
+    new_stream.keeps_prompt = body.store is not False
     open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
