@@ -3,7 +3,9 @@
 import asyncio
 import json
 import subprocess
+from itertools import pairwise
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pytest
@@ -21,6 +23,7 @@ from nobleflow.bench.load import chat_api, native_api
 from nobleflow.bench.load.event_stream import EventStreamParser
 from nobleflow.bench.load.events import Tokens
 from nobleflow.bench.topology import PEER_PORT_OFFSET
+from nobleflow.bench.workload import Misbehaviour
 from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
@@ -76,6 +79,31 @@ async def test_promises_hold_under_mixed_faults(tmp_path):
     assert any(response.outcome == "closed" for request in requests for response in request.responses)
     jobs = list_stream_records(tmp_path, JobRecord)
     assert any(job.stopped_at and job.finished_at and job.finished_at > job.stopped_at for job in jobs)
+
+
+async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving_workers_and_wallets(tmp_path):
+    behaviours = get_args(Misbehaviour)
+    text = WORKLOAD_FILE.read_text().partition("[[faults]]")[0].replace("[clients]", "[clients]\nhedge_after_s = 1.2")
+    fault = "[[faults]]\nname = '{}'\nkind = '{}'\nstart_s = {}\nspread_s = 0\ncount = {}\nduration_s = {}\n"
+    for behaviour in behaviours:
+        text += fault.format(behaviour, "worker_misbehaviour", 0, 300, 10) + f"behaviour = '{behaviour}'\n"
+    text += fault.format("pause", "router_pause", 7, 1, 4)
+    text += "[[floods]]\nname = 'empty'\nstart_s = 1\nduration_s = 5\nrate_per_s = 1000\nbalance_tokens = 0\n"
+    (tmp_path / "workload.toml").write_text(text + "prompt_tokens = 10\nanswer_tokens = 10\n")
+    history = tmp_path / "history"
+
+    result = await run_bench("bench", tmp_path / "workload.toml", api="chat", tls=True, duration=12, history=history)
+
+    report = read_report(history, result)
+    assert report["interrupted_streams"] == 0
+    assert report["floods"]["empty"]["insufficient_balance"] > 25
+    assert {"invalid_tokens", "reconnect_loop"} <= report["handoffs_by_fault"].keys()
+    assert {"ignored", "invalid_prompt"} <= {job.refusal for job in list_stream_records(history, JobRecord)}
+    assert any(
+        first.outcome == "superseded" and first.spans and hedge.spans and hedge.sent_at < first.closed_at
+        for request in list_stream_records(history, RequestRecord)
+        for first, hedge in pairwise(request.responses)
+    )
 
 
 async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, tmp_path):

@@ -138,6 +138,8 @@ class RequestRecord(Record, kw_only=True, tag="request"):
     stall_ended_at: float = 0.0
     arrival_times: ArrivalTimes | None = None
     """Set for sampled receipts: when each token arrived on the first connection."""
+    flood_name: str | None = None
+    """Set for the requests of a misbehaving wallet, which are checked but not measured."""
 
     def get_receipt(self) -> str | None:
         return next((response.receipt for response in self.responses if response.receipt), None)
@@ -158,7 +160,7 @@ class JobRecord(Record, kw_only=True, tag="job"):
     prompt_digest: int
     max_tokens: int
     refusal: str | None = None
-    """The reason of a `Refused` frame."""
+    """The reason of a `Refused` frame, or `ignored` if the worker did not answer."""
     accepted_at: float | None = None
     """When the agent sent `Accepted`. A fault may have kept the frame from the router."""
     assigns: list[AssignRecord] = []
@@ -241,7 +243,7 @@ class FaultRecord(Record, tag="fault"):
     name: str
     kind: str
     variant: str
-    """The drop mode, the isolation, or the disk (`old`, `empty`, with `+power_loss`); otherwise empty."""
+    """The drop mode, misbehaviour, isolation or disk (`old`, `empty`, with `+power_loss`); otherwise empty."""
     target_ids: list[str]
     """Worker, router or ledger node ids."""
     started_at: float

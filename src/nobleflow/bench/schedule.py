@@ -19,6 +19,7 @@ from nobleflow.bench.workload import (
     AnyWorkerFault,
     Distribution,
     DropMode,
+    Flood,
     LogNormal,
     NodeFault,
     WorkerClass,
@@ -45,9 +46,11 @@ REQUEST_DTYPE = np.dtype(
         ("trigger_offset", "u4"),
         ("delay_seconds", "f4"),
         ("resets", "?"),
+        ("flood_number", "u1"),
     ]
 )
-"""`delay_seconds` is that of the duplicate or the resume. For `position`, see `get_position_index`."""
+"""`delay_seconds` is that of the duplicate or the resume. For `position`, see `get_position_index`.
+`flood_number` is 0, or counts the workload's floods from 1."""
 
 
 class RequestPlan(NamedTuple):
@@ -65,6 +68,7 @@ class RequestPlan(NamedTuple):
     trigger_offset: int
     delay_seconds: float
     resets: bool
+    flood_number: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,7 +103,7 @@ class Schedule:
     requests: NDArray[Any]
     """Rows of REQUEST_DTYPE, by arrival time."""
     wallet_balances: NDArray[np.int64]
-    """By wallet index, which is the rank minus 1."""
+    """By wallet index, which is the rank minus 1. The wallets of the floods follow."""
     workers: list[WorkerPlan]
     node_fault_events: list[NodeFaultEvent]
 
@@ -123,8 +127,14 @@ def build_schedule(
     wallet_balances = _draw_wallet_balances(workload, scale)
     workers = _draw_workers(workload, scale, id_prefix)
     _draw_worker_faults(workload, scale, workers)
+    requests = _draw_requests(workload, scale, len(wallet_balances))
+    for flood_number, flood in enumerate(workload.floods, 1):
+        rows = _draw_flood_requests(workload, scale, flood)
+        rows["index"] += len(requests)
+        rows["wallet_index"], rows["flood_number"] = len(wallet_balances), flood_number
+        requests, wallet_balances = np.append(requests, rows), np.append(wallet_balances, flood.balance_tokens)
     return Schedule(
-        requests=_draw_requests(workload, scale, len(wallet_balances)),
+        requests=requests[requests["arrival_time"].argsort(kind="stable")],
         wallet_balances=wallet_balances,
         workers=workers,
         node_fault_events=draw_node_faults(workload, router_ids, ledger_ids),
@@ -186,6 +196,24 @@ def _draw_requests(workload: Workload, scale: float, wallet_count: int) -> NDArr
         _draw_values(generator, clients.resume_delay_s, count),
     )
     rows["resets"] = generator.random(count) < 0.5
+    return rows
+
+
+def _draw_flood_requests(workload: Workload, scale: float, flood: Flood) -> NDArray[Any]:
+    generator = _create_generator(workload, f"flood {flood.name}")
+    count = _scale_count("requests", flood.rate_per_s * flood.duration_s, scale)
+    arrival_times = generator.uniform(flood.start_s, flood.start_s + flood.duration_s, count)
+    arrival_times = arrival_times[arrival_times < workload.duration_s]
+    count = len(arrival_times)
+    rows = np.zeros(count, REQUEST_DTYPE)
+    rows["index"] = np.arange(count)
+    rows["arrival_time"] = arrival_times
+    rows["position"] = generator.random(count)
+    rows["prompt_token_count"] = flood.prompt_tokens
+    rows["max_tokens"] = rows["answer_token_count"] = flood.answer_tokens
+    rows["rtt_seconds"] = _draw_values(generator, workload.clients.rtt_ms, count) / 1000
+    rows["behaviour_index"] = BEHAVIOURS.index("abandon" if flood.abandons else "normal")
+    rows["trigger_offset"], rows["resets"] = 1, True
     return rows
 
 

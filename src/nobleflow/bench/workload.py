@@ -23,6 +23,7 @@ Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=1, le=100_000_000)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
 DropMode = Literal["close", "reset", "silent", "hang", "notice"]
+Misbehaviour = Literal["ignore_prepare", "reconnect_loop", "invalid_tokens", "false_refusal"]
 
 
 class WorkloadError(Exception):
@@ -99,6 +100,24 @@ class Clients(Section, frozen=True):
             raise ValueError(f"the five behaviour shares sum to {total:g}, which must not exceed 1")
 
 
+class Flood(Section, frozen=True):
+    name: Name
+    start_s: NonNegative
+    duration_s: Positive
+    rate_per_s: Positive
+    balance_tokens: Annotated[int, Meta(ge=0, le=10**13)]
+    prompt_tokens: Count
+    answer_tokens: Count
+    abandons: bool = False
+
+    def __post_init__(self) -> None:
+        if self.prompt_tokens + self.answer_tokens > SIMULATED_MODEL.context_tokens:
+            raise ValueError(
+                f"prompt_tokens={self.prompt_tokens} and answer_tokens={self.answer_tokens} "
+                f"must sum to at most {SIMULATED_MODEL.context_tokens}"
+            )
+
+
 class WorkerClass(Section, frozen=True):
     name: Name
     share: Share
@@ -160,6 +179,10 @@ class WorkerSlowdown(WorkerFault, frozen=True, kw_only=True, tag="worker_slowdow
     factor: Positive
 
 
+class WorkerMisbehaviour(WorkerFault, frozen=True, kw_only=True, tag="worker_misbehaviour"):
+    behaviour: Misbehaviour
+
+
 class NodeFault(BaseFault, frozen=True, kw_only=True):
     node_share: Share = 0.0
 
@@ -205,7 +228,7 @@ class LedgerPartition(NodePartition, frozen=True, tag="ledger_partition"):
     pass
 
 
-AnyWorkerFault = WorkerDrop | WorkerPause | WorkerOutage | WorkerSlowdown
+AnyWorkerFault = WorkerDrop | WorkerPause | WorkerOutage | WorkerSlowdown | WorkerMisbehaviour
 AnyNodeFault = RouterKill | RouterPause | RouterPartition | RouterDrain | LedgerKill | LedgerPause | LedgerPartition
 
 
@@ -218,11 +241,13 @@ class Workload(Section, frozen=True):
     clients: Clients
     fleet: Fleet
     faults: list[AnyWorkerFault | AnyNodeFault] = []
+    floods: Annotated[list[Flood], Meta(max_length=255)] = []
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s={self.warmup_s:g} must be less than duration_s={self.duration_s:g}")
         _require_unique("faults", [UNAFFECTED, *(fault.name for fault in self.faults)])
+        _require_unique("floods", [flood.name for flood in self.floods])
         class_names = [worker_class.name for worker_class in self.fleet.classes]
         for fault in self.faults:
             if isinstance(fault, WorkerFault) and fault.worker_class not in (None, *class_names):

@@ -138,6 +138,11 @@ class RouterLink:
         self._current.connection.send(encode_frame(frame))
         return True
 
+    def move(self, preferred_url: str | None = None) -> None:
+        """Connect to another router, and keep the current connection until that succeeds."""
+        self._is_move_required = True
+        self._start_dialing(preferred_url=preferred_url)
+
     def close(self) -> None:
         self._stop_dialing()
         if self._current is not None:
@@ -160,8 +165,7 @@ class RouterLink:
         elif channel is self._current:
             channel.received_at = self._clock.monotonic()
             if isinstance(frame, Move):
-                self._is_move_required = True
-                self._start_dialing(preferred_url=frame.router_url)
+                self.move(frame.router_url)
                 return
             if self._is_dialing and not self._is_move_required:
                 self._stop_dialing()

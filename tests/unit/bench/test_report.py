@@ -251,3 +251,13 @@ def test_stall_during_one_of_two_node_faults_counts_only_for_that_one():
 
     assert select_stall_faults([first, second], 115, 120) == [second]
     assert select_stall_faults([first, second], 100, 101) == [first, second]
+
+
+def test_flood_requests_are_counted_apart(history):
+    refusal = ResponseRecord(router_id="r0", method="create", sent_at=20, status=429, error_code="overloaded")
+    history.add_request(20, refusal, flood_name="greedy")
+    history.add_job(history.add_stream(20, stall=9.0, flood_name="greedy"), "worker", 20)
+    history.add_job(history.add_stream(20), "worker", 20)
+    report = history.build_report()
+    assert report.floods == {"greedy": {"accepted": 1, "overloaded": 1}}
+    assert (report.overload_rejection_ratio, report.stall_seconds["unaffected"].max) == (0, 0.1)

@@ -79,3 +79,15 @@ def test_node_faults_take_nodes_in_cyclic_order():
 def test_excessive_scale_is_refused_before_any_allocation():
     with pytest.raises(WorkloadError, match="the limit is"):
         build_named_schedule("evening-peak", scale=1e9)
+
+
+def test_floods_add_requests_of_their_own_wallets_and_change_no_other():
+    flooded, plain = build_named_schedule("misbehaving-wallets"), build_named_schedule("misbehaving-wallets", floods=[])
+    requests = flooded.requests
+    assert np.array_equal(requests[requests["flood_number"] == 0], plain.requests)
+    assert sorted(requests["index"]) == list(range(len(requests)))
+    assert (np.diff(requests["arrival_time"]) >= 0).all()
+    empty_wallet_requests = requests[requests["flood_number"] == 1]
+    assert len(empty_wallet_requests) == 8000 * 0.05 * 15
+    assert set(empty_wallet_requests["wallet_index"]) == {len(plain.wallet_balances)}
+    assert flooded.wallet_balances[len(plain.wallet_balances) :].tolist() == [0, 0, 10**10, 10**10, 10**10]

@@ -6,6 +6,15 @@ from nobleflow.bench.workload import WorkloadError, override_workload, read_work
 
 WORKLOADS_DIRECTORY = Path(__file__).parents[3] / "workloads"
 VALID_TEXT = (WORKLOADS_DIRECTORY / "mixed-faults.toml").read_text()
+OVERSIZED_FLOOD = """[[floods]]
+name = "flood"
+start_s = 0
+duration_s = 1
+rate_per_s = 1
+balance_tokens = 0
+prompt_tokens = 131_072
+answer_tokens = 1
+"""
 
 
 @pytest.mark.parametrize("path", sorted(WORKLOADS_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
@@ -42,6 +51,10 @@ def test_files_saved_on_windows_are_read(tmp_path, encoding):
         ('worker_class = "laptop"', 'worker_class = "phone"', "worker_class='phone' must be one of"),
         ('name = "wifi"', 'name = "drop"', "name='drop' is already in use"),
         ('name = "wifi"', 'name = "unaffected"', "name='unaffected' is already in use"),
+        ("idle_timeout_s = 5", "idle_timeout_s = 5\nhedge_after_s = 0", "hedge_after_s"),
+        ("slots = 4,", "slots = 4, standby_slots = -1,", "standby_slots"),
+        ('"worker_outage"', '"worker_misbehaviour"\nbehaviour = "sulk"', "sulk"),
+        ("[fleet]", OVERSIZED_FLOOD + "[fleet]", "must sum to at most 131072"),
         ("seed = 2101", "seed = ", "line 4"),
         ("seed = 2101", "seed = " + "[" * 5000, "nested too deeply"),
         ("seed = 2101", "#" * (1 << 20), "larger than"),

@@ -134,6 +134,11 @@ class History:
         self.read.readback.end = EndMarker("done", reason, token_count, time)
         self.settle(token_count, "new", token_count - 4)
 
+    def end_as_invalid_prompt(self, *worker_ids):
+        self.resume.end.reason = "invalid_prompt"
+        for worker_id in worker_ids:
+            self.records.append(replace(build_job(worker_id, 0, 1, [], []), accepted_at=None, refusal="invalid_prompt"))
+
     def add_fault(self, kind, target_id, start_time):
         self.global_records.append(FaultRecord("fault", kind, "", [target_id], start_time, start_time + 1))
 
@@ -341,6 +346,7 @@ ILLEGAL_CHANGES = [
     ("wrong_end_reason", lambda h: update(h.new_job, generated_token_count=7)),
     ("wrong_end_reason", lambda h: update(h.resume.end, reason="length")),
     ("wrong_end_reason", lambda h: update(h.resume.end, reason="cancelled")),
+    ("wrong_end_reason", lambda h: h.end_as_invalid_prompt("liar", "liar")),
     ("wrong_end_reason", lambda h: h.abandon(8, "abandoned", 200)),
     ("early_interruption", lambda h: h.interrupt(14)),
     ("early_interruption", lambda h: (h.interrupt(11), h.add_fault("router_kill", "r2", 4))),

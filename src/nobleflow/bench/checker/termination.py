@@ -88,6 +88,8 @@ def _is_reason_true(stream: StreamHistory, end: EndMarker, resume_window_seconds
         case "done", "stop":
             job = stream.epochs[-1].job if stream.epochs else None
             return bool(job and job.finish_reason == "stop" and get_end_offset(job) == end.token_count)
+        case "done", "invalid_prompt":
+            return len({job.worker_id for job in stream.jobs if job.refusal == "invalid_prompt"}) > 1
         case "done", "cancelled":
             return any(cancel.sent_at <= end.received_at + CLOCK_TOLERANCE_SECONDS for cancel in stream.cancels)
         case "done", "abandoned":

@@ -95,7 +95,7 @@ class ChatDecoder:
 
     def _decode_error(self, code: str) -> End | Failure:
         """An end without a finish reason has no usage either, so its count is that of the received tokens."""
-        if code in ("cancelled", "abandoned"):
+        if code in ("cancelled", "abandoned", "invalid_prompt"):
             return End("done", code, self._log.next_offset)
         if code in ("no_replacement", "journal_lost"):
             return End("interrupted", code, self._log.next_offset)

@@ -49,6 +49,7 @@ class Client:
             prompt_digest=prompt_digest,
             prompt_token_count=plan.prompt_token_count,
             max_tokens=plan.max_tokens,
+            flood_name=context.settings.workload.floods[plan.flood_number - 1].name if plan.flood_number else None,
         )
         first_router = context.routers[get_position_index(plan.position, len(context.routers))]
         self._readers = [Reader(self, first_router, plan.arrival_time, is_first=True)]

@@ -8,12 +8,11 @@ from bench_fastpath import TimerGroup, WebSocket
 
 from nobleflow.bench.history import FaultRecord, WorkerRecord
 from nobleflow.bench.load.context import LoadContext
-from nobleflow.bench.load.offload import LendingGenerator
-from nobleflow.bench.load.recorded_agent import RecordedAgent
+from nobleflow.bench.load.misbehaviour import MisbehavingAgent, MisbehavingGenerator
 from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
 from nobleflow.bench.load.worker_recorder import WorkerRecorder
 from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
-from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerPause, WorkerSlowdown
+from nobleflow.bench.workload import WorkerDrop, WorkerMisbehaviour, WorkerOutage, WorkerPause, WorkerSlowdown
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
@@ -68,7 +67,7 @@ class SimulatedWorker:
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
             standby_slot_count=plan.worker_class.standby_slots,
         )
-        self._generator = LendingGenerator(
+        self._generator = MisbehavingGenerator(
             profile,
             clock=time,
             timers=self._timers,
@@ -76,7 +75,7 @@ class SimulatedWorker:
             get_answer_length=lambda request: request.seed or 1,
             record_job=self._recorder.record_job,
         )
-        self._agent = RecordedAgent(
+        self._agent = MisbehavingAgent(
             self._generator,
             get_destination=self._get_report_socket,
             router_urls=router_urls,
@@ -92,7 +91,7 @@ class SimulatedWorker:
         self._agent.start()
 
     def _get_report_socket(self) -> WebSocket | None:
-        """Only the generator knows that a machine does not make up for the steps that it slept through."""
+        """Return None if nothing may be offloaded. Native code would make up for the steps of a sleep on waking."""
         is_plain = self._plan.index % PLAIN_WORKER_PERIOD == 0
         return None if is_plain or self._is_asleep else self._network.report_socket
 
@@ -108,10 +107,9 @@ class SimulatedWorker:
 
     def _start_fault(self, event: WorkerFaultEvent) -> None:
         context, fault = self._context, event.fault
+        variant = fault.behaviour if isinstance(fault, WorkerMisbehaviour) else event.mode or ""
         context.history.write_global_record(
-            FaultRecord(
-                fault.name, fault.kind, event.mode or "", [self.record.worker_id], context.get_time(), event.end_time
-            )
+            FaultRecord(fault.name, fault.kind, variant, [self.record.worker_id], context.get_time(), event.end_time)
         )
         if isinstance(fault, WorkerPause):
             self._is_asleep = True
@@ -121,6 +119,8 @@ class SimulatedWorker:
             self._network.start_outage()
         elif isinstance(fault, WorkerSlowdown):
             self._generator.slowdown_factor = fault.factor
+        elif isinstance(fault, WorkerMisbehaviour):
+            self._agent.set_misbehaviour(fault.behaviour)
         elif event.mode == "hang":
             self._generator.suspend()
             self._recorder.record_hang(self._agent.jobs.values())
@@ -139,6 +139,8 @@ class SimulatedWorker:
             self._network.end_outage()
         elif isinstance(event.fault, WorkerSlowdown):
             self._generator.slowdown_factor = 1.0
+        elif isinstance(event.fault, WorkerMisbehaviour):
+            self._agent.set_misbehaviour(None)
         else:
             if event.mode == "hang":
                 self._leave("reset")

@@ -57,6 +57,7 @@ class Report(Struct, kw_only=True):
     measured_streams: int
     rejections: dict[str, int]
     overload_rejection_ratio: float
+    floods: dict[str, dict[str, int]]
     tokens_per_second: float
     server_cpu_microseconds_per_token: float | None
     server_cpu_microseconds_per_token_by_role: dict[str, float | None]
@@ -101,6 +102,9 @@ def build_report(
     }
     written_bytes = np.diff(measurements.get_written_bytes("router", window)).item()
     server_samples = [sample for host_samples in measurements.server_samples.values() for sample in host_samples]
+    floods: dict[str, dict[str, int]] = {}
+    for (name, outcome), count in sorted(samples.flood_outcomes.items()):
+        floods.setdefault(name, {})[outcome] = count
     load_generator = _summarize_load(measurements, token_count)
     invalid_reasons = _list_invalid_reasons(load_generator)
     stalls = {name: samples.stalls[name] for name in (UNAFFECTED, *fault_names)}
@@ -116,6 +120,7 @@ def build_report(
         measured_streams=samples.counts["measured_streams"],
         rejections=dict(samples.rejections),
         overload_rejection_ratio=samples.rejections["overloaded"] / max(1, samples.counts["measured_requests"]),
+        floods=floods,
         tokens_per_second=token_count / (run.duration_seconds - run.warmup_seconds),
         server_cpu_microseconds_per_token=_divide(1e6 * sum(cpu_seconds.values()), token_count if cpu_seconds else 0),
         server_cpu_microseconds_per_token_by_role={

@@ -36,6 +36,8 @@ class Stall:
 class Samples:
     counts: Counter[str] = field(default_factory=Counter)
     rejections: Counter[str] = field(default_factory=Counter)
+    flood_outcomes: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """By flood name and `accepted` or the error code."""
     handoffs_by_fault: Counter[str] = field(default_factory=Counter)
     held_worker_counts: Counter[str] = field(default_factory=Counter)
     """By router fault: the affected streams that had a healthy worker when it began."""
@@ -70,7 +72,10 @@ def collect_samples(directory: Path, run: RunRecord, faults: FaultIndex, partiti
         elif isinstance(record, StreamRead):
             streams[record.receipt].read = record
         elif isinstance(record, RequestRecord):
-            if receipt := record.get_receipt():
+            if record.flood_name is not None:
+                outcome = "accepted" if record.get_receipt() else _get_rejection_code(record)
+                samples.flood_outcomes[record.flood_name, outcome] += 1
+            elif receipt := record.get_receipt():
                 streams[receipt].request = record
             else:
                 _add_rejection(samples, record, run)
@@ -84,8 +89,12 @@ def _add_rejection(samples: Samples, request: RequestRecord, run: RunRecord) -> 
     samples.rejection_times.append(request.scheduled_at)
     if request.scheduled_at >= run.warmup_seconds:
         samples.counts["measured_requests"] += 1
-        refusals = (response.error_code for response in request.responses if 400 <= response.status < 500)
-        samples.rejections[next(refusals, None) or "unanswered"] += 1
+        samples.rejections[_get_rejection_code(request)] += 1
+
+
+def _get_rejection_code(request: RequestRecord) -> str:
+    refusals = (response.error_code for response in request.responses if 400 <= response.status < 500)
+    return next(refusals, None) or "unanswered"
 
 
 def _add_stream(

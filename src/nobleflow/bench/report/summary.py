@@ -26,6 +26,7 @@ def format_summary(report: Report) -> str:
         "streams": f"{report.accepted_streams:,} accepted, {report.interrupted_streams:,} interrupted, "
         f"{report.measured_streams:,} measured",
         "rejections": f"{report.overload_rejection_ratio:.3%} for overload ({_format_items(report.rejections, ',')})",
+        **{f"flood {name}": _format_items(outcomes, ",") for name, outcomes in report.floods.items()},
         "throughput": f"{report.tokens_per_second:,.0f} tokens/s",
         "server CPU": f"{_format_number(report.server_cpu_microseconds_per_token, '.1f')} µs/token ({cpu_by_role}), "
         f"{_format_number(report.server_cpu_microseconds_per_request, ',.0f')} µs/request",
