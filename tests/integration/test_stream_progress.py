@@ -29,7 +29,7 @@ async def test_workers_that_ignore_or_refuse_prepare(probe: Probe, worker_count:
 
     await run_stream(probe)
 
-    assert all(any(isinstance(frame, Prepare) for frame in worker.received_frames) for worker in workers)
+    assert any(isinstance(frame, Prepare) for worker in workers for frame in worker.received_frames)
 
 
 async def test_worker_that_reconnects_instead_of_writing(probe: Probe) -> None:

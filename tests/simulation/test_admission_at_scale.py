@@ -49,7 +49,7 @@ class Session:
         self._fleet.events.schedule(stream_seconds, self._end_job, job)
 
     def _end_job(self, job):
-        self._pool.remove_job(job)
+        self._pool.remove_job(job, self._worker)
         self._add_used_slots(-1)
 
     def _add_used_slots(self, count):

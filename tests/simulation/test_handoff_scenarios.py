@@ -15,6 +15,7 @@ POLICY = CoreConfig(
     slow_worker_replacement=True,
     reserve_share=0.05,
 )
+UNLIMITED_CHUNKS = CoreConfig(max_interference_seconds=1000)
 
 
 def start_stream(cluster, **fields):
@@ -66,7 +67,7 @@ def test_short_outage_costs_the_worker_nothing():
 
 
 def test_long_prefill_of_another_stream_is_not_a_failure():
-    cluster = create_cluster(worker_count=0)
+    cluster = SimulatedCluster(config=UNLIMITED_CHUNKS).start()
     cluster.add_worker(prefill_tokens_per_second=400, chunk_tokens=2048)
     cluster.advance_time(2)
     client, _ = start_stream(cluster)
@@ -258,7 +259,7 @@ def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch):
 
 
 def test_stream_leaves_a_worker_whose_prefill_chunk_would_block_it_for_a_minute():
-    cluster = create_cluster(worker_count=0)
+    cluster = SimulatedCluster(config=UNLIMITED_CHUNKS).start()
     cluster.add_worker(prefill_tokens_per_second=50, chunk_tokens=4096)
     cluster.advance_time(2)
     client, _ = start_stream(cluster)

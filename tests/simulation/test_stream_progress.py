@@ -165,6 +165,7 @@ def test_quarantine_survives_reconnection_to_another_router():
     [worker] = cluster.workers
     add_remote_worker(cluster)
     while not all(list_quarantine_causes(cluster, worker)):
+        assert len(cluster.clients) < 20
         cluster.open_stream(router=cluster.routers[0], answer_length=1)
         cluster.advance_time(0.3)
     worker.drop()
@@ -230,6 +231,7 @@ def test_long_prompts_go_to_idle_workers_of_other_routers():
     cluster.advance_time(1)
     local_workers = cluster.workers[:3]
     while not all(worker.agent.jobs for worker in local_workers):
+        assert len(cluster.clients) < 12
         cluster.open_stream(router=cluster.routers[0], answer_length=500, max_tokens=500)
         cluster.advance_time(0.1)
 

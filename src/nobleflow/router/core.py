@@ -38,6 +38,7 @@ from nobleflow.scheduling.remote_pools import RemotePoolCache
 from nobleflow.scheduling.search import SlotSearch
 from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.scheduling.standby_allocator import StandbyAllocator
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import LeaderContext, StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
@@ -100,7 +101,10 @@ class RouterCore:
         self._remote_pools = RemotePoolCache(membership)
         self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
-        self._handoffs = HandoffContext(config, outbox, self._search, penalties, self._registry.count_workers, {})
+        self._standbys = StandbyAllocator(config, info.process_id, self._registry, self._remote_pools)
+        self._handoffs = HandoffContext(
+            config, outbox, self._search, penalties, self._standbys, self._registry.count_workers, {}
+        )
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
         self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
@@ -312,6 +316,8 @@ class RouterCore:
             segment.close_if_settled()
         self._adapt_batching()
         self._registry.slots.review_pools(self._remote_pools, now)
+        for model in self._standbys.list_active_models(now):
+            self._standbys.start_standbys(model, [stream.handoff.standby for stream in self._streams.values()], now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS

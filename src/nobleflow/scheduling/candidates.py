@@ -15,8 +15,9 @@ from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.penalties import PenaltyTable
 from nobleflow.scheduling.search import SlotSearch, SlotSeeker
+from nobleflow.scheduling.standby_allocator import StandbyAllocator
 
-_MIN_GAIN_SECONDS = 0.1
+MIN_GAIN_SECONDS = 0.1
 _IDLE_SEARCH_SECONDS = 0.3
 """How long a prompt that would stall a worker's other streams waits for an idle worker."""
 _EXHAUSTION_SECONDS = 0.5
@@ -31,6 +32,7 @@ class CandidateContext:
     outbox: Outbox
     search: SlotSearch
     penalties: PenaltyTable
+    standbys: StandbyAllocator
 
 
 class SlotQuery(NamedTuple):
@@ -54,9 +56,6 @@ class Candidates:
     def is_active(self) -> bool:
         return bool(self.jobs) or self._query is not None
 
-    def find_job(self, registry_id: ProcessId, worker_id: str) -> JobProxy | None:
-        return next((job for job in self.jobs if (job.registry_id, job.worker_id) == (registry_id, worker_id)), None)
-
     def list_responsive_jobs(self, now: float) -> list[JobProxy]:
         return [job for job in self.jobs if not job.is_unanswered(now)]
 
@@ -74,7 +73,6 @@ class Candidates:
                 if job.is_unanswered(now):
                     self.attempts.record_failure(job.worker_id)
                 if job.decodes != decodes_early:
-                    job.postpone_deadlines(now)
                     job.send_extend(now, decodes=decodes_early)
 
     def record_failure(self, job: JobProxy, now: float) -> None:
@@ -117,9 +115,10 @@ class Candidates:
     def is_search_exhausted(self, now: float) -> bool:
         return now - self._searched_since > _EXHAUSTION_SECONDS
 
-    def build_slot_request(self, primary: JobProxy | None) -> RequestSlot:
-        assert self._query is not None
-        stream, query = self._stream, self._query
+    def build_slot_request(self, primary: JobProxy | None, priority: Priority | None = None) -> RequestSlot:
+        """Without `priority`, it is that of the search."""
+        stream, query = self._stream, self._query if priority is None else SlotQuery(priority)
+        assert query is not None
         return RequestSlot(
             stream.receipt,
             stream.request.model,
@@ -129,6 +128,7 @@ class Candidates:
             query.max_first_token_seconds,
             query.needs_idle_worker,
             stream.request.wallet_id,
+            query == SlotQuery(Priority.HANDOFF) and stream.next_offset > 0 and not self.jobs,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:
@@ -136,7 +136,7 @@ class Candidates:
         config, query = self._context.config, self._query
         is_slow = offer.first_token_seconds > config.comparison_threshold_seconds
         if is_slow and config.predictive_handoff and query == SlotQuery(Priority.HANDOFF) and not self.jobs:
-            max_seconds = offer.first_token_seconds - _MIN_GAIN_SECONDS
+            max_seconds = offer.first_token_seconds - MIN_GAIN_SECONDS
             request = replace(self.build_slot_request(primary), max_first_token_seconds=max_seconds)
             self._context.search.request_quicker_slots(request)
         self.cancel_search()
@@ -153,7 +153,7 @@ class Candidates:
         if (
             len(self.jobs) != 1
             or offer.is_disruptive
-            or now + offer.first_token_seconds + _MIN_GAIN_SECONDS / 2 > self.jobs[0].predicted_at
+            or now + offer.first_token_seconds + MIN_GAIN_SECONDS / 2 > self.jobs[0].predicted_at
             or offer.worker_id in self._list_excluded_worker_ids(primary)
         ):
             return False

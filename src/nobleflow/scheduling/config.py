@@ -1,6 +1,6 @@
-"""The switches and limits of the scheduler. journal/handoff-policies.md has the gain of each."""
+"""The switches and limits of the scheduler. journal/handoff-policies.md and warm-standbys.md have their gains."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -25,26 +25,32 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Choose a replacement by predicted time to first token instead of at random."""
     speculative_standby: bool = True
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
-    early_decode: bool = False
+    early_decode: bool = True
     """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
+    warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
+    """When a second worker prefills the streams whose handoff would be slow."""
+    warm_standby_seconds: PositiveSeconds = 0.6
+    """A stream gets a warm standby if the pool's fastest workers would need this long to prefill it."""
+    usual_loss_share_per_minute: Share = 0.005
+    """The share of workers that leave in a minute on a calm day. Clearly more losses start warm standbys."""
     interference_limit: bool = True
-    """Place new streams within max_interference_seconds and max_first_token_seconds."""
+    """Place new streams by predicted time to first token, and apply max_interference_seconds."""
     slow_worker_replacement: bool = True
     """Replace a live worker that has become far slower than its pool."""
-    reserve_share: Share = 0.05
+    reserve_share: Share = 0.015
     """The share of workers, fastest prefill first, that new streams use last."""
     headroom_share: Share = 0.03
     """The share of slots that admission leaves free for handoffs."""
-    fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.85
+    fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.65
     """The shortest stall at which a late worker is replaced. Less cuts stalls and costs more volunteers their pay."""
     handoff_target_seconds: PositiveSeconds = 0.3
     """A handoff takes the slowest worker that is predicted to respond within this time."""
     comparison_threshold_seconds: PositiveSeconds = 0.7
     """If a handoff is predicted to take longer, a few other pools are asked for a quicker worker."""
-    max_interference_seconds: PositiveSeconds = 0.45
-    """The longest prefill chunk that a new stream should impose on a worker's other streams."""
+    max_interference_seconds: PositiveSeconds = 0.2
+    """The longest prefill chunk that a job should impose on a worker's other streams. A handoff may take twice that."""
     max_first_token_seconds: PositiveSeconds = 2.8
-    """The longest predicted time to first token that a new stream should get."""
+    """Admission counts the free slots of a worker as blocked during a prefill that is longer than this."""
     silence_timeout_seconds: DetectionSeconds = 1.0
     """The silence after which a worker is replaced if speculative_standby is off."""
     progress_timeout_seconds: DetectionSeconds = 3.0

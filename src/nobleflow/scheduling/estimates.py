@@ -42,6 +42,9 @@ class WorkerEstimates:
         chunk_count = -((start_position - end_position) // self.chunk_tokens)
         return work * self.seconds_per_work + chunk_count * self.decode_step_seconds
 
+    def predict_token_seconds(self, position: int) -> float:
+        return (compute_prefill_work(position + 1) - compute_prefill_work(position)) * self.seconds_per_work
+
     def predict_longest_chunk_seconds(self, token_count: int) -> float:
         end_position = token_count if token_count < self.chunk_tokens else token_count - token_count % self.chunk_tokens
         start_position = max(0, end_position - self.chunk_tokens)

@@ -17,6 +17,7 @@ from nobleflow.scheduling.estimates import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.scheduling.handoff_states import RULES, STATE_BY_CONDITION, Fence, Rule, State
 from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot, StopJob
+from nobleflow.scheduling.standby import WarmStandby
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +29,8 @@ _BLOCKED_GRACE_SECONDS = 30.0
 """How long a BLOCKED stream waits for its primary when no other worker is free, plus the slowest prefill."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
+_IDLE_WORKER_SLOWNESS = 3
+"""A long prompt moves from a busy worker to an idle one that needs up to this many times as long."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
@@ -54,12 +57,14 @@ class Handoff:
         "_search_seconds",
         "_slot_priority",
         "_stream",
+        "standby",
     )
 
     def __init__(self, context: HandoffContext, stream: ManagedStream, now: float) -> None:
         self._context = context
         self._stream = stream
         self._candidates = Candidates(context, stream)
+        self.standby = WarmStandby(context, stream, self._candidates)
         self._primary: JobProxy | None = None
         if stream.assignments:
             self._primary = JobProxy(context.outbox, stream, stream.assignments[-1].worker_id, None, now)
@@ -125,6 +130,7 @@ class Handoff:
     def release_jobs(self, now: float) -> None:
         """This process no longer leads the stream. The primary will look for the next leader."""
         self._candidates.stop_all(now)
+        self.standby.stop()
         self._context.watched.pop(self, None)
         for job in (self._primary, self._replaced):
             if job:
@@ -136,7 +142,7 @@ class Handoff:
         primary = self._primary
         if report.epoch > len(self._stream.assignments):
             return  # A later leader granted that epoch.
-        if candidate := self._candidates.find_job(registry_id, report.worker_id):
+        if candidate := self._find_unassigned_job(registry_id, report.worker_id):
             if not report.epoch:
                 self._apply_candidate_report(candidate, registry_id, report, now)
         elif primary and report.worker_id == primary.worker_id and self._is_primary_job(primary, report):
@@ -159,8 +165,12 @@ class Handoff:
         assert offer.worker_id is not None
         if self._candidates.exchange_job(registry_id, offer, self._primary, now):
             self.advance(now)
-        elif not self._candidates.find_job(registry_id, offer.worker_id):
+        elif not self._find_unassigned_job(registry_id, offer.worker_id):
             self._decline_job(registry_id, offer.worker_id, 0)
+
+    def _find_unassigned_job(self, registry_id: ProcessId, worker_id: str) -> JobProxy | None:
+        jobs = (job for job in self._list_jobs() if job is not self._primary)
+        return next((job for job in jobs if (job.registry_id, job.worker_id) == (registry_id, worker_id)), None)
 
     def _apply_candidate_report(self, job: JobProxy, registry_id: ProcessId, report: JobReport, now: float) -> None:
         job.apply_report(registry_id, report, now)
@@ -223,7 +233,7 @@ class Handoff:
         self.advance(now)
 
     def _list_jobs(self) -> list[JobProxy]:
-        return [self._primary, *self._candidates.jobs] if self._primary else self._candidates.jobs
+        return [job for job in (self._primary, self.standby.job, *self._candidates.jobs) if job]
 
     # The state machine.
 
@@ -232,13 +242,20 @@ class Handoff:
         self._review_progress(now)
         state = self._get_state(now)
         rule = RULES[state]
-        if state is State.COMMITTING:
-            candidates.cancel_search()
-        elif rule.priority is None or (state is State.STARTING and not self._needs_competitors(now)):
+        if state is State.PAUSED:
+            self.standby.stop()
             candidates.stop_all(now)
+        elif state is State.SERVING or (state is State.STARTING and not self._needs_competitors(now)):
+            assert self._primary is not None
+            self.standby.follow_primary(self._primary, now)
+            candidates.stop_all(now)
+        elif rule.priority is None:
+            candidates.cancel_search()
         else:
             self._review_primary(state, now)
-            candidates.review_jobs(now, decodes_early=self._decodes_early(rule, now))
+            decodes_early = self._decodes_early(rule, now)
+            self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
+            candidates.review_jobs(now, decodes_early=decodes_early)
             if successor := self._select_successor(rule.fence, now):
                 self._propose_assignment(successor, state, now)
             elif self._is_prompt_invalid(state, now):
@@ -248,7 +265,7 @@ class Handoff:
                 candidates.search_slot(self, query, now)
             else:
                 candidates.cancel_search()
-        if candidates.is_active:
+        if candidates.is_active or state is State.DETACHED:
             self._context.watched[self] = None
         else:
             self._context.watched.pop(self, None)
@@ -263,15 +280,16 @@ class Handoff:
         if self._is_committing:
             return State.COMMITTING
         state = STATE_BY_CONDITION[primary.condition]
-        if state is State.DETACHED and now >= primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS:
-            return State.FAILED
+        if state is State.DETACHED and now >= primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS / 2:
+            # Most workers are back by now. Searching for all of a failed router's streams would swamp the fleet.
+            state = State.UNREACHABLE if now < primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS else State.FAILED
         progress_at = self._get_progress_time()
         has_detached = primary.detached_at >= progress_at
         deadline = progress_at + (_DETACHED_PROGRESS_TIMEOUT_SECONDS if has_detached else _PROGRESS_TIMEOUT_SECONDS)
         if not primary.has_written:
             deadline = max(deadline, primary.deadline)
         if now <= deadline:
-            return State.STARTING if state is State.SERVING and not primary.has_written else state
+            return State.STARTING if state in (State.SERVING, State.SLOW) and not primary.has_written else state
         slowest_prefill_seconds = compute_prefill_work(self._stream.context_token_count) / MIN_PREFILL_TOKENS_PER_SECOND
         grace_seconds = _BLOCKED_GRACE_SECONDS + (0.0 if primary.has_written else slowest_prefill_seconds)
         is_responsive = state in (State.SERVING, State.SLOW, State.DEPARTING) and not has_detached
@@ -315,12 +333,14 @@ class Handoff:
         primary, config = self._primary, self._context.config
         if primary is None or fence is Fence.AT_ONCE:
             return -inf
+        if fence is Fence.NEVER:
+            return inf
         if fence is Fence.WHEN_AHEAD:
             return -inf if candidate.has_early_tokens and primary.predicted_at > now + _MIN_LEAD_SECONDS else inf
         if not config.speculative_standby:
             return -inf
         if fence is Fence.AFTER_DELAY:
-            stalled_since = self._stream.last_token_at or primary.condition_since
+            stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
             return max(candidate.ready_at, stalled_since + config.fence_delay_seconds)
         return candidate.ready_at
 
@@ -363,8 +383,9 @@ class Handoff:
             return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
-        if any(job.prepare_at is not None for job in jobs):
-            return SlotQuery(priority, needs_idle_worker=True)
+        if held_job := next((job for job in jobs if job.prepare_at is not None), None):
+            max_seconds = _IDLE_WORKER_SLOWNESS * (held_job.predicted_at - held_job.condition_since)
+            return SlotQuery(priority, max_seconds, needs_idle_worker=True)
         if now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS:
             # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
             max_seconds = (min(job.predicted_at for job in jobs) - now) // 2

@@ -6,14 +6,16 @@
     COMMITTING              ASSIGN commits                                         STARTING
     STARTING                The primary's first token                              SERVING
     any with a primary      Its registry reports a condition                       STATE_BY_CONDITION
-    STARTING ... DEPARTING  The progress deadline passes                           BLOCKED
-    SUSPECTED, DETACHED     The progress deadline passes                           FAILED
-    DETACHED                No report for REATTACHMENT_TIMEOUT_SECONDS             FAILED
+    STARTING..DEPARTING     The progress deadline passes                           BLOCKED
+    SUSPECTED..UNREACHABLE  The progress deadline passes                           FAILED
+    DETACHED                No report for half of REATTACHMENT_TIMEOUT_SECONDS     UNREACHABLE
+    UNREACHABLE             No report for the other half                           FAILED
     BLOCKED                 The primary has reconnected, or its grace period ends  FAILED
     BLOCKED, FAILED         A token                                                STATE_BY_CONDITION
     any that is timed       No candidate accepts for REPLACEMENT_TIMEOUT_SECONDS   END proposed, then PAUSED
 
 Only a token moves the progress deadline, so no worker can keep a stream out of BLOCKED and FAILED without serving it.
+A warm standby is kept in STARTING and SERVING, and becomes a candidate in each state that searches.
 """
 
 from enum import Enum, auto
@@ -33,6 +35,7 @@ class State(Enum):
     BLOCKED = auto()
     SUSPECTED = auto()
     DETACHED = auto()
+    UNREACHABLE = auto()
     FAILED = auto()
 
 
@@ -70,6 +73,7 @@ RULES = {
     State.BLOCKED: Rule(Priority.HANDOFF, Fence.WHEN_READY, decodes_early=True),
     State.SUSPECTED: Rule(Priority.HANDOFF, Fence.AFTER_DELAY, is_timed=True, decodes_early=True),
     State.DETACHED: Rule(None, Fence.NEVER),
+    State.UNREACHABLE: Rule(Priority.HANDOFF, Fence.NEVER, decodes_early=True),
     State.FAILED: Rule(Priority.HANDOFF, Fence.AT_ONCE, is_timed=True, decodes_early=True),
 }
 

@@ -35,6 +35,14 @@ class Job:
     priority: Priority | None = None
     """Both are unknown for a restored job until its leader names them. It cannot be preempted meanwhile."""
     classified_at: float = 0.0
+    prepared_at: float = 0.0
+    max_chunk_seconds: float = 0.0
+    may_use_standby_slot: bool = False
+    """It was prepared as a warm standby."""
+
+    @property
+    def is_standby(self) -> bool:
+        return self.priority is Priority.STANDBY
 
     epoch = RowField[int]()
     next_offset = RowField[int]()

@@ -97,6 +97,7 @@ class JobProxy:
         "registry_id",
         "report",
         "start_offset",
+        "was_warm_standby",
         "worker_id",
     )
 
@@ -121,7 +122,7 @@ class JobProxy:
         """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
         self.deadline = self._accept_deadline = inf
         """For acceptance, and then for the first token."""
-        self.decodes = self.is_failure_recorded = False
+        self.decodes = self.is_failure_recorded = self.was_warm_standby = False
         self.decodes_since: float | None = None
         """When it was first told to generate early."""
         self.start_offset = 0
@@ -153,6 +154,11 @@ class JobProxy:
         is_waiting = self.has_early_tokens if self.decodes else now >= self.ready_at
         return now > self.deadline and not is_waiting
 
+    def restart_deadline(self, now: float) -> None:
+        """The job was accepted, or stops being a warm standby, whose prefill may wait for any time."""
+        self.predicted_at = max(now, self.ready_at if self.ready_at < inf else self.predicted_at)
+        self.deadline = now + _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
+
     def postpone_deadlines(self, now: float) -> None:
         """The job had to wait for the leader until `now`."""
         self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
@@ -172,8 +178,7 @@ class JobProxy:
         if report.is_accepted:
             self.ready_at = now + report.assign_in_seconds
             if not self.is_accepted:
-                self.predicted_at = max(now, self.ready_at)
-                self.deadline = now + _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
+                self.restart_deadline(now)
         if report.is_accepted or report.refusal or not self.is_accepted:  # Otherwise a later report overtook it.
             self.report = report
         self.registry_id = registry_id
@@ -203,6 +208,7 @@ class JobProxy:
         self.decodes = decodes
         if decodes and self.decodes_since is None:
             self.decodes_since = now
+            self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
         prefix_offset = self.report.prefix_token_count if self.report else 0
         token_ids = self._stream.read_token_ids(prefix_offset)
         self._send(ExtendJob(self._stream.receipt, self.worker_id, prefix_offset, token_ids, decodes))

@@ -37,18 +37,21 @@ class JobTable:
         if (wallet_id, priority) == (job.wallet_id, job.priority):
             return
         if job.holds_slot:
-            self._pool.remove_job(job)
+            self._pool.remove_job(job, self._worker)
         job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now
         if job.holds_slot:
             self._pool.add_job(job, self._worker)
+            self._pool.update_free_slots(self._worker)
+            self._sort_prefills(now)
 
     def mark_prepared(self, job: Job, now: float) -> None:
         """The held slot becomes firm, and its prefill moves ahead of those that are still only held."""
         self._worker.prefilling_jobs.remove(job)
         self._worker.held_slot_count -= 1
-        job.is_prepared = True
+        job.is_prepared, job.prepared_at = True, now
         self.enqueue_prefill(job, now)
-        self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
+        if not job.is_standby:
+            self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
     def remove_job(self, job: Job) -> None:
         self.release_slot(job)
@@ -63,7 +66,7 @@ class JobTable:
             job.holds_slot = False
             worker.used_slot_count -= 1
             worker.held_slot_count -= not job.is_prepared
-            self._pool.remove_job(job)
+            self._pool.remove_job(job, self._worker)
             self._pool.update_free_slots(worker)
             if worker.used_slot_count == worker.held_slot_count and not worker.detector.is_silent:
                 expect_report(worker.row)
@@ -74,12 +77,18 @@ class JobTable:
             self.remove_job(job)
 
     def enqueue_prefill(self, job: Job, start_at: float) -> None:
-        jobs = self._worker.prefilling_jobs
-        index = len(jobs) - job.is_prepared * self._worker.held_slot_count
-        if index == 0:
+        if not self._worker.prefilling_jobs:
             self._worker.prefill_progress_at = start_at
-        jobs.insert(index, job)
+        self._worker.prefilling_jobs.append(job)
+        self._sort_prefills(start_at)
         job.row.is_watched = self._worker.row.is_watched = True
+
+    def _sort_prefills(self, start_at: float) -> None:
+        if jobs := self._worker.prefilling_jobs:
+            first_job = jobs[0]
+            jobs.sort(key=lambda job: (job.is_standby, not job.is_prepared, job.prepared_at))
+            if jobs[0] is not first_job and jobs[0].is_prepared:
+                self._worker.prefill_progress_at = start_at
 
     def dequeue_prefill(self, job: Job) -> None:
         if job.is_prefilling:
@@ -116,5 +125,6 @@ class JobTable:
             job.has_early_tokens,
             refusal,
             job.priority,
+            worker.estimates.predict_token_seconds(job.context_token_count),
         )
         job.lease.send_renewal(self._context.outbox, report, now)

@@ -42,6 +42,8 @@ class Priority(IntEnum):
     UNREAD = 4
     OPTIONAL = 5
     """The current worker is slow but alive, so only a spare slot is worth taking."""
+    STANDBY = 6
+    """A warm standby. Its slot counts as free."""
 
 
 class RequestSlot(RelayMessage, tag="s_request"):
@@ -54,6 +56,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """Set if the stream already has a slot, and only a quicker one is of use."""
     needs_idle_worker: bool = False
     wallet_id: str = ""
+    is_stalling: bool = False
+    """The stream has tokens and no other candidate, so its user sees it wait."""
     avoids_prefill_queue: bool = False
     """A slot behind long prefills is denied as `queued`, so that other pools are asked first."""
     conversation_key: int = 0
@@ -151,6 +155,8 @@ class JobReport(RelayMessage, tag="s_report"):
     has_early_tokens: bool = False
     refusal: JobRefusal | None = None
     priority: Priority | None = None
+    seconds_per_token: float = 0.0
+    """The predicted prefill time of one more context token."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

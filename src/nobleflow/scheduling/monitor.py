@@ -68,7 +68,9 @@ class WorkerMonitor:
 
     def _judge_decode_speed(self, step_seconds: float, now: float) -> None:
         worker = self._worker
-        self._slow_review_count = self._slow_review_count + 1 if step_seconds > self._pool.slow_step_seconds else 0
+        # A period has only one or two tokens of a slow worker, so a single sample can be too low by half.
+        is_slow = max(step_seconds, worker.estimates.decode_step_seconds) > self._pool.slow_step_seconds
+        self._slow_review_count = self._slow_review_count + 1 if is_slow else 0
         was_slow = worker.is_slow
         if self._slow_review_count >= _SLOW_REVIEW_COUNT:
             worker.slow_until = now + _SLOW_PERIOD_SECONDS

@@ -1,55 +1,74 @@
-"""Chooses a worker for a stream. Pure functions of the pool's state."""
+"""Chooses a worker for a stream. Pure functions of the pool's state. See journal/warm-standbys.md."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from random import Random
 
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.messages import Priority, RequestSlot
+from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
-_SAMPLE_COUNT = 32
-_MAX_SLOT_WEIGHT = 4
-"""Free slots beyond this add no weight, so a worker cannot attract all streams by declaring many slots."""
-_RESERVE_PENALTY = 1.6
-_SLOW_PENALTY = 100.0
-_DISRUPTIVE_PREFILL_SECONDS = 8.0
-_DISRUPTION_PENALTY = 10.0
-"""For each stream that would be slowed."""
+_SAMPLE_COUNT = 128
+_LONG_PROMPT_FACTOR = 2.5
+"""A prompt with this many times the typical work is compared on every worker of the pool."""
+_DISRUPTIVE_PREFILL_SECONDS = 4.0
+_EVICTION_SECONDS = 0.03
+"""Makes a handoff prefer an idle slot to that of a warm standby."""
+
+# A new stream minimizes the square of its time to first token plus these prices, in square seconds.
+_SPEED_PRICE = 2.25
+"""For all slots of a worker with the pool's median speed. It keeps fast workers free for long prompts."""
+_LOAD_PRICE = 0.6
+"""For each job that the worker has."""
+_EVICTION_PRICE = 6.0
+_RESERVE_PRICE = 10.0
+_MAX_RELATIVE_SPEED = 8.0
+_PRICED_PREFILL_SECONDS = 0.6
+"""The typical prefill for which the prices were chosen. With longer ones they grow like the squared times."""
 
 
 def select_worker(
-    workers: Sequence[WorkerState], request: RequestSlot, config: SchedulingConfig, random: Random, now: float
+    pool: WorkerPool, request: RequestSlot, config: SchedulingConfig, random: Random, now: float
 ) -> WorkerState | None:
     if request.priority == Priority.HANDOFF and config.predictive_handoff:
-        candidates = [worker for worker in workers if worker.free_slot_count and is_eligible(worker, request)]
-        return _select_replacement(candidates, request.context_token_count, config, now)
-    return _select_random_slot(
-        workers,
-        lambda worker: is_eligible(worker, request),
-        lambda worker: _compute_penalty(worker, request.context_token_count, config, now),
-        random,
-    )
+        return _select_replacement(_list_candidates(pool.workers, request), request.context_token_count, config, now)
+    if not config.interference_limit:
+        candidates = _list_candidates(pool.workers, request)
+        return random.choices(candidates, [worker.free_slot_count for worker in candidates])[0] if candidates else None
+    # The rotation breaks ties at random.
+    index = random.randrange(len(pool.workers))
+    workers = pool.workers[index:] + pool.workers[:index]
+    is_long = compute_prefill_work(request.context_token_count) > _LONG_PROMPT_FACTOR * pool.typical_prefill_work
+    candidates = [] if is_long else _list_candidates(workers[:_SAMPLE_COUNT], request)
+    return _select_first_worker(candidates or _list_candidates(workers, request), pool, request, now)
 
 
 def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
     return (
         request.receipt not in worker.jobs
         and worker.worker_id not in request.excluded_worker_ids
-        and not (request.needs_idle_worker and worker.used_slot_count)
-        and (request.priority != Priority.OPTIONAL or _decodes_quickly(worker))
+        and not (request.needs_idle_worker and worker.stream_count)
+        and (request.priority < Priority.OPTIONAL or _decodes_quickly(worker))
     )
 
 
 def is_disruptive(worker: WorkerState, context_token_count: int) -> bool:
     """Return whether the prefill would slow the worker's other streams for long."""
     seconds = worker.estimates.predict_prefill_seconds(0, context_token_count)
-    return worker.used_slot_count > 0 and seconds > _DISRUPTIVE_PREFILL_SECONDS
+    return worker.stream_count > 0 and seconds > 2 * _DISRUPTIVE_PREFILL_SECONDS
 
 
 def _decodes_quickly(worker: WorkerState) -> bool:
     """In a pool of slow workers, moving a stream would only cost one of them its pay."""
     return not worker.is_slow and worker.estimates.decode_step_seconds < MAX_SLOW_STEP_SECONDS / 2
+
+
+def _list_candidates(workers: Sequence[WorkerState], request: RequestSlot) -> list[WorkerState]:
+    """Slow workers are candidates only if there is no other."""
+    candidates = [worker for worker in workers if worker.free_slot_count and is_eligible(worker, request)]
+    return [worker for worker in candidates if not worker.is_slow] or candidates
 
 
 def _select_replacement(
@@ -60,40 +79,33 @@ def _select_replacement(
     If none meets it, return the one with the earliest first token.
     """
 
-    def rank_worker(worker: WorkerState) -> tuple[bool, float, float]:
-        seconds = worker.predict_first_token_seconds(context_token_count, now)
-        return worker.is_slow, max(seconds, config.handoff_target_seconds), -worker.estimates.seconds_per_work
+    def rank_worker(worker: WorkerState) -> tuple[float, float]:
+        seconds = max(worker.predict_first_token_seconds(context_token_count, now), config.handoff_target_seconds)
+        return seconds + _EVICTION_SECONDS * (worker.idle_slot_count <= 0), -worker.estimates.seconds_per_work
 
     return min(candidates, key=rank_worker, default=None)
 
 
-def _select_random_slot(
-    workers: Sequence[WorkerState],
-    is_eligible: Callable[[WorkerState], bool],
-    compute_penalty: Callable[[WorkerState], float],
-    random: Random,
+def _select_first_worker(
+    candidates: Sequence[WorkerState], pool: WorkerPool, request: RequestSlot, now: float
 ) -> WorkerState | None:
-    """Return a random free slot among those with the lowest penalty. Sampling avoids most scans."""
-    for _ in range(_SAMPLE_COUNT):
-        index, slot_index = divmod(int(random.random() * len(workers) * _MAX_SLOT_WEIGHT), _MAX_SLOT_WEIGHT)
-        worker = workers[index]
-        if slot_index < worker.free_slot_count and is_eligible(worker) and compute_penalty(worker) == 1:
-            return worker
-    candidates = [worker for worker in workers if worker.free_slot_count and is_eligible(worker)]
-    return min(candidates, key=lambda worker: (compute_penalty(worker), random.random()), default=None)
+    work = compute_prefill_work(request.context_token_count)
+    median_seconds_per_work = pool.median_seconds_per_work
+    price_scale = max(1.0, pool.typical_prefill_work * median_seconds_per_work / _PRICED_PREFILL_SECONDS) ** 2
 
+    def compute_cost(worker: WorkerState) -> float:
+        estimates, stream_count = worker.estimates, worker.stream_count
+        prefill_seconds = work * estimates.seconds_per_work
+        seconds = estimates.round_trip_seconds + prefill_seconds
+        if worker.prefilling_jobs:
+            seconds += worker.predict_queue_seconds(now)
+        if prefill_seconds > _DISRUPTIVE_PREFILL_SECONDS:
+            seconds += stream_count * (prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS)
+        relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
+        price = _SPEED_PRICE * relative_speed * (stream_count + 1) / worker.slot_count
+        price += _LOAD_PRICE * (stream_count + worker.standby_count) + _RESERVE_PRICE * worker.is_in_reserve
+        if worker.standby_count and worker.idle_slot_count <= 0:
+            price += _EVICTION_PRICE
+        return seconds * seconds + price_scale * price
 
-def _compute_penalty(worker: WorkerState, context_token_count: int, config: SchedulingConfig, now: float) -> float:
-    """Return the factor by which the placement exceeds the limits for new streams; 1 if it meets them."""
-    penalty = 1.0
-    if config.interference_limit:
-        first_token_seconds = worker.predict_first_token_seconds(context_token_count, now)
-        penalty = max(penalty, first_token_seconds / config.max_first_token_seconds)
-        if worker.used_slot_count:
-            chunk_seconds = worker.estimates.predict_longest_chunk_seconds(context_token_count)
-            penalty = max(penalty, chunk_seconds / config.max_interference_seconds)
-    if is_disruptive(worker, context_token_count):
-        penalty *= _DISRUPTION_PENALTY * worker.used_slot_count
-    if worker.is_in_reserve:
-        penalty *= _RESERVE_PENALTY
-    return penalty * _SLOW_PENALTY if worker.is_slow else penalty
+    return min(candidates, key=compute_cost, default=None)

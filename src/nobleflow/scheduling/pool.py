@@ -4,6 +4,7 @@ from math import inf
 
 from nobleflow.cluster.interface import PoolLoad
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.fair_share import WalletShares
@@ -13,6 +14,11 @@ from nobleflow.scheduling.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
+_MAX_THRESHOLD_GROWTH = 1.02
+"""For each ranking. In a tiny pool the median follows a worker that slows down, which would hide that worker."""
+_TYPICAL_WORK_SAMPLE_COUNT = 200
+_QUICK_SHARE = 0.03
+LOSS_WINDOW_SECONDS = 10.0
 
 
 class WorkerPool:
@@ -32,16 +38,37 @@ class WorkerPool:
         self.starved_until = -inf
         """A handoff of another process found no slot here, so admission pauses to let one become free."""
         self.slow_step_seconds = inf
+        self.median_seconds_per_work = self.quick_seconds_per_work = 1e-3
+        """The prefill speed of the median worker, and that of the few fastest, which a long handoff gets."""
+        self.typical_prefill_work = 500.0
+        """The geometric mean over recent new streams, which a few huge prompts barely move."""
+        self._first_prefills: dict[Job, WorkerState] = {}
+        self._lost_at: dict[str, float] = {}
 
     def add_worker(self, worker: WorkerState) -> None:
         self.workers.append(worker)
         self.slot_count += worker.slot_count
         self.update_free_slots(worker)
+        if len(self.workers) == 1:
+            self.rank_workers()
 
     def remove_worker(self, worker: WorkerState) -> None:
         self.workers.remove(worker)
         self.slot_count -= worker.slot_count
         self.free_slot_count -= worker.free_slot_count
+
+    def record_loss(self, worker_id: str, now: float) -> None:
+        self._lost_at[worker_id] = now
+
+    def record_new_stream(self, job: Job, worker: WorkerState) -> None:
+        ratio = compute_prefill_work(job.context_token_count) / self.typical_prefill_work
+        self.typical_prefill_work *= ratio ** (1 / _TYPICAL_WORK_SAMPLE_COUNT)
+        self._first_prefills[job] = worker
+
+    def list_first_prefills(self) -> dict[Job, WorkerState]:
+        """Return the jobs that prefill for a stream without a token."""
+        self._first_prefills = {job: worker for job, worker in self._first_prefills.items() if job.is_prefilling}
+        return self._first_prefills
 
     def update_free_slots(self, worker: WorkerState) -> None:
         free_slot_count = worker.count_usable_slots()
@@ -50,13 +77,23 @@ class WorkerPool:
 
     def add_job(self, job: Job, worker: WorkerState) -> None:
         """`job` holds a slot. Its wallet and priority must not change until `remove_job`."""
+        worker.standby_origin_count += job.may_use_standby_slot
+        if job.is_standby:
+            worker.standby_count += 1
+            return
+        worker.stream_count += 1
         self.used_slot_count += 1
         if job.priority in self.preemptible_jobs:
             self.preemptible_jobs[job.priority][job] = worker
         if job.priority not in (None, Priority.UNREAD):
             self.shares.add_job(job, worker)
 
-    def remove_job(self, job: Job) -> None:
+    def remove_job(self, job: Job, worker: WorkerState) -> None:
+        worker.standby_origin_count -= job.may_use_standby_slot
+        if job.is_standby:
+            worker.standby_count -= 1
+            return
+        worker.stream_count -= 1
         self.used_slot_count -= 1
         if job.priority in self.preemptible_jobs:
             del self.preemptible_jobs[job.priority][job]
@@ -74,6 +111,7 @@ class WorkerPool:
         return min(spare_count, 0) if now < self.starved_until else spare_count
 
     def get_load(self, now: float) -> PoolLoad:
+        self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < LOSS_WINDOW_SECONDS}
         return PoolLoad(
             len(self.workers),
             self.free_slot_count,
@@ -81,14 +119,18 @@ class WorkerPool:
             self.count_preemptible_slots(Priority.HANDOFF),
             self.used_slot_count,
             self.slot_count,
+            len(self._lost_at),
         )
 
     def rank_workers(self) -> None:
         """Choose the reserve, and the step time that counts as slow, from the speeds measured so far."""
+        self.list_first_prefills()
         if not self.workers:
             return
         reserve_count = int(len(self.workers) * self._config.reserve_share)
         fastest_first = sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work)
+        self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
+        self.quick_seconds_per_work = fastest_first[int(len(fastest_first) * _QUICK_SHARE)].estimates.seconds_per_work
         for worker in fastest_first:
             worker.is_in_reserve = reserve_count > 0 and worker.estimates.is_prefill_measured
             reserve_count -= worker.is_in_reserve
@@ -96,4 +138,6 @@ class WorkerPool:
             step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
             median_seconds = step_times[(len(step_times) - 1) // 2]
             relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
-            self.slow_step_seconds = min(relative_seconds, MAX_SLOW_STEP_SECONDS)
+            self.slow_step_seconds = min(
+                relative_seconds, MAX_SLOW_STEP_SECONDS, _MAX_THRESHOLD_GROWTH * self.slow_step_seconds
+            )

@@ -100,6 +100,8 @@ class WorkerRegistry:
         session.is_closed = True
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
+        if not keeps_jobs and not self.slots.is_draining:
+            session.pool.record_loss(session.worker.worker_id, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()

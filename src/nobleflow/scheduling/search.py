@@ -18,6 +18,8 @@ _SWEEP_SECONDS = 4.0
 _MAX_SWEEP_INTERVAL_SECONDS = 0.2
 _OPTIONAL_INTERVAL_SECONDS = 0.5
 _AGE_CLASS_SECONDS = 0.25
+_SCARCITY_SECONDS = 0.1
+"""Long enough for several other pools to answer."""
 _COMPARED_POOL_COUNT = 4
 
 
@@ -106,7 +108,11 @@ class SlotSearch:
         for search in sorted(self._searches.values(), key=_rank_search):
             if search.request.priority == Priority.OPTIONAL and now < search.next_request_at:
                 continue
-            offer = self._registry.slots.hold_slot(search.request, self._outbox.local_id, now)
+            slots, request = self._registry.slots, search.request
+            offer = slots.hold_slot(request, self._outbox.local_id, now)
+            is_starved = offer.worker_id is None and request.is_stalling and now - search.started_at > _SCARCITY_SECONDS
+            if is_starved and slots.preempt_first_prefill(request, now):
+                offer = slots.hold_slot(request, self._outbox.local_id, now)
             if offer.worker_id is not None:
                 self.cancel_search(search.request.receipt)
                 search.seeker.use_slot(self._outbox.local_id, offer, now)

@@ -151,8 +151,21 @@ class WorkerSession:
     def hold_slot(self, request: RequestSlot, leader_id: int, now: float) -> None:
         lease = SourceLease(request.receipt, self._context.outbox.local_id, leader_id, now)
         job = Job(request.receipt, lease, max(1, request.context_token_count), wallet_id=request.wallet_id)
-        job.priority = Priority.ADMISSION if request.priority == Priority.ADMISSION else Priority.HANDOFF
+        is_preemptible = request.priority in (Priority.ADMISSION, Priority.STANDBY)
+        job.priority = request.priority if is_preemptible else Priority.HANDOFF
+        job.may_use_standby_slot = job.is_standby
+        config = self._context.config
+        if config.interference_limit:
+            job.max_chunk_seconds = config.max_interference_seconds * (2 if request.priority == Priority.HANDOFF else 1)
         self.jobs.add_job(job, now)
+        self._evict_standbys(now)
+
+    def _evict_standbys(self, now: float) -> None:
+        """Stop the warm standbys with the shortest contexts until the jobs fit the slots."""
+        worker = self.worker
+        while worker.standby_count and worker.idle_slot_count < 0:
+            standbys = (job for job in worker.jobs.values() if job.is_standby)
+            self.preempt_job(min(standbys, key=lambda job: job.context_token_count), now)
 
     def preempt_job(self, job: Job, now: float) -> None:
         self.jobs.send_report(job, now, "lost", "preempted")
@@ -164,10 +177,20 @@ class WorkerSession:
         self.jobs.mark_prepared(job, now)
         job.progress_at = now
         job.prefix_token_count = len(command.prefix_token_ids)
+        if not job.prefix_token_count and not job.is_standby:
+            self.pool.record_new_stream(job, self.worker)
         request = msgspec.Raw(command.generation_request)
         scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
         self.connection.send_frame(
-            Prepare(job.receipt, request, command.max_tokens, command.prefix_token_ids, cache_scope=scope)
+            Prepare(
+                job.receipt,
+                request,
+                command.max_tokens,
+                command.prefix_token_ids,
+                job.max_chunk_seconds,
+                job.is_standby,
+                cache_scope=scope,
+            )
         )
         self.worker.detector.expect_reply(now)
 
@@ -254,7 +277,7 @@ class WorkerSession:
         position = min(position, job.context_token_count)
         if position <= job.prefill_position:
             return
-        if not job.is_restored:
+        if not job.is_restored and worker.prefilling_jobs[0] is job:
             worker.estimates.record_prefill(job.prefill_position, position, now - worker.prefill_progress_at)
         worker.prefill_progress_at = job.progress_at = now
         job.prefill_position = position

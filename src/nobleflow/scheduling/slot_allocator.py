@@ -55,7 +55,7 @@ class SlotAllocator:
         worker = None
         if has_free_slot:
             worker = self._find_cache_holder(pool, request, now)
-            worker = worker or select_worker(pool.workers, request, self._config, self._random, now)
+            worker = worker or select_worker(pool, request, self._config, self._random, now)
         victim = None
         if worker is None and may_preempt and request.max_first_token_seconds is None:
             victim, worker = self._select_victim(pool, request, now)
@@ -79,6 +79,14 @@ class SlotAllocator:
         session.hold_slot(request, leader_id, now)
         pool.affinity.record_turn(request, worker.worker_id, pool.slot_count)
         return offer
+
+    def preempt_first_prefill(self, request: RequestSlot, now: float) -> bool:
+        """Free a slot for a handoff that found none: a wait before the first token is not a stall in an answer."""
+        pool = self._pools.get(request.model)
+        victim, worker = _select_job(pool.list_first_prefills() if pool else {}, request, now)
+        if victim and worker:
+            self._sessions[worker.worker_id].preempt_job(victim, now)
+        return victim is not None
 
     def check_share(self, model: str, wallet_id: str, priority: Priority, now: float) -> Denial | None:
         """Record the wallet's demand, and return why it gets no slot here, if it does not."""
@@ -142,18 +150,26 @@ class SlotAllocator:
     def _select_victim(
         self, pool: WorkerPool, request: RequestSlot, now: float
     ) -> tuple[Job, WorkerState] | tuple[None, None]:
-        """Return a job of the lowest priority below the request's, on the worker that would respond first."""
-
-        def predict_seconds(victim: tuple[Job, WorkerState]) -> float:
-            return victim[1].predict_first_token_seconds(request.context_token_count, now)
-
+        """Return a job of the lowest priority below the request's."""
         for priority in sorted(pool.preemptible_jobs, reverse=True):
-            if priority > request.priority:
-                jobs = pool.preemptible_jobs[priority].items()
-                victims = [(job, worker) for job, worker in jobs if worker.is_usable and is_eligible(worker, request)]
-                if victims:
-                    return min(victims, key=predict_seconds)
+            if (
+                priority > request.priority
+                and (victim := _select_job(pool.preemptible_jobs[priority], request, now))[0]
+            ):
+                return victim
         return None, None
+
+
+def _select_job(
+    jobs: Mapping[Job, WorkerState], request: RequestSlot, now: float
+) -> tuple[Job, WorkerState] | tuple[None, None]:
+    """Return the job whose slot would give the request its first token earliest."""
+
+    def predict_seconds(victim: tuple[Job, WorkerState]) -> float:
+        return victim[1].predict_first_token_seconds(request.context_token_count, now, victim[0])
+
+    victims = [(job, worker) for job, worker in jobs.items() if worker.is_usable and is_eligible(worker, request)]
+    return min(victims, key=predict_seconds) if victims else (None, None)
 
 
 def _get_share_priority(request: RequestSlot) -> Priority:

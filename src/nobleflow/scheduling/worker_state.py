@@ -29,6 +29,10 @@ class WorkerState:
         "row",
         "slot_count",
         "slow_until",
+        "standby_count",
+        "standby_origin_count",
+        "standby_slot_count",
+        "stream_count",
         "worker_id",
     )
 
@@ -49,8 +53,13 @@ class WorkerState:
         self.detector = FailureDetector(config, row, now)
         self.jobs: dict[str, Job] = {}
         self.prefilling_jobs: list[Job] = []
-        """Oldest first, which is the order in which a worker prefills."""
+        """In the order in which the worker prefills: oldest first, and warm standbys last."""
         self.prefill_progress_at = now
+        self.stream_count = self.standby_count = 0
+        """They sum to `used_slot_count`."""
+        self.standby_slot_count = hello.standby_slot_count
+        self.standby_origin_count = 0
+        """The jobs that may use a standby slot: the warm standbys, and the streams that began as one."""
         self.free_slot_count = 0
         """Slots that may be offered now. The pool maintains it."""
         self.backoff_until = self.slow_until = -inf
@@ -69,8 +78,28 @@ class WorkerState:
         detector = self.detector
         return not (detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf)
 
+    @property
+    def idle_slot_count(self) -> int:
+        """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
+        return (
+            self.slot_count
+            + min(self.standby_origin_count, self.standby_slot_count)
+            - self.stream_count
+            - self.standby_count
+        )
+
+    @property
+    def has_free_standby_slot(self) -> bool:
+        return self.standby_origin_count < self.standby_slot_count
+
+    @property
+    def has_room_for_standby(self) -> bool:
+        return self.idle_slot_count + self.has_free_standby_slot > 0
+
     def count_usable_slots(self) -> int:
-        return max(0, self.slot_count - self.used_slot_count) if self.is_usable else 0
+        """Those of warm standbys are included."""
+        promoted_count = min(self.standby_origin_count - self.standby_count, self.standby_slot_count)
+        return max(0, self.slot_count + promoted_count - self.stream_count) if self.is_usable else 0
 
     def get_condition(self, job: Job) -> Condition:
         if job.has_sent_last_token and not self.detector.is_silent:
@@ -86,10 +115,13 @@ class WorkerState:
         return "slow" if job.epoch and self.is_slow else "healthy"
 
     def predict_chunk_seconds(self) -> float:
-        """Return the duration of the running prefill chunk, or 0."""
+        """Return the duration of the running prefill chunk, or 0. A worker reports it if it exceeds the job's limit."""
         if not self.prefilling_jobs or not self.prefilling_jobs[0].is_prepared:
             return 0.0
         job = self.prefilling_jobs[0]
+        return min(self._predict_full_chunk_seconds(job), job.max_chunk_seconds or inf)
+
+    def _predict_full_chunk_seconds(self, job: Job) -> float:
         end_position = min(job.context_token_count, job.prefill_position + self.estimates.chunk_tokens)
         return self.estimates.predict_prefill_seconds(job.prefill_position, end_position)
 
@@ -100,24 +132,31 @@ class WorkerState:
         return self.estimates.predict_longest_chunk_seconds(self.prefilling_jobs[0].context_token_count)
 
     def predict_queue_seconds(self, now: float, last_job: Job | None = None) -> float:
-        """Return the time until the queued prefills, up to `last_job`, are reported complete."""
+        """Return the time until the prefills up to `last_job`, or all but the warm standbys', are reported complete."""
         seconds = 0.0
         for job in self.prefilling_jobs:
+            if job.is_standby and last_job is None:
+                break
             seconds += self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
             if job is last_job:
                 break
-        if self.prefilling_jobs and self.prefilling_jobs[0].is_accepted:
-            seconds -= min(now - self.prefill_progress_at, self.predict_chunk_seconds())
+        if seconds and (job := self.prefilling_jobs[0]).is_accepted:
+            seconds -= min(now - self.prefill_progress_at, self._predict_full_chunk_seconds(job))
         return seconds
 
-    def predict_first_token_seconds(self, context_token_count: int, now: float) -> float:
+    def predict_first_token_seconds(self, context_token_count: int, now: float, preempted: Job | None = None) -> float:
         estimates = self.estimates
         wait_seconds = estimates.round_trip_seconds
         prefill_seconds = estimates.predict_prefill_seconds(0, context_token_count)
         if not estimates.is_prefill_measured:
             prefill_seconds *= _UNMEASURED_PREFILL_FACTOR
         if self.prefilling_jobs:
-            wait_seconds = max(wait_seconds, self.predict_queue_seconds(now))
+            queue_seconds = self.predict_queue_seconds(now)
+            if preempted:
+                queue_seconds -= estimates.predict_prefill_seconds(
+                    preempted.prefill_position, preempted.context_token_count
+                )
+            wait_seconds = max(wait_seconds, queue_seconds)
         # The epoch is granted after the worker accepts, so a short prefill waits for a second round trip.
         return max(wait_seconds + prefill_seconds, 2 * estimates.round_trip_seconds + _COMMIT_SECONDS)
 

@@ -22,6 +22,8 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
         reserve_share=random.choice([0, 0.3]),
         comparison_threshold_seconds=random.choice([0.01, 0.7]),
         fence_delay_seconds=random.choice([0, 0.85]),
+        warm_standbys=random.choice(["during_losses", "always"]),
+        warm_standby_seconds=0.003,
         **random.choice([{}, {}, {"max_token_hold_seconds": 0}, {"max_flush_interval_seconds": 0.03}]),
     )
     router_count, process_count = random.choice(shapes)

@@ -1,0 +1,172 @@
+"""Work that is done before a worker fails: warm standbys, early tokens and short prefill chunks."""
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+ANSWER_LENGTH = 400
+PROMPT_LENGTH = 3000
+"""A worker needs 2 s to prefill it."""
+
+
+def create_cluster(worker_count=2, warm_standbys="always", config_fields=(), standby_slot_count=0, **profile):
+    cluster = SimulatedCluster(config=CoreConfig(warm_standbys=warm_standbys, **dict(config_fields))).start()
+    for _ in range(worker_count):
+        worker = cluster.add_worker(router=cluster.routers[0], **profile)
+        worker.generator.profile = replace(worker.profile, standby_slot_count=standby_slot_count)
+    cluster.advance_time(0.5)
+    return cluster
+
+
+def open_stream(cluster, prompt_length=PROMPT_LENGTH):
+    fields = {"answer_length": ANSWER_LENGTH, "max_tokens": ANSWER_LENGTH, "prompt_length": prompt_length}
+    return cluster.open_stream(router=cluster.routers[0], **fields)
+
+
+def start_stream(cluster, token_count=40, **fields):
+    client = open_stream(cluster, **fields)
+    cluster.run_until(lambda: len(client.token_ids) >= token_count)
+    return client, cluster.get_assigned_worker(client)
+
+
+def list_standbys(cluster):
+    return [job for worker in cluster.workers for job in worker.agent.jobs.values() if not job.epoch]
+
+
+def finish_stream(cluster, client):
+    cluster.run_until(lambda: client.is_finished and cluster.ledger.get_record(client.receipt).state == "settled", 60)
+    assert len(client.token_ids) == ANSWER_LENGTH
+    cluster.checker.check_final_state()
+    return cluster.query_stream(client.receipt).assignments
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "max_stall_seconds"),
+    [
+        (lambda worker: worker.drop(), 0.35),
+        (lambda worker: worker.drop(is_silent=True), 0.7),
+        (lambda worker: worker.generator.suspend(), 0.7),
+        (lambda worker: worker.agent.give_notice(), 0.35),
+    ],
+    ids=["close", "silence", "hang", "notice"],
+)
+def test_warm_standby_hides_the_prefill(inject_fault, max_stall_seconds):
+    cluster = create_cluster()
+    client, worker = start_stream(cluster, token_count=350)
+    inject_fault(worker)
+
+    _, second = finish_stream(cluster, client)
+
+    assert client.get_longest_stall() < max_stall_seconds
+    assert cluster.ledger.state.earnings == {second.worker_id: ANSWER_LENGTH - second.start_offset}
+
+
+def test_early_tokens_save_the_round_trip_after_the_fence():
+    stalls = []
+    for early_decode in (False, True):
+        cluster = create_cluster(2, "never", {"early_decode": early_decode}, round_trip_seconds=0.15)
+        cluster.advance_time(1)
+        client, worker = start_stream(cluster, prompt_length=20)
+        worker.drop(is_silent=True)
+        finish_stream(cluster, client)
+        stalls.append(client.get_longest_stall())
+
+    assert stalls[0] - stalls[1] > 0.1
+
+
+def test_false_alarm_discards_the_early_tokens_and_keeps_the_standby():
+    cluster = create_cluster()
+    client, worker = start_stream(cluster)
+    [standby] = list_standbys(cluster)
+    worker.outage_until = cluster.events.now + 0.5
+    cluster.advance_time(0.5)
+    early_token_ids = list(standby.token_ids)
+    cluster.advance_time(1)
+
+    assert early_token_ids and list_standbys(cluster) == [standby] and not standby.decodes
+    assert len(finish_stream(cluster, client)) == 1
+    assert set(early_token_ids).isdisjoint(client.token_ids)
+    assert cluster.ledger.state.earnings == {worker.worker_id: ANSWER_LENGTH}
+
+
+def test_short_context_gets_no_standby():
+    cluster = create_cluster()
+    start_stream(cluster, prompt_length=100)
+    assert not list_standbys(cluster)
+
+
+@pytest.mark.parametrize(("standby_slot_count", "expected_standby_count"), [(0, 0), (1, 1)])
+def test_standby_is_shed_before_a_request_is_refused(standby_slot_count, expected_standby_count):
+    cluster = create_cluster(slot_count=1, standby_slot_count=standby_slot_count)
+    start_stream(cluster)
+    assert len(list_standbys(cluster)) == 1
+
+    client, _ = start_stream(cluster, prompt_length=20)
+
+    assert len(list_standbys(cluster)) == expected_standby_count
+    assert len(finish_stream(cluster, client)) == 1
+
+
+def test_standbys_start_while_the_fleet_loses_workers_and_then_stop():
+    cluster = create_cluster(warm_standbys="during_losses")
+    start_stream(cluster)
+    remote_workers = [cluster.add_worker(router=cluster.routers[1]) for _ in range(4)]
+    cluster.advance_time(0.5)
+    assert not list_standbys(cluster)
+
+    for worker in remote_workers[1:]:
+        worker.drop()
+    cluster.advance_time(1.5)
+    assert len(list_standbys(cluster)) == 1
+
+    cluster.advance_time(45)
+    start_stream(cluster)
+    assert not list_standbys(cluster)
+
+
+def test_replacement_prefills_while_a_detached_worker_may_return():
+    cluster = create_cluster(worker_count=0, warm_standbys="never")
+    worker = cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1)
+    client, _ = start_stream(cluster, prompt_length=2000)
+    cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(1)
+    worker.drop(is_silent=True)
+    cluster.routers[1].kill()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert 3 < client.get_longest_stall() < 3.2
+
+
+def test_prefill_of_a_new_stream_barely_stalls_the_others():
+    cluster = create_cluster(worker_count=1, prefill_tokens_per_second=400)
+    client, _ = start_stream(cluster, prompt_length=20)
+    open_stream(cluster)
+
+    finish_stream(cluster, client)
+
+    assert client.get_longest_stall() < 0.3
+
+
+def test_long_prompt_gets_the_fast_worker_and_a_short_one_leaves_it_free():
+    cluster = create_cluster(worker_count=4, warm_standbys="never")
+    fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)
+    cluster.advance_time(2)
+
+    assert start_stream(cluster, prompt_length=100)[1] is not fast_worker
+    assert start_stream(cluster)[1] is fast_worker
+
+
+def test_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token():
+    cluster = create_cluster(warm_standbys="never", slot_count=1)
+    client, worker = start_stream(cluster, prompt_length=20)
+    new_client = open_stream(cluster)
+    cluster.advance_time(0.5)
+    worker.drop()
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
+    assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 0.7
