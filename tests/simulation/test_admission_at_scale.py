@@ -66,7 +66,7 @@ class Process:
         self._fleet = fleet
         self.local_id = process_id
         self.info = SimpleNamespace(process_id=process_id)
-        self.pool = WorkerPool(CONFIG)
+        self.pool = WorkerPool(CONFIG, SIMULATED_MODEL.context_tokens)
         hello = Hello(PROTOCOL_VERSION, MODEL, SIMULATED_MODEL.fingerprint, 3, 1700, 40, 512, 1, [])
         for index in range(worker_count):
             self.pool.add_worker(WorkerState(f"worker{index}", hello, CONFIG, WorkerRow(), 0))

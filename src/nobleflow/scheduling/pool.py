@@ -22,8 +22,9 @@ LOSS_WINDOW_SECONDS = 10.0
 
 
 class WorkerPool:
-    def __init__(self, config: SchedulingConfig) -> None:
+    def __init__(self, config: SchedulingConfig, context_tokens: int) -> None:
         self._config = config
+        self.context_tokens = context_tokens
         self.workers: list[WorkerState] = []
         self.slot_count = 0
         self.free_slot_count = 0

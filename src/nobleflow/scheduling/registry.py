@@ -64,7 +64,7 @@ class WorkerRegistry:
         self._membership = membership
         self._random = random
         self._router_urls: list[str] = []
-        self.pools = {model.name: WorkerPool(self._config) for model in self._config.models}
+        self.pools = {model.name: WorkerPool(self._config, model.context_tokens) for model in self._config.models}
         self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False

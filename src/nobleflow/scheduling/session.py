@@ -100,6 +100,10 @@ class WorkerSession:
         job = worker.jobs.get(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
+        if accepted.prompt_token_count >= self.pool.context_tokens:
+            # The worker's own context may be larger than the model's entry allows.
+            self.receive_refused(Refused(accepted.receipt, "invalid_prompt", accepted.prompt_token_count), now)
+            return
         self._expect_first_step(now)
         self._context.ingress.bind_job(job.row, accepted.handle)
         job.is_accepted = True
