@@ -10,6 +10,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Admission](admission.md) | A slot before the reservation, fair shares between wallets, and streams without a reader |
 | [Undelivered answers](billing-undelivered-answers.md) | Charging nothing to a caller that got neither text nor a receipt |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
+| [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |

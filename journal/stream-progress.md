@@ -58,6 +58,19 @@ answer is confirmed in the same way, and costs its first worker nothing unless i
 ## Results
 
 Simulated time until a 20-token answer ends, with one correct worker on another router and faulty ones that look best
-(`tests/simulation/test_stream_progress.py`). Without faulty workers it is about 1.1 s.
+(`tests/simulation/test_stream_progress.py`). Without faulty workers it is 1.1 s. All of them fake steps and
+heartbeats. Our first test workers did not, so the failure detector caught them in 0.2 s and the tests proved little.
 
-300 seeds of generated worker behaviour had at least nine liveness failures before, and none after.
+| Faulty workers | 1 | 2 | 12 | 40 | 100 |
+|---|---|---|---|---|---|
+| Ignore `prepare` | 1.6 | 2.1 | 2.6 | 3.1 | 4.2 |
+| Refuse after 0.45 s | 1.6 | 2.0 | 2.5 | 3.0 | 3.9 |
+| Accept and write nothing | 4.5 | 7.8 | 12.8 | 16.0 | 19.2 |
+| The same, reconnecting every 1.5 s | 5.6 | 5.7 | 10.9 | 10.9 | 14.0 |
+| Overstate the prompt and prefill one token a second | 9.1 | 13.4 | 17.6 | 21.9 | 30.4 |
+
+The third row first read 41 s for 100 workers. A primary without tokens turned `slow`, which paused its competitors' early
+tokens, and each restart of those moved their deadlines. Only the first start does now.
+
+300 seeds of generated worker behaviour had at least nine liveness failures before, and none after. Of 1,500 seeds one still failed: each
+reconnection cancelled a competitor that needed longer than the interval. A detached primary now leaves its competitors running.
