@@ -170,3 +170,19 @@ def test_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token():
 
     assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
     assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 0.7
+
+
+def test_early_tokens_of_a_stopped_job_do_not_count_for_its_successor_on_the_same_worker():
+    cluster = create_cluster(1, "never", {"fence_delay_seconds": 0.8}, round_trip_seconds=0.01)
+    client, worker = start_stream(cluster, prompt_length=20)
+    cluster.add_worker(router=cluster.routers[0], round_trip_seconds=0.4, decode_tokens_per_second=100)
+    cluster.advance_time(3)
+    [process] = cluster.routers[0].processes
+    candidates = process.core._streams[client.receipt].handoff._candidates
+    worker.drop(is_silent=True)
+    cluster.run_until(lambda: candidates.jobs, step_seconds=0.01)
+    cluster.advance_time(0.3)
+    assert not candidates.jobs[0].is_accepted
+    candidates.stop_all(cluster.events.now)
+
+    assert len(finish_stream(cluster, client)) == 2

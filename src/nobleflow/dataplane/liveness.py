@@ -42,6 +42,7 @@ class WorkerRow(TableRow):
     deviation_seconds: float
     false_alarm_seconds: float
     pings_valid_since: float
+    echoed_ping_sent_at: float
     next_review_at: float
     reviewed_at: float
     reported_step_seconds: float
@@ -87,6 +88,7 @@ def record_echo(worker: WorkerRow, sequence: int, delay_seconds: float, now: flo
     age_seconds = (compute_ping_sequence(now) - sequence) % _PING_SEQUENCE_MODULUS / _PING_SEQUENCES_PER_SECOND
     if age_seconds > _MAX_PING_AGE_SECONDS or now - age_seconds < worker.pings_valid_since:
         return
+    worker.echoed_ping_sent_at = now - age_seconds
     if sequence == worker.ping_sequence:
         worker.idle_interval_seconds = worker.requested_idle_interval_seconds
     seconds = max(age_seconds - delay_seconds, 0.0)

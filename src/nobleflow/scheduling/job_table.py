@@ -54,6 +54,8 @@ class JobTable:
             self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
     def remove_job(self, job: Job) -> None:
+        if job.is_prepared and not job.is_accepted:
+            self._worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
         self.release_slot(job)
         del self._worker.jobs[job.receipt]
         self._context.leased_jobs.pop(job, None)

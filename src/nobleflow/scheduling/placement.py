@@ -48,6 +48,7 @@ def select_worker(
 def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
     return (
         request.receipt not in worker.jobs
+        and not worker.may_answer_earlier_job(request.receipt)
         and worker.worker_id not in request.excluded_worker_ids
         and not (request.needs_idle_worker and worker.stream_count)
         and (request.priority < Priority.OPTIONAL or _decodes_quickly(worker))

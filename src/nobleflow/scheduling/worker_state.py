@@ -4,7 +4,7 @@ from math import inf
 
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.tables import RowField
-from nobleflow.protocol.worker import Hello
+from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.detector import FailureDetector
 from nobleflow.scheduling.estimates import WorkerEstimates
@@ -13,10 +13,13 @@ from nobleflow.scheduling.messages import Condition
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
 _COMMIT_SECONDS = 0.03
+_PING_ORDER_SECONDS = 0.05
+"""A ping that is sent this long after another frame surely follows it."""
 
 
 class WorkerState:
     __slots__ = (
+        "_withdrawn_at",
         "backoff_until",
         "connection_number",
         "detector",
@@ -65,6 +68,7 @@ class WorkerState:
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
         self.has_given_notice = False
+        self._withdrawn_at: dict[str, float] = {}
 
     def detach_row(self, row: WorkerRow) -> None:
         self.row = self.estimates.row = self.detector.row = row
@@ -95,6 +99,21 @@ class WorkerState:
     @property
     def has_room_for_standby(self) -> bool:
         return self.idle_slot_count + self.has_free_standby_slot > 0
+
+    def record_withdrawal(self, receipt: str, now: float) -> None:
+        """A job was deleted before its acceptance arrived."""
+        self._withdrawn_at[receipt] = now
+
+    def may_answer_earlier_job(self, receipt: str) -> bool:
+        """Whether a new job for `receipt` could be credited with the acceptance and early tokens of a withdrawn one.
+
+        Frames name only the receipt. They are ordered, so the echo of a later ping proves that none is in flight.
+        """
+        if not self._withdrawn_at:
+            return False
+        processed_until = self.row.echoed_ping_sent_at - _PING_ORDER_SECONDS
+        self._withdrawn_at = {key: time for key, time in self._withdrawn_at.items() if time >= processed_until}
+        return receipt in self._withdrawn_at or len(self._withdrawn_at) >= MAX_JOBS
 
     def count_usable_slots(self) -> int:
         """Those of warm standbys are included."""

@@ -1,0 +1,3 @@
+# Warm standbys: work before the failure
+
+Measurements follow.
