@@ -43,3 +43,42 @@ A resume reads from offset 0 and drops the events up to the cursor, because the 
 The leader matches them on journaled text and ends the stream with the completing token, so a match can span a handoff
 and the charge stays the token count. The encoder only holds back a possible start of a match and trims the text. If
 workers withheld that text instead, it would be lost with the worker.
+
+## Resuming inside the HTTP client
+Six popular clients all raised mid-answer when their router died, and none has a hook for resuming. The SDKs, LangChain
+and Vercel's all accept an HTTP client or a `fetch`, so the resume happens there and passes on only whole events.
+
+| Cursor | Outcome |
+|---|---|
+| SSE `id:` fields, and the same POST with `Last-Event-ID` | Uploads the prompt again and needs the ledger to find the key. Any `id:` also exposes the Python SDK to the comment defect above. |
+| Read from the start and skip the characters already seen | The transport would have to split and rewrite chunks. |
+| **`sequence_number` in chat chunks too, and a GET** | Chosen. One rule covers both encodings, for about 22 bytes per chunk. |
+
+- The end of a body proves nothing behind a proxy, so only an encoding's last event ends a stream.
+- The added key turns off cancel-on-close, so the transport cancels explicitly. Otherwise a Stop button would lock the
+  reservation for the resume window.
+- A paused router and a long non-streaming answer look the same. Sending white space first would fix the status at 200,
+  and `fetch` hides 1xx responses. So the request attaches to the next router every 10 s, with the same key.
+
+## Planned restarts
+A default answer of 2,000 tokens takes 50 s, and the drain ended at 30 s. Raising that one timeout would also let a
+drain without a quorum hang for as long. So the handover keeps its 30 s, and the wait for answers has its own hour,
+which covers the longest answer at 40 tokens/s. The client port closes between the two: a refused connection sends DNS
+clients and nginx to another router, and a 503 does not. For the same reason a 503 now closes its connection.
+
+## References to earlier responses
+`item_reference` needs only an answer, which is retained anyway. `previous_response_id` needs the prompt, which used to
+leave at settlement.
+
+| Option | Outcome |
+|---|---|
+| Refuse it | Breaks the documented way to hold a conversation with this API. |
+| Put the prompt in the stream's attributes | Journals it twice, and sends it to every reader and with every query. |
+| Store only the new turn and follow the chain | A conversation breaks when its first turn expires. |
+| **Archive the expanded prompt unless `store` is false** | Chosen. It is OpenAI's own meaning of `store`, and costs nothing for the other routes. |
+
+## Context overflow
+An estimate of four bytes per token refused a prompt of 881 tokens for a context of 2,048. Routers have the vocabulary
+but not the tokenizer's rules or the template, so only workers can count, and they answer after a stream's 200. An error
+event is not enough: LiteLLM and LangChain recognize an overflow by a 400 and its wording. The head therefore waits for
+the first assignment, but only if the prompt has enough bytes to overflow.
