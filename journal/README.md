@@ -27,6 +27,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Transactions](ledger-transactions.md) | Rules in Python, optimistic commits and shards |
 | [Retention](ledger-retention.md) | Deleting old receipts without losing the audit or charging twice |
+| [Schema 2](ledger-schema-2.md) | Refunds, payouts and reports without slowing settlements |
+| [Credential lifetimes](credential-lifetimes.md) | Ending what a revoked key or retired secret started, and the ledger's own secret |
 | [Failover time](ledger-failover-time.md) | Failing over sooner than Patroni's 20 s lease |
 | [Start gate](ledger-failover-start-gate.md) | Ledger nodes with old or empty disks |
 | [Node processes](ledger-failover-processes.md) | PostgreSQL, Patroni and etcd as one process group with one secret |
