@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Report
+from tests.simulation.cluster.behaviors import FinishEarly
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 30
@@ -43,3 +44,33 @@ def test_lying_worker_is_replaced_and_earns_nothing(monkeypatch, caplog, violati
     assert record.worker_id != liar.worker_id
     logged = [(entry.worker_id, entry.reason) for entry in caplog.records if entry.msg == "invalid worker output"]
     assert logged == [(liar.worker_id, violation)]
+
+
+def test_worker_that_stops_despite_ignore_eos_is_replaced():
+    cluster = SimulatedCluster().start(1)
+    [liar] = cluster.workers
+    liar.behavior = [FinishEarly("stop", 3)]
+    client = cluster.open_stream(answer_length=5, max_tokens=20, ignores_eos=True)
+    cluster.advance_time(1)
+    cluster.add_worker()
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("length", 20)
+
+
+def test_worker_is_not_heard_after_its_violation_although_its_reader_returns():
+    cluster = SimulatedCluster().start(1)
+    [liar] = cluster.workers
+    client = cluster.open_stream(answer_length=200)
+    cluster.run_until(lambda: client.token_ids)
+    liar.behavior = [FinishEarly("length", 0)]
+    cluster.advance_time(0.2)
+    liar.behavior, token_count = [], len(client.token_ids)
+    client.disconnect()
+    cluster.advance_time(0.2)
+    client.connect()
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("no_replacement", token_count)

@@ -72,6 +72,18 @@ class RepeatTokens(Trait):
 
 
 @dataclass
+class OverlapRuns(Trait):
+    """Begin each run with up to two tokens that were sent before, which the protocol allows."""
+
+    def filter_sent(self, worker, frame):
+        for run in frame.runs if isinstance(frame, Report) else ():
+            if run.epoch and len(run.token_ids) < 100:
+                repeated_ids = _find_job(worker, run).token_ids[: _count_earlier_tokens(worker, run)][-2:]
+                run.offset, run.token_ids = run.offset - len(repeated_ids), repeated_ids + run.token_ids
+        return [frame]
+
+
+@dataclass
 class WithholdFinish(Trait):
     def filter_sent(self, worker, frame):
         if isinstance(frame, Report):

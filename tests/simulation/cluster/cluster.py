@@ -58,6 +58,11 @@ class SimulatedCluster:
         self.checker.required_copy_count = 1
         self.fault_log.start_fault(ROUTERS).ended_at = self.events.now + 5
 
+    def isolate_router(self, router, other_routers=None):
+        """Block its links to `other_routers`, by default all, until `network.blocked_links` is cleared."""
+        for other in other_routers or set(self.routers) - {router}:
+            self.network.blocked_links += [(router.router_id, other.router_id), (other.router_id, router.router_id)]
+
     def add_worker(self, *, router=None, round_trip_seconds=0.04, **profile):
         worker = Worker(self, f"worker{len(self.workers)}", build_profile(**profile), round_trip_seconds)
         if router:

@@ -1,6 +1,6 @@
 """Random faults. Each one schedules its own repair."""
 
-from tests.simulation.cluster.behaviors import CorruptRuns
+from tests.simulation.cluster.behaviors import CorruptRuns, OverlapRuns
 from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.memory_storage import MemoryDisk
 
@@ -131,7 +131,8 @@ class FaultInjector:
 
     def inject_worker_misbehavior(self):
         worker = self._random.choice(self._list_busy_workers())
-        self._set_temporarily(worker, "behavior", [CorruptRuns(0.3)], [], worker)
+        trait = self._random.choice([CorruptRuns(0.3), OverlapRuns()])
+        self._set_temporarily(worker, "behavior", [trait], [], worker)
 
     def _crash_router(self, router, *, loses_disk=False):
         if not self._take_node([router]):

@@ -10,7 +10,7 @@ from unittest.mock import patch
 from nobleflow.protocol.simulated_model import FIRST_BYTE_TOKEN_ID
 from nobleflow.worker.simulated_text import generate_tokens
 
-_UNUSUAL_TEXTS = ['"', "\\", "\n\n", "\r", "\0", "\x1b", "\u2028", "\x85", "data: ", "é", "🌊", "s t", "ee"]
+_UNUSUAL_TEXTS = ['"', "\\", "\n\n", "\r", "\0", "\x1b", "\u2028", "\x85", "data: ", "é", "🌊", "s t", "eeex"]
 _UNUSUAL_BYTES = [*(text.encode() for text in _UNUSUAL_TEXTS), b"\xff", b"\x80", b"\xc0\xaf", b"\xe2\x82", b"\xf4\x90"]
 
 

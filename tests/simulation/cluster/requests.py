@@ -23,6 +23,7 @@ class StreamRequest:
     api: str = "native"
     has_messages: bool = False
     """Whether the native API gets messages and not token ids. Only messages get characters that span two tokens."""
+    ignores_eos: bool = False
     is_streaming: bool = True
     is_background: bool = False
     stop: tuple[str, ...] = ()
@@ -68,6 +69,7 @@ class StreamRequest:
     def _build_body(self):
         messages = [{"role": "user", "content": "word" * max(self.prompt_length - 4, 1)}]
         body = {"model": SIMULATED_MODEL.name, "seed": self.answer_length, "stop": self.stop or None}
+        body["ignore_eos"] = self.ignores_eos
         if self.api == "native":
             prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": [1] * self.prompt_length}
             return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}

@@ -14,8 +14,8 @@ RECOVERY_SECONDS = 4.0
 """The time after a fault, or after a worker's move to another router, in which no latency is expected."""
 ATTACHMENT_SECONDS = 0.5
 """The time in which a new reader gets the tokens that waited at the worker, beyond that worker's round trip."""
-TICK_SHARES = (1.1, 1.1, 0.35)
-"""The waits of a token: for a flush of its worker's process, for one of its leader, and for a follower's write."""
+TICK_SHARES = (1.1, 1.1, 0.0, 0.35)
+"""The waits of a token: for a flush of its worker's process and of its leader, and for each of two writes."""
 COMMIT_SECONDS = 0.008
 """Two disk writes and up to four messages between routers."""
 MIN_DECODE_SPEED = 12

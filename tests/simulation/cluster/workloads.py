@@ -62,7 +62,7 @@ def draw_request_fields(random, wallet_id, idempotency_key):
         "has_messages": random.random() < 0.5,
         "is_streaming": api == "native" or random.random() < 0.7,
         "is_background": api != "chat" and random.random() < 0.15,
-        "stop": random.choice([(), (), (), ("s t", "ee"), ("e, ", "🌊")]),
+        "stop": random.choice([(), (), (), ("s t", "ee"), ("e, ", "🌊"), ("eex",)]),
         "idempotency_key": idempotency_key if has_own_key else None,
         "is_sdk": api != "native" and not has_own_key and random.random() < 0.4,
     }

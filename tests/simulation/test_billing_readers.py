@@ -1,0 +1,123 @@
+"""Billing follows the reader, also when the reader's router fails or the commit is slow."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.timing_checks import READER_LEASE_SECONDS
+
+TOKENS_PER_SECOND = 20
+WHOLE_ANSWER = {"api": "chat", "is_streaming": False}
+
+
+def create_cluster():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=TOKENS_PER_SECOND)
+    cluster.advance_time(1.5)
+    return cluster
+
+
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_billing_pauses_after_the_router_of_the_only_reader_crashes(is_power_loss):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=200)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    client.connect(cluster.routers[1])
+    cluster.advance_time(1)
+    cluster.routers[1].kill(is_power_loss=is_power_loss)
+    client.disconnect()
+
+    cluster.advance_time(12)
+
+    unreceived_count = cluster.query_stream(client.receipt).token_count - len(client.token_ids)
+    assert unreceived_count <= READER_LEASE_SECONDS * TOKENS_PER_SECOND
+
+
+def test_whole_answer_is_free_if_its_caller_leaves_while_the_last_tokens_commit():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10, **WHOLE_ANSWER)
+    jobs = cluster.workers[0].agent.jobs
+    cluster.run_until(lambda: any(job.finish_reason for job in jobs.values()), step_seconds=0.005)
+    cluster.isolate_router(cluster.routers[0])
+    cluster.advance_time(0.1)
+    client.disconnect()
+    cluster.advance_time(0.05)
+    cluster.network.blocked_links.clear()
+
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+
+    [receipt] = cluster.ledger.list_accepted_receipts()
+    assert (client.response.status, cluster.ledger.get_record(receipt).charged) == (None, 0)
+
+
+def test_whole_answer_is_free_if_its_caller_never_reads_it():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10, **WHOLE_ANSWER)
+    client.response.set_paused(True)
+    cluster.advance_time(2)
+    client.disconnect()
+
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+
+    [receipt] = cluster.ledger.list_accepted_receipts()
+    assert cluster.ledger.get_record(receipt).charged == 0
+
+
+def test_tokens_of_a_whole_answer_are_not_streamed_while_an_end_could_still_discard_them():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100, **WHOLE_ANSWER)
+    cluster.advance_time(1)
+    [receipt] = cluster.ledger.list_accepted_receipts()
+    reader = Client(cluster, replace(client.request, api="native", is_streaming=True), receipt)
+    cluster.isolate_router(cluster.routers[0])
+    reader.connect(cluster.routers[0])
+
+    cluster.advance_time(0.2)
+
+    assert not reader.token_ids
+    cluster.network.blocked_links.clear()
+    cluster.run_until(lambda: reader.token_ids, timeout_seconds=1)
+
+
+def test_closing_a_chat_completion_does_not_cancel_it_for_its_other_reader():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=100)
+    cluster.run_until(lambda: client.receipt)
+    reader = Client(cluster, replace(client.request, api="native"), client.receipt)
+    reader.connect(cluster.routers[0])
+    cluster.advance_time(3)
+    client.disconnect()
+
+    cluster.run_until(lambda: reader.is_finished)
+
+    assert reader.end == ("stop", 100)
+
+
+def test_settlement_that_is_confirmed_to_a_deposed_leader_is_recorded_once():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.run_until(lambda: client.is_finished)
+    cluster.isolate_router(cluster.routers[0])
+    cluster.advance_time(2)
+    cluster.network.blocked_links.clear()
+    cluster.ledger.outage_started_at = None
+
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), timeout_seconds=60)
+
+    cluster.checker.check_final_state()
+
+
+def test_retry_of_an_sdk_continues_the_stream_of_its_first_attempt():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[1], api="chat", is_sdk=True, answer_length=60)
+    cluster.run_until(lambda: client.token_times)
+    cluster.routers[1].kill()
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert (client.end, cluster.ledger.list_accepted_receipts()) == (("stop", 60), [client.receipt])

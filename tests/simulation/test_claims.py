@@ -1,0 +1,42 @@
+"""A claim is answered with what the ledger has done, to the worker that it was done for."""
+
+from nobleflow.protocol.identifiers import build_receipt, parse_receipt
+from nobleflow.protocol.worker import Claim, ClaimResult
+from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+class RecordClaimResults(Trait):
+    def __init__(self):
+        self.results = []
+
+    def filter_received(self, worker, frame):
+        if isinstance(frame, ClaimResult):
+            self.results.append((frame.status, frame.amount))
+        return [frame]
+
+
+def send_claim(worker, receipt):
+    """Claim the first epoch, and return the answers that the worker gets meanwhile."""
+    worker.behavior = [recorder := RecordClaimResults()]
+    worker.link.send_frame(Claim(receipt, 1))
+    worker.cluster.advance_time(0.3)
+    return set(recorder.results)
+
+
+def test_claim_is_pending_until_the_settlement_and_paid_only_to_the_author():
+    cluster = SimulatedCluster().start(2)
+    client = cluster.open_stream(answer_length=30)
+    cluster.run_until(lambda: client.token_ids)
+    author = cluster.get_assigned_worker(client)
+    [other] = set(cluster.workers) - {author}
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    assert send_claim(author, client.receipt) == {("pending", 0)}
+    cluster.run_until(lambda: client.is_finished)
+    assert send_claim(author, client.receipt) == {("pending", 0)}
+    cluster.ledger.outage_started_at = None
+    cluster.advance_time(1)
+    assert send_claim(author, client.receipt) == {("paid", 30)}
+    assert send_claim(other, client.receipt) == {("fenced", 0)}
+    assert send_claim(author, build_receipt(*parse_receipt(client.receipt), "other")) == {("fenced", 0)}

@@ -1,0 +1,129 @@
+"""A request between its arrival and its acceptance, which a ledger outage prolongs."""
+
+from dataclasses import replace
+
+import pytest
+
+from nobleflow.streams.admission import MAX_KEY_LOOKUPS_PER_WALLET
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def create_cluster(worker_router_index=0):
+    """Return a cluster with one slot."""
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[worker_router_index], slot_count=1)
+    cluster.advance_time(1.5)
+    return cluster
+
+
+def open_pending_request(cluster, **fields):
+    cluster.ledger.outage_started_at = cluster.events.now
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10, **fields)
+    cluster.advance_time(0.02)
+    return client
+
+
+def end_outage(cluster, client):
+    cluster.advance_time(1)
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: client.responses[0].status)
+
+
+@pytest.mark.parametrize("worker_router_index", [0, 1])
+def test_request_is_refused_if_the_worker_of_its_held_slot_has_left(worker_router_index):
+    cluster = create_cluster(worker_router_index)
+    client = open_pending_request(cluster)
+    cluster.workers[0].drop()
+
+    end_outage(cluster, client)
+
+    assert client.responses[0].status == 429
+
+
+def test_request_is_refused_if_the_router_of_its_held_slot_is_unreachable():
+    cluster = create_cluster(worker_router_index=1)
+    cluster.ledger.outage_started_at = cluster.events.now
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.advance_time(0.0025)
+    cluster.network.blocked_links.append(("router0", "router1"))
+    cluster.advance_time(0.002)
+    cluster.isolate_router(cluster.routers[1])
+
+    end_outage(cluster, client)
+
+    assert client.responses[0].status == 429
+
+
+def test_later_request_does_not_take_a_held_slot():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("other", 1000)
+    first_client, second_client = open_pending_request(cluster), open_pending_request(cluster, wallet_id="other")
+
+    end_outage(cluster, first_client)
+
+    assert (first_client.responses[0].status, second_client.responses[0].status) == (200, 429)
+
+
+def test_repeats_beyond_the_limit_are_refused_without_the_ledger():
+    cluster = create_cluster()
+    open_pending_request(cluster)
+    clients = [
+        cluster.open_stream(router=cluster.routers[0], answer_length=10, idempotency_key=f"key{index}")
+        for index in range(MAX_KEY_LOOKUPS_PER_WALLET + 3)
+    ]
+
+    cluster.advance_time(1)
+
+    assert [client.error.code for client in clients if client.error] == ["overloaded"] * 3
+
+
+@pytest.mark.parametrize("is_draining", [False, True])
+def test_request_that_cannot_succeed_gets_503_at_once(is_draining):
+    cluster = create_cluster(worker_router_index=1)
+    if is_draining:
+        cluster.routers[0].processes[0].core.start_drain()
+    else:
+        cluster.ledger.outage_started_at = cluster.events.now
+        cluster.advance_time(5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+
+    cluster.advance_time(0.01)
+
+    assert client.response.status == 503
+
+
+def test_refused_wallet_can_still_spend_its_balance_without_max_tokens():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("poor", 5)
+    fields = {"router": cluster.routers[0], "wallet_id": "poor", "answer_length": 10}
+    refused_client = cluster.open_stream(max_tokens=6, **fields)
+    cluster.run_until(lambda: refused_client.is_finished)
+
+    client = cluster.open_stream(max_tokens=None, **fields)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert (refused_client.error.code, client.end) == ("insufficient_balance", ("length", 5))
+
+
+def test_idempotency_key_of_another_request_is_a_conflict():
+    cluster = create_cluster()
+    first_client = cluster.open_stream(answer_length=10, idempotency_key="key")
+    cluster.run_until(lambda: first_client.is_finished)
+
+    client = cluster.send_request(replace(first_client.request, prompt_length=21))
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.response.status == 409
+
+
+def test_long_prefill_counts_for_every_slot_of_its_worker():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], slot_count=4)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(answer_length=100, prompt_length=3000)
+    [pool] = cluster.routers[0].processes[0].core._registry.pools.values()
+
+    cluster.advance_time(0.5)
+    assert pool.shares.compute_usage(client.request.wallet_id) == 4
+    cluster.run_until(lambda: client.token_ids)
+    assert pool.shares.compute_usage(client.request.wallet_id) == 1

@@ -1,0 +1,73 @@
+"""Peer messages that a former leader sent, or that passed a weaker check, change nothing."""
+
+import pytest
+
+from nobleflow.protocol.errors import RequestError
+from nobleflow.scheduling.messages import JobReport, RenewJob, StopJob
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def start_stream(**fields):
+    """Return a cluster whose first router holds the stream's leader, worker and reader."""
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=40, **fields)
+    cluster.advance_time(0.3)
+    return cluster, client
+
+
+@pytest.mark.parametrize(
+    "build_message",
+    [lambda receipt: StopJob(receipt, "worker0", 0), lambda receipt: RenewJob(receipt, "worker0", 1 << 40)],
+    ids=["stop", "renew"],
+)
+def test_command_of_a_deposed_leader_does_not_disturb_the_job(build_message):
+    cluster, client = start_stream()
+    receiver, sender, _ = cluster.list_processes()
+    sender.send_messages(receiver.info.process_id, [build_message(client.receipt)])
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 40) and client.get_longest_stall() < 0.1
+    assert len(cluster.query_stream(client.receipt).assignments) == 1
+
+
+def send_report(cluster, client, worker_id, *, epoch, is_accepted):
+    """Report a job from the second router, and return the commands that the leader answers with."""
+    leader, sender, _ = cluster.list_processes()
+    messages, receive_messages = [], sender.core.receive_messages
+    sender.core.receive_messages = lambda sender_id, batch: (messages.extend(batch), receive_messages(sender_id, batch))
+    report = JobReport(client.receipt, worker_id, 9, epoch, "healthy", is_accepted, True, 0, 20, 0.0, 0, False)
+    sender.send_messages(leader.info.process_id, [report])
+    cluster.advance_time(0.05)
+    return [message for message in messages if isinstance(message, StopJob | RenewJob)]
+
+
+def test_leader_does_not_stop_the_job_of_an_epoch_that_only_its_successor_can_have_granted():
+    cluster, client = start_stream()
+
+    assert send_report(cluster, client, "worker1", epoch=2, is_accepted=True) == []
+
+
+def test_slot_that_a_duplicate_request_holds_is_not_taken_for_the_assigned_job():
+    cluster, client = start_stream(prompt_length=2000)
+
+    assert send_report(cluster, client, "worker0", epoch=0, is_accepted=False) == [
+        StopJob(client.receipt, "worker0", 0)
+    ]
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_journal_refuses_another_wallet_even_if_the_receipts_tag_matches(has_ended):
+    cluster, client = start_stream()
+    cluster.advance_time(5 if has_ended else 0)
+    outcomes = []
+
+    # The HTTP layer checks only a tag of 40 bits, so this calls the layer behind it.
+    stream_service = cluster.routers[1].processes[0].core.stream_service
+    stream_service.query_stream(client.receipt, "other", lambda outcome, _: outcomes.append(outcome), cancels=True)
+    cluster.run_until(lambda: outcomes and client.is_finished)
+
+    assert isinstance(outcomes[0], RequestError) and outcomes[0].code == "not_found"
+    assert client.end == ("stop", 40)
