@@ -60,3 +60,9 @@ async def test_only_the_workers_count_makes_a_prompt_overflow(start_probe: Probe
         # The router's estimate is 3,004 tokens, and the worker's count is 1,004.
         assert "".join([chunk.text async for chunk in chat.astream("潮" * 4000)])
     await probe.verify_balance(10)
+
+    async with openai.AsyncOpenAI(**build_options(probe)) as sdk:
+        async with await sdk.responses.create(model=model["name"], input="潮" * 4000, stream=True) as events:
+            receipt = (await anext(events)).response.id
+        await probe.wait_for_settlement(receipt)
+        assert (await sdk.responses.retrieve(receipt)).status == "cancelled"
