@@ -66,6 +66,9 @@ drain without a quorum hang for as long. So the handover keeps its 30 s, and the
 which covers the longest answer at 40 tokens/s. The client port closes between the two: a refused connection sends DNS
 clients and nginx to another router, and a 503 does not. For the same reason a 503 now closes its connection.
 
+In one run with default settings and two processes per router, SIGTERM came 3 s into 12 streams of 2,000 to 3,100
+tokens. All completed, the router exited with 0 after 91 s, and 178 requests to the other two meanwhile all succeeded.
+
 ## References to earlier responses
 `item_reference` needs only an answer, which is retained anyway. `previous_response_id` needs the prompt, which used to
 leave at settlement.
