@@ -185,7 +185,10 @@ def test_pending_roster_changes_no_member_and_needs_the_votes_of_both_stayers(cl
     cluster.connect_only(b, c)
     cluster.advance_time(5)
     assert [cluster.get_generation(node) for node in (a, b, c)] == [0, 0, 0]
-    assert cluster.get_leader(cluster.segment_id) is None
+    assert [cluster.get_replica(node).log.term for node in (b, c)] == [1, 1]
+    cluster.get_replica(b).election.start_campaign()
+    cluster.settle()
+    assert cluster.get_replica(c).election.voted_for == b.process_id and cluster.get_replica(b).leadership is None
     cluster.heal()
     cluster.assert_progress(a, b)
 
