@@ -1,0 +1,93 @@
+# Replacing a member, instead of moving streams
+
+## Problem
+
+A segment had three fixed members, on the argument that streams are short. But an abandoned stream keeps its segment
+open for five minutes, and a restarted member needs both peers to recover. We lost one of three routers for good and
+restarted another gracefully 60 s later: 42 of 75 open streams hung for the 400 s that we watched. With five routers and
+120 s, 3 of 112 hung. Finished streams stayed at two copies, so retiring two routers needed ten minutes in between.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Move each unsettled stream to a healthy segment, with `MOVE`, `ADOPT` and `MOVED` records | Not built. It is a two-phase commit between two logs, either of which can lose its quorum halfway. It needs a snapshot format for streams, a forwarding record for each, and a takeover that every reader notices. It does nothing for finished streams, or with two routers. |
+| With two routers, a member that shuts down cleanly leaves a proof with the other | Not built. On paper, the proof needs a single witness and a handshake, or a restored backup can use it twice. It does not cover a crash. |
+| Change the segment's members through its own log | Chosen. It stays inside the journal, the leader keeps leading, and a new member is a member with an empty disk, which the restart rules already handle. It copies the whole log, not only the unsettled streams. |
+
+**A vacant seat replaces the proof of a clean restart.** The two-router hang comes from doubt: the dead member may have
+committed something with the restarted one, whose disk may have lost it. Once both survivors have committed the dead
+member's removal, every commit and election needs both, so either alone knows everything. The other can then restart
+gracefully, crash, or lose its disk. The price is that the removed member is no help until it is added again: a
+partition that moves from one router to the next would stop the segment. So a seat is vacated only after 30 s, or at
+once when a survivor drains.
+
+**Closed segments need no consensus.** An archive never changes, so its holders are a set that only grows. We first
+sketched a versioned roster for them too. A stale member could then adopt it as if the segment were open.
+
+## The model
+
+`tests/model/check` searches a model of one segment exhaustively, and takes about ten minutes. It assumes that at most
+one process has lost state and not recovered, counting the present members and the former ones that once carried the
+segment into a new generation. It checks that no term has two leaders, that every later leader holds what was committed,
+and that commits agree. It does not check progress; the simulations do.
+
+| Processes | Terms | Log length | Changes | States | Result |
+|---|---|---|---|---|---|
+| 3 | 2 | 2 | 2 | 3,332,157 | No violation |
+| 3 | 2 | 3 | 2 | 45,402,429 | No violation |
+| 3 | 3 | 2 | 1 | 197,956,736 | No violation |
+| 4 | 2 | 2 | 1 | 68,834,945 | No violation |
+| 4 | 2 | 2 | 2 | 197,246,025 | No violation, 16 minutes and about 10 GB |
+
+Disk losses are unbounded. Appends stay deliverable for ever, which also stands for old disks: an empty member can
+rejoin any generation and receive any earlier log. Votes, term reports and the last step of a recovery are atomic, and
+writes are durable at once; the [restart rules' model](restart-rules.md) covered those delays within one generation. A
+restart with an intact disk is left out, because it only takes abilities away. With it, the search did not finish in a
+minute at the smallest useful bounds. States are stored as 64-bit fingerprints.
+
+| Weakening | Shortest counterexample | Test in `test_journal_rosters.py` that fails when the code is weakened so |
+|---|---|---|
+| The roster commits with any two members | 10 steps | `roster_does_not_commit_with_the_member_that_it_removes` |
+| A pending roster does not restrict elections | 12 | `pending_roster_changes_no_member_and_needs_the_votes_of_both_stayers` |
+| A roster takes effect when it is appended | 10 | Both of these |
+| Messages of an earlier generation are handled | 17 | `removed_member_gets_no_vote_and_cannot_raise_the_term` |
+| An added member is not recovering | 9 | `new_member_is_recovering_until_both_stayers_know_its_generation` |
+| A returning member is not recovering | 17 | The same |
+| A removed member forgets that it left | 16 | `former_members_do_not_revive_the_first_generation` |
+| Former members may lose their disks freely | 23 | The same, when the leader stops repeating the roster to them |
+
+The tests script each counterexample up to the step that the rule forbids. The random simulation of the journal caught
+only three of these eight in its 40 seeds. Our first test of the election rule passed without the rule: the winner
+could not commit, so it never announced itself.
+
+**The model corrected the design once.** We had argued that a member that was only partitioned can return to its seat
+as a full voter, since it has lost nothing. The checker answered in 3 s. The leader and the returned member elect in the
+new generation while the other survivor is still in the old one. The leader then loses its disk, recovers from that
+survivor in the old generation, and the term is won twice. A returning member now recovers like a new one, which makes
+both survivors adopt its generation first.
+
+## What the simulations and real processes found
+
+`python -m tests.simulation.journal_faults 0 2000 rosters` changes rosters at random, also of healthy members, under all
+of the journal's faults. `python -m tests.simulation.cluster attrition 0 200` loses or retires routers for good under
+long streams. Both pass, as do 300 seeds of `faults`, half of which shorten the delays to a second or less.
+
+- **A drain outran the failure detector** (`attrition`, 1 of the first 80 seeds). A router with nothing to move exited
+  0.45 s after another lost power, before anyone had noticed. A drain now lasts at least 1.5 s.
+- **The drain of one of two routers always timed out** if it held a busy worker. The other router has no healthy
+  follower then, so it refuses workers. A drain no longer waits for workers that have nowhere to go.
+
+## Finding a segment
+
+The receipt names the first members, and all three may be gone. Gossiping every changed roster would cost each of 64
+processes about 190 messages a second after the loss of one router in 16, by our estimate. Asking everyone during each
+search would open a full mesh of links just when a router has died. So a search asks the members that it knows, which
+answer even during an election, and asks everyone only if none of them holds the segment.
+
+## Changing `processes`
+
+The three members of a segment share a process index, so lowering `processes` on all routers removed all three copies.
+Spreading the indexes would only have made that rarer. Adopting another process's directory would need several
+journals in one process, and several process ids on one link. The supervisor instead starts a process for every
+directory that it finds. One beyond `processes` advertises no capacity, and deletes its directory when it is empty.
