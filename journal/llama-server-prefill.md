@@ -17,17 +17,21 @@ calls of one size, one run each:
 |---|---|---|---|---|---|---|---|
 | Seconds | 3.68 | 3.63 | 4.14 | 5.12 | 6.79 | 37.5 | 39.8 |
 
-A batch has a fixed cost of about 0.2 s, and the server itself works in batches of 512. Below 32 tokens llama.cpp leaves
-its BLAS path, and 31 tokens take more than twice as long as 64.
+A batch has a fixed cost of about 0.2 s, and the server itself works in batches of 512. Small batches take slower code. That table
+suggested a minimum of 32 tokens, which was wrong. Milliseconds for one call after 700 cached tokens, median of three:
+
+| Tokens | 4 | 16 | 31 | 32 | 63 | 64 | 128 |
+|---|---|---|---|---|---|---|---|
+| Milliseconds | 180 | 600 | 1,113 | 912 | 1,525 | 482 | 655 |
 
 | Option | Result |
 |---|---|
 | One call for the whole prompt | The server's speed, but a job that is stopped blocks the worker for as long, and routers see no progress. |
 | One streamed call with `return_progress` | Not built. Progress comes per 2,048 tokens by default, and the call cannot yield to a job that arrives. |
-| Equal chunks of up to 512 tokens (a multiple of it on a fast machine) and 4 s; short ones, of at least 32 tokens, only beside a decoding job or for a standby | Chosen. |
+| Equal chunks of up to 512 tokens (a multiple of it on a fast machine) and 4 s; short ones, of at least 64 tokens, only beside a decoding job | Chosen. |
 
 By itself, before the cache was reused, this gave a cold first token at 1.05, 1.01 and 1.13 times the server's time. On
-this machine a chunk of 32 tokens takes about 0.3 s, so it cannot keep a `max_chunk_seconds` of 0.2.
+this machine a chunk of 64 tokens takes 0.3 to 0.5 s, so it cannot keep a `max_chunk_seconds` of 0.2.
 
 ## The cache
 
@@ -50,13 +54,31 @@ server and through the cluster alternately. Seconds to the first token, and the 
 
 | Turn | Server | Cluster without scopes | Cluster | Ratio |
 |---|---|---|---|---|
-| 1 | 5.08, 4.50, 3.84 | 4.74, 4.57, 5.10 | 4.42, 4.39, 3.79 | 0.87, 0.97, 0.99 |
-| 2 | 0.70, 0.68, 0.66 | 5.56, 3.88, 5.32 | 0.77, 0.74, 0.77 | 1.11, 1.08, 1.16 |
-| 3 | 0.75, 0.78, 0.73 | 5.44, 5.69, 5.07 | 0.72, 0.75, 0.82 | 0.96, 0.97, 1.12 |
+| 1 | 4.00, 3.76, 3.76 | 4.74, 4.57, 5.10 | 3.79, 3.70, 3.91 | 0.95, 0.99, 1.04 |
+| 2 | 0.67, 0.72, 0.63 | 5.56, 3.88, 5.32 | 0.70, 0.71, 0.74 | 1.05, 0.98, 1.18 |
+| 3 | 0.67, 0.78, 0.75 | 5.44, 5.69, 5.07 | 0.72, 0.76, 0.80 | 1.08, 0.98, 1.07 |
 
-The column without scopes is from an earlier run. The other 23 tokens took 0.95 to 1.16 times the server's time, and
-0.86 to 1.29 in the earlier run. Models with sliding-window or recurrent layers were not available. For those, the
+The column without scopes is from an earlier run. A third run, with scopes, gave ratios of 0.87 to 1.16. The other 23
+tokens took 0.98 to 1.14 times the server's time, and 0.86 to 1.29 in the other two runs.
+Models with sliding-window or recurrent layers were not available. For those, the
 server may reuse less than the worker expects.
+
+## A warm handoff beside a cold one
+
+`examples/llama_handoff/run.py`: a prompt of 654 tokens, and SIGKILL for the writing server after 85 tokens of the answer,
+inside a character. The stall in seconds, cold and warm alternately:
+
+| A standby's chunks | Cold | Warm |
+|---|---|---|
+| 0.4 s, at least 32 tokens | 2.32, 2.62, 2.40, 2.51 | 1.02, 1.33, 0.94, 1.37 |
+| Five times a batch's fixed cost, at least 32 tokens | 2.10, 2.17, 2.31 | 1.06, 1.31, 1.02 |
+| The same, at least 64 tokens (chosen) | 2.15, 2.13, 2.28 | 1.10, 1.04, 1.00 |
+
+The first row looked like a success until the server's log showed that the standby had prefilled only two thirds of the
+context, in chunks of about 35 tokens. A longer prompt would have gained little. With longer chunks it is ready in time.
+The second that remains is its top-up: fewer than 64 tokens cost about 30 ms each here, half as much as decoding them.
+Evaluating cached tokens again to fill a batch of 64 might halve it. That was not built, because it suits only this CPU
+build.
 
 ## Slots that share one context
 

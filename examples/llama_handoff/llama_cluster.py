@@ -72,7 +72,8 @@ async def run_llama_cluster(
         cluster = await resources.enter_async_context(LocalCluster(config))
         servers_by_worker = {}
         for server in servers:
-            worker = await cluster.add_worker(options={"llama_server": server.url, "model": MODEL})
+            # A warm standby must be a worker of the router process that leads its stream.
+            worker = await cluster.add_worker([0], {"llama_server": server.url, "model": MODEL, "no_discovery": True})
             servers_by_worker[worker.node_id] = server
-        client = await resources.enter_async_context(AsyncClient(cluster.router_urls, cluster.api_key))
+        client = await resources.enter_async_context(AsyncClient(cluster.router_urls[:1], cluster.api_key))
         yield LlamaCluster(cluster, client, servers_by_worker)

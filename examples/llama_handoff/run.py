@@ -1,4 +1,4 @@
-"""Hand a real model's answer from one llama-server to another in the middle of a character.
+"""Hand a real model's answer from one llama-server to another in the middle of a character: cold, then warm.
 
 Usage: python run.py LLAMA_SERVER [OPTION]...
 """
@@ -23,8 +23,9 @@ MAX_TOKENS = 140
 MIN_KILL_OFFSET = 80
 
 
-async def show_handoff(command: list[str], **router_options: object) -> None:
-    async with run_llama_cluster(command, 2, **router_options) as llama:
+async def show_handoff(command: list[str], warm_standbys: str) -> None:
+    print(f"With {warm_standbys=}:")
+    async with run_llama_cluster(command, 2, warm_standbys=warm_standbys) as llama:
         client, servers = llama.client, llama.servers
         stream = client.create_stream(
             model=MODEL, messages=MESSAGES, max_tokens=MAX_TOKENS, temperature=0, ignore_eos=True
@@ -57,4 +58,5 @@ async def show_handoff(command: list[str], **router_options: object) -> None:
 if __name__ == "__main__":
     if len(sys.argv) < 2:
         raise SystemExit(__doc__)
-    asyncio.run(show_handoff(sys.argv[1:]))
+    for warm_standbys in ("never", "always"):
+        asyncio.run(show_handoff(sys.argv[1:], warm_standbys))

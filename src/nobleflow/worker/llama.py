@@ -145,7 +145,7 @@ class LlamaGenerator:
         self._predictor.record_duration(step, time.perf_counter() - start_time)
 
     def _plan_chunk(self, job: Job, decoding_job_count: int) -> range:
-        max_seconds = SHORT_CHUNK_SECONDS if job.is_standby else MAX_CHUNK_SECONDS
+        max_seconds = self._predictor.get_standby_chunk_seconds() if job.is_standby else MAX_CHUNK_SECONDS
         if decoding_job_count:
             max_seconds = job.max_chunk_seconds or SHORT_CHUNK_SECONDS
         positions = range(job.prefill_position, job.context_token_count)

@@ -40,7 +40,7 @@ async def create_llama_generator(
     await client.complete(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
     prefill_seconds = {
         count: await _time_completion(client, context[:count], 1, reuses_cache=False)
-        for count in (token_count // 4, token_count)
+        for count in (token_count // 3, token_count)
     }
     decode_seconds = await _time_completion(client, context, STEP_TOKENS, reuses_cache=True) / STEP_TOKENS
     predictor = fit_predictor(decode_seconds, prefill_seconds)

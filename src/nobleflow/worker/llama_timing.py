@@ -8,12 +8,13 @@ from typing import NamedTuple
 from nobleflow.protocol.generation import compute_prefill_work
 
 STEP_TOKENS = 4
-MIN_CHUNK_TOKENS = 32
-"""llama.cpp gives a smaller batch to neither BLAS nor, for offloaded layers, the GPU, so it can take longer."""
+MIN_CHUNK_TOKENS = 64
+"""llama.cpp has slower code for a smaller batch: on a CPU, 63 tokens took three times as long as 64."""
 SERVER_BATCH_TOKENS = 512
 """The server's default --ubatch-size. Each batch has a fixed cost, so smaller chunks lose to the server's speed."""
 SHORT_CHUNK_SECONDS = 0.4
 MAX_CHUNK_SECONDS = 4.0
+MAX_FIXED_COST_SHARE = 0.2
 PREDICTION_MARGIN = 1.25
 """A step that overruns its prediction starts a standby, and can cost the volunteer the answer's pay."""
 PREDICTION_DECAY = 0.95
@@ -46,6 +47,10 @@ class StepPredictor:
     def get_max_chunk_tokens(self) -> int:
         batch_count = int(SHORT_CHUNK_SECONDS / self.seconds_per_work / SERVER_BATCH_TOKENS)
         return max(1, batch_count) * SERVER_BATCH_TOKENS
+
+    def get_standby_chunk_seconds(self) -> float:
+        """Short, because a job that arrives waits for the chunk, but long enough to amortize its fixed cost."""
+        return min(max(SHORT_CHUNK_SECONDS, self.batch_seconds / MAX_FIXED_COST_SHARE), MAX_CHUNK_SECONDS)
 
     def plan_chunk(self, positions: range, decoding_job_count: int, max_seconds: float) -> range:
         """Return the first of the equal chunks that cover `positions` and take at most `max_seconds`, if possible."""

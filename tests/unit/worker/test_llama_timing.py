@@ -13,8 +13,8 @@ GPU = (0.01, {48: 0.02, 192: 0.05})
     [
         (CPU, 1024, MAX_CHUNK_SECONDS, 512),
         (CPU, 520, MAX_CHUNK_SECONDS, 260),
-        (CPU, 1024, 0.2, 32),
-        (CPU, 40, 0.2, 40),
+        (CPU, 1024, 0.2, 64),
+        (CPU, 100, 0.2, 100),
         (CPU, 3, 0.2, 3),
         (GPU, 3072, MAX_CHUNK_SECONDS, 1536),
         (GPU, 3072, 0.2, 768),
@@ -29,3 +29,8 @@ def test_slow_step_raises_the_prediction_and_shortens_the_next_chunk():
     predictor.record_duration(step, 8.0)
     assert predictor.predict_upper_bound(step) > 8.0
     assert len(predictor.plan_chunk(range(2048), 0, MAX_CHUNK_SECONDS)) < 256
+
+
+@pytest.mark.parametrize(("costs", "expected_seconds"), [(CPU, 1.0), (GPU, 0.4)])
+def test_standby_chunk_grows_with_the_fixed_cost_of_a_batch(costs, expected_seconds):
+    assert fit_predictor(*costs).get_standby_chunk_seconds() == pytest.approx(expected_seconds, rel=0.05)
