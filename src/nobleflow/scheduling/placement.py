@@ -10,9 +10,10 @@ from nobleflow.scheduling.messages import Priority, RequestSlot
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
-_SAMPLE_COUNT = 128
+_SAMPLE_COUNT = 48
 _LONG_PROMPT_FACTOR = 2.5
-"""A prompt with this many times the typical work is compared on every worker of the pool."""
+"""A prompt with this many times the typical work is also compared on all of the fastest workers."""
+_FAST_SHARE = 0.2
 _DISRUPTIVE_PREFILL_SECONDS = 4.0
 _EVICTION_SECONDS = 0.03
 """Makes a handoff prefer an idle slot to that of a warm standby."""
@@ -37,12 +38,18 @@ def select_worker(
     if not config.interference_limit:
         candidates = _list_candidates(pool.workers, request)
         return random.choices(candidates, [worker.free_slot_count for worker in candidates])[0] if candidates else None
-    # The rotation breaks ties at random.
-    index = random.randrange(len(pool.workers))
-    workers = pool.workers[index:] + pool.workers[:index]
-    is_long = compute_prefill_work(request.context_token_count) > _LONG_PROMPT_FACTOR * pool.typical_prefill_work
-    candidates = [] if is_long else _list_candidates(workers[:_SAMPLE_COUNT], request)
-    return _select_first_worker(candidates or _list_candidates(workers, request), pool, request, now)
+    candidates = _list_candidates(_sample_workers(pool, request.context_token_count, random), request)
+    if not candidates or candidates[0].is_slow:
+        candidates = _list_candidates(pool.workers, request)
+    return _select_first_worker(candidates, pool, request, now)
+
+
+def _sample_workers(pool: WorkerPool, context_token_count: int, random: Random) -> list[WorkerState]:
+    """The workers are sorted by speed, so a stride meets every speed in proportion."""
+    is_long = compute_prefill_work(context_token_count) > _LONG_PROMPT_FACTOR * pool.typical_prefill_work
+    fast_count = int(len(pool.workers) * _FAST_SHARE) if is_long else 0
+    stride = max(1, len(pool.workers) // _SAMPLE_COUNT)
+    return pool.workers[:fast_count] + pool.workers[fast_count + random.randrange(stride) :: stride]
 
 
 def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:

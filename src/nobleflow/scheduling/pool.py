@@ -26,6 +26,7 @@ class WorkerPool:
         self._config = config
         self.context_tokens = context_tokens
         self.workers: list[WorkerState] = []
+        """Fastest prefill first, as of the last ranking."""
         self.slot_count = 0
         self.free_slot_count = 0
         self.used_slot_count = 0
@@ -129,7 +130,8 @@ class WorkerPool:
         if not self.workers:
             return
         reserve_count = int(len(self.workers) * self._config.reserve_share)
-        fastest_first = sorted(self.workers, key=lambda worker: worker.estimates.seconds_per_work)
+        fastest_first = self.workers
+        fastest_first.sort(key=lambda worker: worker.estimates.seconds_per_work)
         self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
         self.quick_seconds_per_work = fastest_first[int(len(fastest_first) * _QUICK_SHARE)].estimates.seconds_per_work
         for worker in fastest_first:
