@@ -10,7 +10,7 @@ from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, Simulate
 OTHER_WALLET_ID = "other"
 
 
-def create_cluster(worker_count):
+def create_cluster(worker_count, *, is_balanced=False):
     """Return the cluster, and the worker and the job of each receipt."""
     cluster = SimulatedCluster().start()
     cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
@@ -23,6 +23,9 @@ def create_cluster(worker_count):
             prepare_job(job)
 
         worker.generator.prepare_job = record_job
+    if is_balanced:  # Otherwise rebalancing can move a worker to another router between two turns.
+        for router in worker_count * cluster.routers[1:]:
+            cluster.add_worker(router=router)
     cluster.advance_time(2)
     return cluster, jobs
 
@@ -34,7 +37,7 @@ def run_turn(cluster, jobs, **fields):
 
 
 def test_turns_return_to_their_worker_but_another_wallets_equal_prompt_does_not():
-    cluster, jobs = create_cluster(12)
+    cluster, jobs = create_cluster(12, is_balanced=True)
     worker_pairs = []
     for prompt_length in range(400, 406):
         first, other, second = [

@@ -153,6 +153,8 @@ def test_prefill_of_a_new_stream_barely_stalls_the_others():
 def test_long_prompt_gets_the_fast_worker_and_a_short_one_leaves_it_free():
     cluster = create_cluster(worker_count=4, warm_standbys="never")
     fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)
+    for router in 5 * cluster.routers[1:]:
+        cluster.add_worker(router=router)
     cluster.advance_time(2)
 
     assert start_stream(cluster, prompt_length=100)[1] is not fast_worker

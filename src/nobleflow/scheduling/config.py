@@ -30,7 +30,7 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
     """When a second worker prefills the streams whose handoff would be slow."""
     warm_standby_seconds: PositiveSeconds = 0.6
-    """A stream gets a warm standby if the pool's fastest workers would need this long to prefill it."""
+    """A stream gets a warm standby from this prefill time on the fastest workers. Long typical prompts raise it."""
     usual_loss_share_per_minute: Share = 0.005
     """The share of workers that leave in a minute on a calm day. Clearly more losses start warm standbys."""
     interference_limit: bool = True
@@ -48,7 +48,7 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     comparison_threshold_seconds: PositiveSeconds = 0.7
     """If a handoff is predicted to take longer, a few other pools are asked for a quicker worker."""
     max_interference_seconds: PositiveSeconds = 0.2
-    """The longest prefill chunk that a job should impose on a worker's other streams. A handoff may take twice that."""
+    """The longest prefill chunk that a job should impose on a worker's other streams."""
     max_first_token_seconds: PositiveSeconds = 2.8
     """Admission counts the free slots of a worker as blocked during a prefill that is longer than this."""
     silence_timeout_seconds: DetectionSeconds = 1.0

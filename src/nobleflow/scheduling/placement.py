@@ -26,8 +26,6 @@ _LOAD_PRICE = 0.6
 _EVICTION_PRICE = 6.0
 _RESERVE_PRICE = 10.0
 _MAX_RELATIVE_SPEED = 8.0
-_PRICED_PREFILL_SECONDS = 0.6
-"""The typical prefill for which the prices were chosen. With longer ones they grow like the squared times."""
 
 
 def select_worker(
@@ -99,7 +97,7 @@ def _select_first_worker(
 ) -> WorkerState | None:
     work = compute_prefill_work(request.context_token_count)
     median_seconds_per_work = pool.median_seconds_per_work
-    price_scale = max(1.0, pool.typical_prefill_work * median_seconds_per_work / _PRICED_PREFILL_SECONDS) ** 2
+    price_scale = pool.compute_prefill_scale() ** 2
 
     def compute_cost(worker: WorkerState) -> float:
         estimates, stream_count = worker.estimates, worker.stream_count

@@ -17,6 +17,7 @@ _SLOW_STEP_FACTOR = 5
 _MAX_THRESHOLD_GROWTH = 1.02
 """For each ranking. In a tiny pool the median follows a worker that slows down, which would hide that worker."""
 _TYPICAL_WORK_SAMPLE_COUNT = 200
+_REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
 LOSS_WINDOW_SECONDS = 10.0
 
@@ -66,6 +67,10 @@ class WorkerPool:
         ratio = compute_prefill_work(job.context_token_count) / self.typical_prefill_work
         self.typical_prefill_work *= ratio ** (1 / _TYPICAL_WORK_SAMPLE_COUNT)
         self._first_prefills[job] = worker
+
+    def compute_prefill_scale(self) -> float:
+        """Return by how much a typical prefill exceeds the one for which prices and thresholds were chosen."""
+        return max(1.0, self.typical_prefill_work * self.median_seconds_per_work / _REFERENCE_PREFILL_SECONDS)
 
     def list_first_prefills(self) -> dict[Job, WorkerState]:
         """Return the jobs that prefill for a stream without a token."""

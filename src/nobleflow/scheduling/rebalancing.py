@@ -36,6 +36,6 @@ def rebalance_workers(
             continue
         moved_share = min(surplus / worker_counts[info.router_id], _MAX_MOVED_SHARE)
         moved_count = int(len(pool.workers) * moved_share + random.random())
-        for worker in sorted(pool.workers, key=lambda worker: len(worker.jobs))[:moved_count]:
+        for worker in sorted(pool.workers, key=lambda worker: (len(worker.jobs), random.random()))[:moved_count]:
             [router_id] = random.choices(list(deficits), list(deficits.values()))
             registry.move_worker(registry.sessions[worker.worker_id], urls[router_id], now)

@@ -71,7 +71,7 @@ class StandbyAllocator:
         spare_count = pool.count_spare_slots(now, Priority.STANDBY)
         if spare_count <= 0:
             return
-        min_work = self._config.warm_standby_seconds / pool.quick_seconds_per_work
+        min_work = self._config.warm_standby_seconds * pool.compute_prefill_scale() / pool.quick_seconds_per_work
         min_work /= sqrt(min(1, spare_count / pool.slot_count / _AMPLE_SPARE_SHARE))
         min_token_count = count_prefill_tokens(0, _STANDBY_SLOT_THRESHOLD_FACTOR * min_work)
         contexts = [(seeker.count_unprotected_tokens(model, now), seeker) for seeker in seekers]
