@@ -99,7 +99,7 @@ async def test_worker_cannot_write_to_or_claim_the_stream_of_another(probe: Prob
     await other.connect(probe.cluster.routers[router_index])
     await other.send_runs(other.build_run(stream.receipt, epoch=1, offset=VALID_TOKEN_COUNT, token_count=5))
     await other.send_frame(Claim(stream.receipt, epoch=1))
-    assert await other.wait_for_frame(ClaimResult) == ClaimResult(stream.receipt, "pending", 0)
+    assert await other.wait_for_frame(ClaimResult) == ClaimResult(stream.receipt, "pending", 0, 1)
     worker.offset_limit = None
 
     assert await stream.wait_for_end() == build_done(MAX_TOKENS)

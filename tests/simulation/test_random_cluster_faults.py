@@ -60,7 +60,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (leader.StreamLeader, "_settle_credits", lambda self: None),
         (ReaderTable, "send_keepalives", lambda self: None),
         (TokenOutput, "hide_stop_strings", lambda self, strings: None),
-        (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1)),
+        (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1, claim.epoch)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

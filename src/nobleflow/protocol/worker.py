@@ -227,6 +227,8 @@ class ClaimResult(Frame, tag="claim_result"):
     receipt: str
     status: ClaimStatus
     amount: int
+    epoch: int
+    """Of the claim. A worker that was preempted can hold a later epoch of the same receipt."""
 
 
 class Earnings(Frame, tag="earnings"):

@@ -2,22 +2,23 @@
 
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import StreamSummary
-from nobleflow.protocol.worker import Claim, ClaimResult
+from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 
 def judge_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestError) -> ClaimResult:
+    return ClaimResult(claim.receipt, *_get_status(worker_id, claim.epoch, outcome), claim.epoch)
+
+
+def _get_status(worker_id: str, epoch: int, outcome: StreamSummary | RequestError) -> tuple[ClaimStatus, int]:
     if isinstance(outcome, RequestError):
         if outcome.code == "unavailable":
-            return ClaimResult(claim.receipt, "pending", 0)
-        return ClaimResult(claim.receipt, "expired" if outcome.code == "expired" else "fenced", 0)
+            return "pending", 0
+        return "expired" if outcome.code == "expired" else "fenced", 0
     if outcome.end is None:
-        is_replaced = claim.epoch < len(outcome.assignments)
-        return ClaimResult(claim.receipt, "fenced" if is_replaced else "pending", 0)
+        return "fenced" if epoch < len(outcome.assignments) else "pending", 0
     if outcome.is_settlement_refused:
-        return ClaimResult(claim.receipt, "refused", 0)
+        return "refused", 0
     payee_id, amount = outcome.get_payment()
-    if payee_id != worker_id or claim.epoch != len(outcome.assignments):
-        return ClaimResult(claim.receipt, "fenced", 0)
-    return (
-        ClaimResult(claim.receipt, "paid", amount) if outcome.is_settled else ClaimResult(claim.receipt, "pending", 0)
-    )
+    if payee_id != worker_id or epoch != len(outcome.assignments):
+        return "fenced", 0
+    return ("paid", amount) if outcome.is_settled else ("pending", 0)

@@ -49,7 +49,7 @@ class ClaimTracker:
 
     def handle_result(self, result: ClaimResult) -> None:
         claim = self._claims.get(result.receipt)
-        if claim is None:
+        if claim is None or claim.epoch != result.epoch:
             return
         if result.status != "pending":
             self._remove_claim(result.receipt)

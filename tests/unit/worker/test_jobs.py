@@ -247,9 +247,10 @@ def test_claim_is_repeated_until_its_answer_is_final(worker):
     router.deliver(Stop("standby"))
     worker.time.advance(1.5)
     assert router.list_frames(Claim) == [Claim("a", 3)]
-    router.deliver(ClaimResult("a", "pending", 0))
+    router.deliver(ClaimResult("a", "fenced", 0, 2))  # A late answer about an earlier job.
+    router.deliver(ClaimResult("a", "pending", 0, 3))
     worker.time.advance(2)
-    router.deliver(ClaimResult("a", "paid", 12))
+    router.deliver(ClaimResult("a", "paid", 12, 3))
     worker.time.advance(100)
     assert len(router.list_frames(Claim)) == 2
     assert worker.claim_results == [("a", 3, "pending", 0), ("a", 3, "paid", 12)]
