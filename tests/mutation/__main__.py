@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 1200
 
 
 def run_tests(mutant):
-    """Return the first test that fails with `mutant`, or None. Raise ValueError if the tests cannot judge it."""
+    """Return the first test that fails with `mutant`, if any. Raise ValueError if the tests cannot judge it."""
     with tempfile.TemporaryDirectory(prefix="nobleflow-mutant-") as directory:
         package_copy = Path(shutil.copytree(PACKAGE_DIRECTORY, Path(directory) / "nobleflow"))
         if mutant:
@@ -59,13 +59,11 @@ def run_module(*arguments, **environment):
 
 
 def judge_mutant(mutant):
-    """Return the outcome, in capitals if it fails the check, and its detail. None stands for the unchanged product."""
+    """Return the outcome, in capitals if it fails the check, and its detail."""
     try:
         failed_test = run_tests(mutant)
     except (ValueError, subprocess.TimeoutExpired) as error:
         return "INVALID", str(error)
-    if mutant is None:
-        return ("BROKEN", failed_test) if failed_test else ("passed", "")
     if mutant.survival_reason:
         return ("WRONG_REASON", failed_test) if failed_test else ("excused", mutant.survival_reason)
     return ("killed", failed_test) if failed_test else ("SURVIVED", "")
@@ -92,7 +90,11 @@ def main():
     selected = {name: mutants[name] for name in mutants if any(fnmatch(name, pattern) for pattern in options.patterns)}
     outcome_counts = Counter()
     with ThreadPoolExecutor(options.processes) as executor:
-        names = {executor.submit(judge_mutant, mutant): name for name, mutant in {"product": None, **selected}.items()}
+        baseline = executor.submit(run_tests, None)
+        names = {executor.submit(judge_mutant, mutant): name for name, mutant in selected.items()}
+        if failed_test := baseline.result():
+            executor.shutdown(cancel_futures=True)
+            sys.exit(f"{failed_test} fails without a defect, so it would seem to kill every mutant")
         for future in as_completed(names):
             outcome, detail = future.result()
             outcome_counts[outcome] += 1

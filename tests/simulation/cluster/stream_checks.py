@@ -8,6 +8,7 @@ from itertools import accumulate, groupby, pairwise
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import StreamSummary
 from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.responses import End, NativeResponse, ResponsesApiResponse
 
@@ -60,7 +61,7 @@ def check_stream(cluster, stream):
     assert len(cluster.checker.token_ids.get(stream.receipt, ())) == len(stream.token_ids), f"{stream.receipt} shrank"
     assert stream.texts == render_texts(stream.token_ids), f"{stream.receipt}: the texts do not spell the ids"
     _check_end(cluster, stream)
-    _check_responses(stream)
+    _check_responses(cluster, stream)
     _check_authors(cluster, stream)
     _check_payment(cluster, stream)
 
@@ -127,12 +128,14 @@ def _has_dishonest_author(cluster, stream):
     return cluster.get_worker(stream.summary.assignments[-1].worker_id).has_misbehaved
 
 
-def _check_responses(stream):
+def _check_responses(cluster, stream):
     whole_text = "".join(stream.texts)
     expected_text = whole_text[: _find_stop(whole_text, stream.request.stop)]
     deltas = {}
     for response in stream.list_responses():
         text = "".join(response.texts)
+        if _is_free_answer(cluster, stream, response):
+            continue
         if isinstance(response, NativeResponse):
             assert response.texts == stream.texts[response.start_cursor + 1 : response.cursor + 1], stream.receipt
         elif isinstance(response, ResponsesApiResponse) and response.is_event_stream:
@@ -149,6 +152,12 @@ def _check_responses(stream):
             reasons = ("cancelled", "abandoned") if isinstance(response, ResponsesApiResponse) else ()
             assert end.reason == stream.end.reason or {end.reason, stream.end.reason} <= {*reasons}, (end, stream.end)
             assert end.token_count in (None, stream.end.token_count), (end, stream.end)
+
+
+def _is_free_answer(cluster, stream, response):
+    """A whole answer is sent as its END is proposed. If that END is then lost, the stream's tokens are discarded."""
+    is_lost = not response.is_event_stream and response.status == 200 and stream.end.reason not in ("stop", "length")
+    return is_lost and not stream.token_ids and cluster.fault_log.has_fault([ROUTERS], end_time=response.started_at + 1)
 
 
 def _check_text(stream, text, expected_text, *, is_complete):
@@ -199,4 +208,5 @@ def _check_payment(cluster, stream):
         for receipt, epoch, status, amount in worker.claim_results:
             if receipt == stream.receipt and status != "pending":
                 is_payee = is_paid and (worker.worker_id, epoch) == (last.worker_id, last.epoch)
-                assert (status, amount) == (("paid", expected_amount) if is_payee else ("fenced", 0))
+                expected_result = ("paid", expected_amount) if is_payee else ("fenced", 0)
+                assert (status, amount) == expected_result, f"{receipt}: {worker.worker_id}, {epoch=}, {status=}"
