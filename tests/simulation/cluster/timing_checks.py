@@ -4,6 +4,7 @@ from bisect import bisect_left
 from itertools import accumulate, pairwise
 from math import inf
 
+from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
@@ -18,8 +19,8 @@ TICK_SHARES = (1.1, 1.1, 0.0, 0.35)
 """The waits of a token: for a flush of its worker's process and of its leader, and for each of two writes."""
 COMMIT_SECONDS = 0.008
 """Two disk writes and up to four messages between routers."""
-MIN_DECODE_SPEED = 12
-"""In tokens per second. With several jobs, a slower worker may be replaced although it has no fault."""
+SLOW_STEP_SECONDS = 0.1
+"""A worker whose steps take longer when all its slots are used may be replaced, although it has no fault."""
 READER_LEASE_SECONDS = 2.5
 """How much later than its edge a remote leader may notice that a reader has left."""
 
@@ -100,7 +101,10 @@ def check_handoffs_have_causes(cluster, stream):
     """
     for replaced, assignment in pairwise(stream.summary.assignments):
         worker = cluster.get_worker(replaced.worker_id)
-        is_slow = assignment.cause == "slow" and worker.profile.decode_tokens_per_second < MIN_DECODE_SPEED
+        step_seconds = (
+            1 + BATCH_COST_RATIO * (worker.profile.slot_count - 1)
+        ) / worker.profile.decode_tokens_per_second
+        is_slow = assignment.cause == "slow" and step_seconds > SLOW_STEP_SECONDS
         if is_slow or assignment.cause == "preempted":
             continue
         scopes = [worker]

@@ -53,7 +53,7 @@ router_frames = st.one_of(
     st.builds(frames.Ping, st.integers(0, 9), st.floats(), st.floats()),
     st.builds(frames.Move, st.none() | st.text()),
     st.builds(frames.Welcome, st.text(), st.text(), st.lists(st.text())),
-    st.builds(frames.ClaimResult, receipts, st.sampled_from(["paid", "pending"]), integers),
+    st.builds(frames.ClaimResult, receipts, st.sampled_from(["paid", "pending"]), integers, integers),
 )
 
 
