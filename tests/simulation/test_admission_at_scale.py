@@ -72,7 +72,7 @@ class Process:
             self.pool.add_worker(WorkerState(f"worker{index}", hello, CONFIG, WorkerRow(), 0))
         sessions = {worker.worker_id: Session(fleet, self.pool, worker) for worker in self.pool.workers}
         self.load = ProcessLoad(pools={MODEL: self.pool.get_load(0)})
-        self.slots = SlotAllocator(CONFIG, process_id, {MODEL: self.pool}, sessions, fleet.random)
+        self.slots = SlotAllocator(CONFIG, process_id, {MODEL: self.pool}, sessions, {}, fleet.random)
         self._remote_pools = RemotePoolCache(self)
         self.holds = SlotHolds(self.slots, self._remote_pools, self, fleet.random)
         self.holds.listener = self

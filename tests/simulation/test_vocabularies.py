@@ -23,3 +23,27 @@ def test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a
     vocabulary = get_simulated_vocabulary()
     assert client.texts == [vocabulary.get_token_bytes(token_id).decode() for token_id in client.token_ids]
     assert len(client.texts) == 100
+
+
+def test_stream_is_not_handed_to_a_worker_of_a_router_with_another_vocabulary():
+    cluster = SimulatedCluster()
+    leader, changed_router, unchanged_router = cluster.routers
+    changed_router.vocabularies.by_model[SIMULATED_MODEL.name] = pack_vocabulary([b" other"] * 200_000)
+    cluster.start(0)
+    first_worker = cluster.add_worker(router=leader)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=leader, answer_length=200)
+    cluster.run_until(lambda: len(client.token_ids) >= 20)
+    cluster.add_worker(router=changed_router)
+    cluster.advance_time(1)
+
+    first_worker.drop()
+    cluster.advance_time(1)
+    token_count = len(client.token_ids)
+    cluster.advance_time(3)
+    assert len(client.token_ids) == token_count < 200
+
+    successor = cluster.add_worker(router=unchanged_router)
+    cluster.run_until(lambda: client.is_finished)
+    assert len(client.token_ids) == 200
+    assert cluster.get_assigned_worker(client) is successor

@@ -8,7 +8,14 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from nobleflow.dataplane.kernels import Integers, Words, compile_helper, compile_kernel, copy_items
+from nobleflow.dataplane.kernels import (
+    Integers,
+    Words,
+    compile_allocating_helper,
+    compile_helper,
+    compile_kernel,
+    copy_items,
+)
 from nobleflow.dataplane.tables import Int32, Row, define_row, view_rows
 
 
@@ -75,12 +82,12 @@ def list_events(events: Sequence[Event]) -> list[tuple[int, int, int]]:
     return cast(list[tuple[int, int, int]], cast(NDArray[Any], events).tolist())
 
 
-@compile_helper
+@compile_allocating_helper
 def create_runs(count: int) -> Any:
     return np.empty(count, RUN_DTYPE)
 
 
-@compile_helper
+@compile_allocating_helper
 def create_events(count: int) -> Any:
     return np.empty(count, EVENT_DTYPE)
 

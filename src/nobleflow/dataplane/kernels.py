@@ -49,8 +49,15 @@ def compile_kernel(function: Function) -> Function:
 
 
 def compile_helper(function: Function) -> Function:
-    """Mark a function that only kernels call. It is compiled into them."""
-    return register_jitable(boundscheck=True, no_cfunc_wrapper=True)(function)
+    """Mark a function that only kernels call. It is compiled into them, and it must not create an array.
+
+    Counting references to its arguments would take more than half of a kernel's time (journal/data-plane.md).
+    """
+    return register_jitable(boundscheck=True, no_cfunc_wrapper=True, forceinline=True, _nrt=False)(function)
+
+
+def compile_allocating_helper(function: Function) -> Function:
+    return register_jitable(boundscheck=True, no_cfunc_wrapper=True, forceinline=True, _nrt=True)(function)
 
 
 def _get_numba_type(annotation: Any) -> Any:

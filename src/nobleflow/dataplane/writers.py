@@ -18,7 +18,16 @@ from nobleflow.dataplane.batches import (
     split_runs,
 )
 from nobleflow.dataplane.decoding import MAX_TEXT_BYTES, VocabularyTable, decode_entry, get_entry_size
-from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.kernels import (
+    Bytes,
+    Integers,
+    Words,
+    compile_allocating_helper,
+    compile_helper,
+    compile_kernel,
+    copy_items,
+    get_item,
+)
 from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
 from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Owner, Table, TableRow, define_row, find_row
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -68,8 +77,6 @@ class WriterRow(TableRow):
     """Where the stream's stop strings are in the arena; 0 if it has none."""
     pending_bytes: int
     is_open: bool
-    needs_check: bool
-    """Its owner has timeouts to check even while tokens flow."""
 
 
 class WriterTable(Generic[Owner]):
@@ -78,10 +85,9 @@ class WriterTable(Generic[Owner]):
         self._vocabularies = vocabularies
         self._patterns = Arena(np.uint32)
 
-    def list_due_owners(self, idle_since: float) -> list[Owner]:
-        """Return those that need a check, or whose stream has had no token since `idle_since`."""
-        is_due = self.table.get_column("needs_check") | (self.table.get_column("last_token_at") < idle_since)
-        return self.table.list_owners(np.flatnonzero(is_due))
+    def list_idle_owners(self, idle_since: float) -> list[Owner]:
+        """Return those whose stream has had no token since `idle_since`."""
+        return self.table.list_owners(np.flatnonzero(self.table.get_column("last_token_at") < idle_since))
 
     def release_writer(self, writer: WriterRow) -> WriterRow:
         self._patterns.release_region(writer.stop_patterns)
@@ -128,7 +134,7 @@ def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, bou
     return WriterEvent.NONE.value
 
 
-@compile_helper
+@compile_allocating_helper
 def _find_stop_token(
     writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, data: Bytes, patterns: Words
 ) -> int:

@@ -97,7 +97,7 @@ class RouterCore:
         self._reader_registry = ReaderRegistry(clock, outbox, random)
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(config, clock, outbox, {}, penalties, Ingress(random))
-        self._registry = WorkerRegistry(self._sessions, info, membership, random)
+        self._registry = WorkerRegistry(self._sessions, info, membership, vocabularies.by_model, random)
         self._remote_pools = RemotePoolCache(membership)
         self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
@@ -180,7 +180,10 @@ class RouterCore:
         self._reader_registry.request_backlogs()
         self._deliver_local_messages()
         self._table.propose_entries()
-        self.journal.flush()
+        if self._ticks.tick_seconds:
+            self.journal.send_entries()
+        else:
+            self.journal.flush()
         self._send_messages()
 
     def check_timeouts(self) -> None:
@@ -308,9 +311,10 @@ class RouterCore:
     def _check_streams(self, read_at: float, now: float) -> None:
         # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
         self._stream_check_count += 1
-        idle_since = now - _STREAM_CHECK_SECONDS if self._stream_check_count % _CHECKS_PER_FULL_ROUND else inf
-        writers = self._writers.table
-        for stream in writers.list_owners((writers.get_column("last_token_at") < idle_since).nonzero()[0]):
+        streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS)
+        if self._stream_check_count % _CHECKS_PER_FULL_ROUND == 0:
+            streams = list(dict.fromkeys([*streams, *filter(StreamLeader.has_timeouts, self._streams.values())]))
+        for stream in streams:
             stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()

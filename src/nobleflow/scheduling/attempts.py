@@ -29,6 +29,10 @@ class FailedAttempts:
     def prompt_refusal_count(self) -> int:
         return len(self._prompt_refusals)
 
+    @property
+    def awaits_progress(self) -> bool:
+        return bool(self._failed_worker_ids or self.empty_answer_worker_id)
+
     def record_failure(self, worker_id: str) -> None:
         self._failed_worker_ids.add(worker_id)
         self.excluded_worker_ids[worker_id] = None

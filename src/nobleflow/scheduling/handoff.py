@@ -220,6 +220,11 @@ class Handoff:
             job.heard_at = job.condition_since = now
             job.postpone_deadlines(now)
 
+    @property
+    def has_timeouts(self) -> bool:
+        """While tokens flow, only a standby and the verdict on earlier attempts need `check_timeouts`."""
+        return self.standby.job is not None or self._candidates.attempts.awaits_progress
+
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Call it at least every 0.25 s while the stream gets no tokens."""
         local_id = self._context.outbox.local_id

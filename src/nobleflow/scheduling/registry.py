@@ -1,5 +1,6 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
+from collections.abc import Mapping
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
@@ -8,9 +9,9 @@ from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
 from nobleflow.protocol.identifiers import ProcessId, is_same_router
+from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
-    PROTOCOL_VERSION,
     REPORT_INTERVAL_SECONDS,
     Claim,
     ClaimResult,
@@ -56,6 +57,7 @@ class WorkerRegistry:
         context: SessionContext,
         info: ProcessInfo,
         membership: MembershipView,
+        vocabularies: Mapping[str, Vocabulary],
         random: Random,
     ) -> None:
         self._context = context
@@ -68,7 +70,7 @@ class WorkerRegistry:
         self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
-        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, random)
+        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, vocabularies, random)
 
     # Connections.
 
@@ -139,8 +141,6 @@ class WorkerRegistry:
         session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls))
 
     def _check_hello(self, hello: Hello) -> Rejected | None:
-        if hello.protocol_version != PROTOCOL_VERSION:
-            return Rejected(f"protocol_version={hello.protocol_version} must be {PROTOCOL_VERSION}", is_permanent=True)
         served = [(model.name, model.fingerprint) for model in self._config.models]
         if (hello.model, hello.model_fingerprint) not in served:
             message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"

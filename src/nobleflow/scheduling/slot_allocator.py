@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from random import Random
 
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
@@ -26,12 +27,14 @@ class SlotAllocator:
         local_id: ProcessId,
         pools: Mapping[str, WorkerPool],
         sessions: Mapping[str, WorkerSession],
+        vocabularies: Mapping[str, Vocabulary],
         random: Random,
     ) -> None:
         self._config = config
         self._local_id = local_id
         self._pools = pools
         self._sessions = sessions
+        self._vocabularies = vocabularies
         self._random = random
         self.is_draining = False
 
@@ -39,7 +42,7 @@ class SlotAllocator:
         self, request: RequestSlot, leader_id: ProcessId, now: float, *, may_preempt: bool = True
     ) -> OfferSlot:
         """Hold a slot for the stream, or return an offer without a worker."""
-        pool = self._pools.get(request.model)
+        pool = self._find_pool(request)
         if pool is None or self.is_draining:
             return OfferSlot(request.receipt, None)
         # The requests that a wallet can cause at will are subject to its share.
@@ -82,7 +85,7 @@ class SlotAllocator:
 
     def preempt_first_prefill(self, request: RequestSlot, now: float) -> bool:
         """Free a slot for a handoff that found none: a wait before the first token is not a stall in an answer."""
-        pool = self._pools.get(request.model)
+        pool = self._find_pool(request)
         victim, worker = _select_job(pool.list_first_prefills() if pool else {}, request, now)
         if victim and worker:
             self._sessions[worker.worker_id].preempt_job(victim, now)
@@ -111,6 +114,13 @@ class SlotAllocator:
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)
+
+    def _find_pool(self, request: RequestSlot) -> WorkerPool | None:
+        """While `models` changes, one name may mean two models. Ids of the wrong one would render as wrong text."""
+        vocabulary = self._vocabularies.get(request.model)
+        if vocabulary and request.vocabulary_digest not in (b"", vocabulary.digest):
+            return None
+        return self._pools.get(request.model)
 
     def _count_slots_within_share(
         self, pool: WorkerPool, wallet_id: str, usage: float, priority: Priority, now: float

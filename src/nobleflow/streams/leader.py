@@ -214,6 +214,10 @@ class StreamLeader:
             case Settled():
                 self.stop()
 
+    def has_timeouts(self) -> bool:
+        """Return whether `check_timeouts` has anything to do while tokens flow."""
+        return self._subscriptions.has_leases or self.handoff.has_timeouts
+
     def check_timeouts(self, read_at: float, now: float) -> None:
         if self._vocabulary is None and self._load_vocabulary() and self.state.info and not self.is_ending:
             self._start_generation(now)

@@ -65,6 +65,10 @@ class Subscriptions:
         return not self._subscriptions
 
     @property
+    def has_leases(self) -> bool:
+        return any(entry.expires_at != inf for entry in self._subscriptions.values())
+
+    @property
     def has_open_reader(self) -> bool:
         """A local reader may have closed while its `Unsubscribe` is still queued."""
         return any(
