@@ -53,8 +53,17 @@ export interface Receipt {
 }
 
 export class NobleflowClient {
-  constructor(options: { routerUrls: string | string[]; apiKey: string; idleTimeoutMs?: number; retryTimeoutMs?: number });
-  createStream(request: StreamRequest, options?: { idempotencyKey?: string; signal?: AbortSignal }): Stream;
+  constructor(options: {
+    routerUrls: string | string[];
+    apiKey: string;
+    hedgeAfterMs?: number | null;
+    idleTimeoutMs?: number;
+    retryTimeoutMs?: number;
+  });
+  createStream(
+    request: StreamRequest,
+    options?: { idempotencyKey?: string; signal?: AbortSignal; onAccept?: (receipt: string) => void },
+  ): Stream;
   resumeStream(receipt: string, options?: { after?: number; signal?: AbortSignal }): Stream;
   cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;
   getAssignments(receipt: string): Promise<Assignment[]>;
@@ -64,9 +73,12 @@ export class NobleflowClient {
   fetchJson(path: string, method?: "GET" | "POST"): Promise<unknown>;
 }
 
+export function generateKey(): string;
+
 export class NobleflowError extends Error {}
 export class ApiError extends NobleflowError {
   readonly status: number;
+  readonly routerUrls: string[];
   readonly code: string;
 }
 export class StreamInterruptedError extends NobleflowError {

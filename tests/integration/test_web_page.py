@@ -1,29 +1,56 @@
 """The web page in Chromium, on a real cluster with the control endpoint of `nobleflow dev`."""
 
 import itertools
+from typing import Any
 from urllib.parse import urlencode
 
+import pytest
+
 from nobleflow.client import AsyncClient
-from nobleflow.localcluster import LocalCluster
+from nobleflow.localcluster import LocalCluster, Wallet
 from nobleflow.localcluster.control import serve_control
+from tests.conftest import ClusterFactory
 from tests.javascript import run_script
+
+BALANCE = 100_000
+
+
+async def run_page(cluster: LocalCluster, scenario: str, *, api_key: str | None = None, **parameters: Any) -> Any:
+    """Open the link that `nobleflow dev` prints, unless `parameters` has a `url`."""
+    async with serve_control(cluster) as control_url:
+        settings = {
+            "api_key": api_key or cluster.api_key,
+            "admin_token": cluster.admin_token,
+            "control_url": control_url,
+        }
+        parameters.setdefault("url", f"{cluster.router_urls[0]}/#{urlencode(settings)}")
+        router_ids, ledger_id = [router.node_id for router in cluster.routers], cluster.ledger_nodes[0].node_id
+        [result] = await run_script(
+            "browser.js", scenario=scenario, router_ids=router_ids, ledger_id=ledger_id, **settings, **parameters
+        )
+    return result
+
+
+async def assert_turns_match_cluster(cluster: LocalCluster, turns: list[dict[str, str]], wallet: Wallet) -> None:
+    """The page shows the journal's text and the ledger's charges, and the wallet has paid for nothing else."""
+    async with AsyncClient(cluster.router_urls[1:], wallet.api_key) as client:
+        charged_total = 0
+        for turn in turns:
+            assert turn["text"] == await client.resume_stream(turn["receipt"]).read_text()
+            charged = (await client.get_receipt(turn["receipt"])).charged
+            assert turn["charge"].startswith(f"Charged {charged} credits")
+            charged_total += charged
+        account = await client.get_wallet()
+    assert (account.balance, account.reserved) == (BALANCE - charged_total, 0)
+
+
+@pytest.fixture
+async def wallet(cluster: LocalCluster) -> Wallet:
+    return await cluster.create_wallet(BALANCE)
 
 
 async def test_page_attributes_each_part_to_its_worker_through_faults(cluster: LocalCluster) -> None:
-    async with serve_control(cluster) as control_url:
-        settings = {
-            "api_key": cluster.api_key,
-            "admin_token": cluster.admin_token,
-            "control_url": control_url,
-            "routers": ",".join(cluster.router_urls),
-        }
-        [page] = await run_script(
-            "browser.js",
-            scenario="faults",
-            url=f"{cluster.router_urls[0]}/#{urlencode(settings)}",
-            buttons=["Pause worker", "Kill router"],
-            tokens_between_faults=10,
-        )
+    page = await run_page(cluster, "faults", buttons=["Pause worker", "Kill router"], tokens_between_faults=10)
     async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
         texts = [text async for tokens in client.resume_stream(page["receipt"]) for text in tokens.texts]
         assignments = await client.get_assignments(page["receipt"])
@@ -33,3 +60,47 @@ async def test_page_attributes_each_part_to_its_worker_through_faults(cluster: L
     assert len(assignments) >= 2
     assert page["router_change_count"] >= 1
     assert page["charge"] == "Charged 400 credits of 400 reserved"
+
+
+async def test_conversation_and_answer_survive_reload_and_navigation(cluster: LocalCluster, wallet: Wallet) -> None:
+    turns = await run_page(cluster, "reload", api_key=wallet.api_key)
+    assert [turn["question"] for turn in turns] == ["one", "two", "three", "four"]
+    await assert_turns_match_cluster(cluster, turns, wallet)
+
+
+async def test_clicks_before_the_acceptance_lose_no_answer(cluster: LocalCluster, wallet: Wallet) -> None:
+    turns = await run_page(cluster, "slowAcceptance", api_key=wallet.api_key)
+    assert ["cancelled" in turn["status"] for turn in turns] == [False, True]
+    await assert_turns_match_cluster(cluster, turns, wallet)
+
+
+async def test_page_on_localhost_without_the_link_survives_its_router(cluster: LocalCluster, wallet: Wallet) -> None:
+    url = cluster.router_urls[0].replace("127.0.0.1", "localhost")
+    turns = await run_page(cluster, "killOwnRouter", api_key=wallet.api_key, url=url)
+    assert "done" in turns[0]["status"]
+    await assert_turns_match_cluster(cluster, turns, wallet)
+
+
+async def test_cancel_stops_the_charge_while_the_router_is_paused(cluster: LocalCluster, wallet: Wallet) -> None:
+    page = await run_page(cluster, "cancelOnPausedRouter", api_key=wallet.api_key)
+    # Only what the router had journaled and not yet sent may follow.
+    assert int(page["turns"][0]["status"].split()[0]) <= page["shown_token_count"] + 10
+    await assert_turns_match_cluster(cluster, page["turns"], wallet)
+
+
+async def test_refusals_name_their_cause_and_keep_the_prompt(start_cluster: ClusterFactory) -> None:
+    assert await run_page(await start_cluster(worker_count=0), "refusals") == {}
+
+
+async def test_small_wallet_is_named_as_the_cause(cluster: LocalCluster) -> None:
+    [turn] = await run_page(cluster, "smallWallet", api_key=(await cluster.create_wallet(5)).api_key)
+    assert turn["charge"] == "Charged 5 credits of 5 reserved"
+
+
+async def test_operator_view_warns_of_a_lost_ledger_and_lost_routers(cluster: LocalCluster) -> None:
+    assert await run_page(cluster, "operatorWarnings") == ["unknown"] * 3
+
+
+async def test_selection_and_conversation_stay_and_late_charge_appears(cluster: LocalCluster, wallet: Wallet) -> None:
+    turns = await run_page(cluster, "undisturbedAnswer", api_key=wallet.api_key)
+    await assert_turns_match_cluster(cluster, turns, wallet)

@@ -5,22 +5,13 @@ import { execFileSync } from "node:child_process";
 
 import { chromium } from "playwright-core";
 
+import { recoveryScenarios, saveApiKey, sendPrompt, waitForNewTokens } from "./page_scenarios.js";
+
 const parameters = JSON.parse(process.argv[2]);
 
-async function sendPrompt(page, prompt) {
-  await page.getByLabel("Prompt").fill(prompt);
-  await page.getByRole("button", { name: "Send" }).click();
-}
-
-async function waitForNewTokens(page, tokenCount) {
-  const initialCount = parseInt(await page.locator(".summary").last().textContent());
-  await page.waitForFunction(
-    (expectedCount) => parseInt([...document.querySelectorAll(".summary")].at(-1).textContent) >= expectedCount,
-    initialCount + tokenCount,
-  );
-}
-
 const scenarios = {
+  ...recoveryScenarios,
+
   /** Presses the fault buttons of `nobleflow dev` during one answer, and prints what the page shows. */
   async faults(page) {
     await sendPrompt(page, "Why does the tide turn?");
@@ -47,8 +38,7 @@ const scenarios = {
 
   /** Enters a key by hand, as on a production router, and prints the question and the answer. */
   async chat(page) {
-    await page.getByLabel("API key").fill(parameters.api_key);
-    await Promise.all([page.waitForEvent("load"), page.getByRole("button", { name: "Save" }).click()]);
+    await saveApiKey(page, parameters.api_key);
     await sendPrompt(page, parameters.prompt);
     await page.locator(".summary", { hasText: "done" }).waitFor();
     assert.equal(await page.locator("#conversation :is(img, script, b)").count(), 0);
@@ -75,15 +65,15 @@ const scenarios = {
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+  args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"],
 });
 try {
   const page = await browser.newPage({ viewport: { width: 1360, height: 860 }, deviceScaleFactor: 1.5, ...parameters.page });
-  page.setDefaultTimeout(90_000);
+  page.setDefaultTimeout(45_000);
   const scriptErrors = [];
   page.on("pageerror", (error) => scriptErrors.push(error.message));
   await page.goto(parameters.url);
-  const result = await scenarios[parameters.scenario](page);
+  const result = await scenarios[parameters.scenario](page, parameters);
   assert.deepEqual(scriptErrors, []);
   assert.equal(new URL(page.url()).hash, "", "the credentials must leave the address bar");
   console.log(JSON.stringify(result));

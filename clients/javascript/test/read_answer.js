@@ -16,6 +16,16 @@ const readers = {
     yield { token_count: stream.done.token_count };
   },
 
+  async *cancellation() {
+    const client = new NobleflowClient({ routerUrls: urls, apiKey, ...options });
+    const stream = client.createStream(request);
+    for await (const tokens of stream) {
+      yield { text: tokens.text };
+      break;
+    }
+    yield { token_count: (await client.cancelStream(stream.receipt)).token_count };
+  },
+
   async *chat() {
     const chunks = await sdks[0].chat.completions.create({ ...request, stream: true, stream_options: { include_usage: true } });
     for await (const { id, choices, usage } of chunks) {

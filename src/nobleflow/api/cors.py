@@ -40,9 +40,8 @@ def build_preflight_response(request: web.Request) -> web.Response:
 def _is_allowed_origin(context: ApiContext, origin: str) -> bool:
     if not _ORIGIN_PATTERN.fullmatch(origin):
         return False
-    return (
-        "*" in context.cors_origins
-        or origin in context.cors_origins
-        # The web page of one router resumes its stream on the others.
-        or any(peer.info.client_url == origin for peer in context.membership.list_peers())
-    )
+    if "*" in context.cors_origins or origin in context.cors_origins:
+        return True
+    # The web page of one router resumes its stream on the others.
+    router_urls = {origin, origin.replace("://localhost:", "://127.0.0.1:")}
+    return any(peer.info.client_url in router_urls for peer in context.membership.list_peers())

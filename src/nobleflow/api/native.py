@@ -7,7 +7,13 @@ from aiohttp import web
 
 from nobleflow.api.authentication import authorize_admin, authorize_api_key, authorize_stream, get_receipt_parameter
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
-from nobleflow.api.responses import INTERRUPTION_MESSAGES, build_error_document, build_json_response, encode_json
+from nobleflow.api.responses import (
+    INTERRUPTION_MESSAGES,
+    build_error_document,
+    build_json_response,
+    describe_refusal,
+    encode_json,
+)
 from nobleflow.api.sinks import EventStreamSink, EventWriter, query_stream
 from nobleflow.api.validation import (
     GenerationOptions,
@@ -59,7 +65,7 @@ class NativeEncoder:
         return _encode_event(b"interrupted" if end.is_interrupted else b"done", _describe_end(end))
 
     def encode_error(self, error: RequestError) -> bytes:
-        return _encode_event(b"error", build_error_document(error.code, error.message))
+        return _encode_event(b"error", describe_refusal(error))
 
 
 class NewStreamEncoder(NativeEncoder):
@@ -134,7 +140,7 @@ async def resume_stream(request: web.Request) -> web.StreamResponse:
         return await sink.send_response(partial(stream_service.read_stream, receipt, wallet_id, last_offset + 1))
     except RequestError as error:
         if has_resume_token and error.code in ("unavailable", "overloaded", "concurrency_limit"):
-            return sink.send_error_response(RequestError("unavailable", error.message))
+            return sink.send_error_response(RequestError("unavailable", error.message, router_urls=error.router_urls))
         raise
 
 

@@ -117,6 +117,10 @@ _OPERATIONS = (
     _Operation(
         "post", "/v1/responses/{receipt}/cancel", "cancelResponse", "Cancel a response", _READ_ERRORS, json_type=dict,
     ),
+    _Operation(
+        "get", "/v1/service", "getService", "Get the other routers and what is available", (401,),
+        json_type=models.ServiceStatus,
+    ),
     _Operation("get", "/v1/models", "listModels", "List the models", (401,), json_type=models.ModelList),
     _Operation("get", "/v1/models/{model}", "getModel", "Get one model", (401, 404), json_type=models.Model),
     _Operation(

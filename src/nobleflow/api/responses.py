@@ -3,7 +3,7 @@
 import msgspec
 from aiohttp import web
 
-from nobleflow.protocol.errors import ErrorCode
+from nobleflow.protocol.errors import ErrorCode, RequestError
 
 encode_json = msgspec.json.Encoder().encode
 
@@ -49,6 +49,11 @@ def build_json_response(document: object, status: int = 200) -> web.Response:
 def build_error_document(code: str, message: str) -> dict[str, dict[str, str]]:
     """Return the error shape. `message` may quote the client's input, so it is truncated and made valid Unicode."""
     return {"error": {"code": code, "message": message[:_MAX_MESSAGE_CHARACTERS].encode(errors="replace").decode()}}
+
+
+def describe_refusal(error: RequestError) -> dict[str, dict[str, object]]:
+    routers = {"router_urls": error.router_urls} if error.router_urls else {}
+    return {"error": {**build_error_document(error.code, error.message)["error"], **routers}}
 
 
 def build_error_response(status: int, code: str, message: str) -> web.Response:

@@ -7,7 +7,7 @@ import ssl
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from nobleflow.api import accounts, native, openapi, web_page
+from nobleflow.api import accounts, native, openapi, service_status, web_page
 from nobleflow.api.connection import ClientConnection, get_connection
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
@@ -15,7 +15,7 @@ from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, configure_listener, i
 from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
-from nobleflow.api.responses import ERROR_STATUSES, build_error_response
+from nobleflow.api.responses import ERROR_STATUSES, build_error_response, build_json_response, describe_refusal
 from nobleflow.protocol.errors import RequestError
 
 _LISTEN_BACKLOG = 4096
@@ -26,7 +26,7 @@ def build_application(context: ApiContext) -> web.Application:
     application = web.Application(middlewares=[_handle_request], client_max_size=context.max_request_bytes)
     application[CONTEXT_KEY] = context
     application.on_response_prepare.append(_add_common_headers)
-    for module in (native, accounts, management_routes, openai_routes, openapi, web_page):
+    for module in (native, accounts, management_routes, openai_routes, openapi, service_status, web_page):
         application.add_routes(module.routes)
     return application
 
@@ -125,7 +125,7 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
     except RequestError as error:
         if request.path.startswith(OPENAI_PATH_PREFIXES):
             return convert_refusal(error).build_response()
-        return build_error_response(ERROR_STATUSES[error.code], error.code, error.message)
+        return build_json_response(describe_refusal(error), ERROR_STATUSES[error.code])
     except web.HTTPNotFound:
         return _build_http_error(request, 404, "not_found", f"path={request.path[:200]!r} does not exist")
     except web.HTTPMethodNotAllowed as error:

@@ -86,7 +86,6 @@ def _build_summary(cluster: LocalCluster, control_url: str) -> str:
         "api_key": cluster.api_key,
         "admin_token": cluster.admin_token,
         "control_url": control_url,
-        "routers": ",".join(cluster.router_urls),
     }
     body = json.dumps({"model": cluster.model, "messages": [{"role": "user", "content": "Tell me about tides."}]})
     is_default_directory = cluster.config.directory == DEFAULT_DATA_DIR

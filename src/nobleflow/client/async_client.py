@@ -1,29 +1,35 @@
 """The asynchronous client of the native API."""
 
 import asyncio
+import contextlib
 import ssl
 import uuid
 from collections.abc import Sequence
+from functools import partial
 from typing import Self, TypeVar, Unpack
 from urllib.parse import quote
 
 import aiohttp
 import msgspec
 
-from nobleflow.client.failover import ATTEMPT_ERRORS, RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
+from nobleflow.client.attempts import ATTEMPT_ERRORS, Attempt, DocumentAttempt, Request
+from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.models import Assignment, AssignmentList, Cancellation, ModelList, Receipt, StreamRequest, Wallet
 from nobleflow.client.stream import AsyncStream
 
 DocumentT = TypeVar("DocumentT")
 
 _SETTLEMENT_POLL_SECONDS = 0.1
+_CANCELLATION_HEDGE_AFTER_SECONDS = 0.25
+"""Tokens are charged until the cancellation arrives."""
 
 
 class AsyncClient:
     """Tries `router_urls` in their order and stays with the one that answers. Create it inside the event loop.
 
-    A stream moves to the next router after `idle_timeout_seconds` without a byte; routers send a keepalive every
-    second. An operation gives up after failing on every router and for `retry_timeout_seconds` in a row.
+    Routers send a keepalive at least every second. After `hedge_after_seconds` without a byte, a stream is also read
+    from another router, and the first to deliver is kept; None turns that off. A connection fails after
+    `idle_timeout_seconds`. An operation gives up after failing on every router and for `retry_timeout_seconds`.
     """
 
     def __init__(
@@ -31,6 +37,7 @@ class AsyncClient:
         router_urls: str | Sequence[str],
         api_key: str,
         *,
+        hedge_after_seconds: float | None = 1.2,
         idle_timeout_seconds: float = 3.0,
         retry_timeout_seconds: float = 60.0,
         ssl_context: ssl.SSLContext | None = None,
@@ -47,7 +54,9 @@ class AsyncClient:
         )
         self._pool = RouterPool(
             session=session,
-            urls=urls,
+            urls=list(dict.fromkeys(urls)),
+            preferred_url=urls[0],
+            hedge_after_seconds=hedge_after_seconds,
             idle_timeout_seconds=idle_timeout_seconds,
             retry_timeout_seconds=retry_timeout_seconds,
         )
@@ -72,7 +81,8 @@ class AsyncClient:
 
     async def cancel_stream(self, receipt: str) -> int:
         """End the stream unless it has ended, and return its final token count, which is the charge."""
-        return (await self._fetch("POST", f"/v1/streams/{quote(receipt, safe='')}/cancel", Cancellation)).token_count
+        path = f"/v1/streams/{quote(receipt, safe='')}/cancel"
+        return (await self._fetch("POST", path, Cancellation, _CANCELLATION_HEDGE_AFTER_SECONDS)).token_count
 
     async def get_assignments(self, receipt: str) -> list[Assignment]:
         path = f"/v1/streams/{quote(receipt, safe='')}/assignments"
@@ -94,12 +104,17 @@ class AsyncClient:
     async def list_models(self) -> list[str]:
         return [model.id for model in (await self._fetch("GET", "/v1/models", ModelList)).data]
 
-    async def _fetch(self, method: str, path: str, document_type: type[DocumentT]) -> DocumentT:
+    async def _fetch(
+        self, method: str, path: str, document_type: type[DocumentT], hedge_after_seconds: float | None = None
+    ) -> DocumentT:
         failover = Failover(self._pool)
+        create_attempt = partial(DocumentAttempt, self._pool.session, Request(method, path))
         while True:
+            attempt: Attempt[bytes] = create_attempt(failover.router_url)
             try:
-                async with await failover.send_request(method, path) as response:
-                    body = await asyncio.wait_for(response.read(), RESPONSE_TIMEOUT_SECONDS)
+                # A response that was read to its end has released its connection.
+                with contextlib.closing(attempt):
+                    _, body = await failover.read_hedged(attempt, create_attempt, hedge_after_seconds)
             except ATTEMPT_ERRORS as error:
                 await failover.handle_failure(error)
             else:

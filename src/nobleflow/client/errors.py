@@ -1,5 +1,7 @@
 """The errors that the client raises once retrying cannot help."""
 
+from collections.abc import Sequence
+
 
 class NobleflowError(Exception):
     pass
@@ -8,8 +10,9 @@ class NobleflowError(Exception):
 class ApiError(NobleflowError):
     """A router refused the request."""
 
-    def __init__(self, status: int, code: str, message: str) -> None:
+    def __init__(self, status: int, code: str, message: str, router_urls: Sequence[str] = ()) -> None:
         super().__init__(f"{code}: {message}")
+        self.router_urls = router_urls
         self.status = status
         self.code = code
         self.message = message

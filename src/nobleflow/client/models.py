@@ -54,6 +54,8 @@ class Done(Struct):
 class ErrorDetail(Struct):
     code: str
     message: str
+    router_urls: list[str] = []
+    """With the code `unavailable`: routers that hold the stream, and are worth trying first."""
 
 
 class ErrorDocument(Struct):
@@ -96,6 +98,15 @@ class AssignmentList(Struct):
 class Cancellation(Struct):
     receipt: str
     token_count: int
+
+
+class ServiceStatus(Struct):
+    """As the answering router sees it."""
+
+    other_router_urls: list[str]
+    is_ledger_available: bool
+    online_models: list[str]
+    """The models that have a worker."""
 
 
 class Model(Struct):

@@ -10,7 +10,7 @@ from typing import Any
 
 import httpx2
 
-from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS
+from nobleflow.client.attempts import RESPONSE_TIMEOUT_SECONDS
 
 WHOLE_ANSWER_TIMEOUT_SECONDS = 10.0
 """A request that does not stream is silent until its end, like a paused router. After this it attaches elsewhere."""

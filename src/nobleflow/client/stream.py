@@ -1,16 +1,14 @@
 """One answer, read across as many connections as it takes."""
 
-import asyncio
 from collections.abc import AsyncGenerator
 from typing import Self
 from urllib.parse import quote
 
-import aiohttp
 from msgspec.json import decode
 
+from nobleflow.client.attempts import ATTEMPT_ERRORS, Attempt, EventAttempt, Request
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
-from nobleflow.client.events import EventParser
-from nobleflow.client.failover import ATTEMPT_ERRORS, Failover, RouterPool
+from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.models import Accepted, Done, ErrorDocument, Interrupted, Tokens
 
 
@@ -66,33 +64,37 @@ class AsyncStream:
         return "".join([tokens.text async for tokens in self])
 
     async def _read_stream(self) -> AsyncGenerator[Tokens, None]:
+        failover = self._failover
         while self.done is None:
+            attempt = self._create_attempt(failover.router_url)
             try:
-                async with await self._connect() as response:
-                    parser = EventParser()
-                    while self.done is None:
-                        for name, data in parser.parse_events(await self._read_data(response)):
-                            if tokens := self._handle_event(name, data):
-                                yield tokens
+                while self.done is None:
+                    # A slow acceptance is a sign of overload, and a second request would hold a second slot.
+                    hedge_after_seconds = None if self.receipt is None else self._pool.hedge_after_seconds
+                    previous_attempt = attempt
+                    attempt, events = await failover.read_hedged(attempt, self._create_attempt, hedge_after_seconds)
+                    self.reconnect_count += attempt is not previous_attempt
+                    for name, data in events:
+                        if tokens := self._handle_event(name, data):
+                            yield tokens
             except ATTEMPT_ERRORS as error:
-                await self._failover.handle_failure(error)
+                attempt.close()
+                await failover.handle_failure(error)
                 self.reconnect_count += 1
+            finally:
+                attempt.close()
 
-    async def _connect(self) -> aiohttp.ClientResponse:
+    def _create_attempt(self, router_url: str) -> Attempt[list[tuple[bytes, bytes]]]:
+        idle_seconds = self._pool.idle_timeout_seconds
         if self.receipt is None:
             # The key makes every attempt name the same stream, even one whose answer was lost.
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
-            return await self._failover.send_request("POST", "/v1/streams", body=self._request_body, headers=headers)
-        query = f"?after={self.next_offset - 1}" if self.next_offset else ""
-        path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"
-        return await self._failover.send_request("GET", path, timeout_seconds=self._pool.idle_timeout_seconds)
-
-    async def _read_data(self, response: aiohttp.ClientResponse) -> bytes:
-        async with asyncio.timeout(self._pool.idle_timeout_seconds):
-            data = await response.content.readany()
-        if not data:
-            raise ConnectionResetError("the response ended without an end marker")
-        return data
+            request = Request("POST", "/v1/streams", self._request_body, headers, read_timeout_seconds=idle_seconds)
+        else:
+            query = f"?after={self.next_offset - 1}" if self.next_offset else ""
+            path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"
+            request = Request("GET", path, response_timeout_seconds=idle_seconds, read_timeout_seconds=idle_seconds)
+        return EventAttempt(self._pool.session, request, router_url)
 
     def _handle_event(self, name: bytes, data: bytes) -> Tokens | None:
         match name:
@@ -115,5 +117,6 @@ class AsyncStream:
                 raise StreamInterruptedError(marker.token_count, marker.error.code, marker.error.message)
             case b"error":
                 detail = decode(data, type=ErrorDocument).error
-                raise ApiError(503 if detail.code == "unavailable" else 400, detail.code, detail.message)
+                status = 503 if detail.code == "unavailable" else 400
+                raise ApiError(status, detail.code, detail.message, detail.router_urls)
         return None

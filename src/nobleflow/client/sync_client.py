@@ -69,6 +69,7 @@ class Client:
         router_urls: str | Sequence[str],
         api_key: str,
         *,
+        hedge_after_seconds: float | None = 1.2,
         idle_timeout_seconds: float = 3.0,
         retry_timeout_seconds: float = 60.0,
         ssl_context: ssl.SSLContext | None = None,
@@ -77,6 +78,7 @@ class Client:
             return AsyncClient(
                 router_urls,
                 api_key,
+                hedge_after_seconds=hedge_after_seconds,
                 idle_timeout_seconds=idle_timeout_seconds,
                 retry_timeout_seconds=retry_timeout_seconds,
                 ssl_context=ssl_context,

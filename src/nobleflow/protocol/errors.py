@@ -1,5 +1,6 @@
 """The errors that a client can receive."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 ErrorCode = Literal[
@@ -20,8 +21,12 @@ ErrorCode = Literal[
 class RequestError(Exception):
     """A refusal of one request. `unavailable` is retryable and never the end of a stream."""
 
-    def __init__(self, code: ErrorCode, message: str, parameter: str | None = None) -> None:
+    def __init__(
+        self, code: ErrorCode, message: str, parameter: str | None = None, *, router_urls: Sequence[str] = ()
+    ) -> None:
+        """`router_urls` are those of other routers that can serve the stream."""
         super().__init__(message)
         self.code: ErrorCode = code
         self.message = message
         self.parameter = parameter
+        self.router_urls = router_urls

@@ -47,6 +47,9 @@ class StreamServicePort(Protocol):
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
 
+    def count_workers(self, model: str) -> int:
+        """Count those of the whole cluster."""
+
     def find_members(self, receipt: str) -> Sequence[int]:
         """Return the ids of the processes that hold the stream. Call it after a query, which has located them."""
 

@@ -47,6 +47,9 @@ class StreamService:
         self._attach_reader(reader, receipt)
         return reader
 
+    def count_workers(self, model: str) -> int:
+        return self._context.handoffs.count_workers(model)
+
     def find_members(self, receipt: str) -> Sequence[int]:
         return self._context.outbox.find_members(receipt)
 

@@ -5,7 +5,7 @@ import contextlib
 import json
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from types import SimpleNamespace
@@ -61,10 +61,10 @@ class FakeStream:
         self.end = self.end or StreamEnd(reason, len(self.texts), PROMPT_TOKEN_COUNT)
         self._wake_readers()
 
-    def fail_readers(self) -> None:
+    def fail_readers(self, router_urls: Sequence[str] = ()) -> None:
         for reader in list(self.readers):
             reader.close()
-            reader.sink.fail(RequestError("unavailable", "no quorum"))
+            reader.sink.fail(RequestError("unavailable", "no quorum", router_urls=router_urls))
 
     def _wake_readers(self) -> None:
         for reader in list(self.readers):
@@ -155,6 +155,9 @@ class FakeStreamService:
             return _refuse_reader(sink, stream)
         return FakeReader(stream, sink, next_offset, self.max_run_length)
 
+    def count_workers(self, model: str) -> int:
+        return 1
+
     def find_members(self, receipt: str) -> list[int]:
         return [process.process_id for process in PROCESSES]
 
@@ -210,6 +213,9 @@ class FakeLedger:
         self.is_available = True
         self._state = LedgerState()
 
+    def get_outage_seconds(self) -> float:
+        return 0.0 if self.is_available else 10.0
+
     async def execute(self, operation: Any, timeout_seconds: float = 0) -> Any:
         if not self.is_available:
             raise LedgerUnavailableError
@@ -218,7 +224,7 @@ class FakeLedger:
 
 class FakeMembership:
     def list_peers(self) -> list[Any]:
-        return [SimpleNamespace(info=process) for process in PROCESSES[1:]]
+        return [SimpleNamespace(info=process, is_alive=False) for process in PROCESSES[1:]]
 
     def get_peer(self, process_id: int) -> Any:
         return next((peer for peer in self.list_peers() if peer.info.process_id == process_id), None)

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import importlib.resources
 from collections.abc import AsyncGenerator
 
 import pytest
 
 from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import RequestError
-from tests.javascript import run_script, stream_script
+from tests.javascript import SCRIPT_DIRECTORY, run_script, stream_script
 from tests.support import wait_until
 from tests.unit.api.fakes import (
     API_KEY,
@@ -21,7 +22,7 @@ from tests.unit.api.fakes import (
 )
 
 
-def read_answer(routers: list[Api], reader: str = "native", **options: float) -> AsyncGenerator[dict, None]:
+def read_answer(routers: list[Api], reader: str = "native", **options: float | None) -> AsyncGenerator[dict, None]:
     urls = [router.url for router in routers]
     return stream_script("read_answer.js", reader=reader, urls=urls, api_key=API_KEY, model=MODEL.name, options=options)
 
@@ -30,7 +31,7 @@ def read_answer(routers: list[Api], reader: str = "native", **options: float) ->
 async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, routers: list[Api], failure: str) -> None:
     gateway.set_answer("a", "潮", end_reason=None)
     async with contextlib.aclosing(
-        read_answer(routers, idleTimeoutMs=2000 if failure == "silence" else 600_000)
+        read_answer(routers, hedgeAfterMs=None, idleTimeoutMs=2000 if failure == "silence" else 600_000)
     ) as records:
         assert (await anext(records))["text"] == "a潮"
         [stream] = gateway.streams
@@ -99,3 +100,8 @@ async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeStr
             stream.fail_readers()
         stream.finish()
         assert await script == [{"events": ["a", "b", "done"]}]
+
+
+def test_routers_serve_the_packaged_client() -> None:
+    served_file = importlib.resources.files("nobleflow.api") / "static" / "nobleflow.js"
+    assert served_file.read_bytes() == (SCRIPT_DIRECTORY.parent / "nobleflow.js").read_bytes()

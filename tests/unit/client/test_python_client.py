@@ -35,7 +35,9 @@ async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, rou
     gateway.set_answer("a", "b", end_reason=None)
     idle_timeout_seconds = 2 if failure == "silence" else 600
     urls = [router.url for router in routers]
-    async with AsyncClient(urls, API_KEY, idle_timeout_seconds=idle_timeout_seconds) as client:
+    async with AsyncClient(
+        urls, API_KEY, hedge_after_seconds=None, idle_timeout_seconds=idle_timeout_seconds
+    ) as client:
         stream = client.create_stream(**REQUEST)
         assert (await anext(stream)).text == "ab"
         await break_connection(routers[0], failure)

@@ -1,102 +1,76 @@
 // One answer: its text colored by epoch, the workers that wrote it, and its charge.
 
-import { createElement, formatCount } from "./dom.js";
+import { createElement, formatCount, updateChildren } from "./dom.js";
 
 const COLOR_COUNT = 5;
 
-export class AnswerView {
-  #texts = [];
-  #assignments = [];
-  #routerChanges = [];
-  #receipt = null;
-  #status = "waiting for a worker";
-  #textElement = createElement("p", "text");
-  #partsElement = createElement("ul", "parts");
-  #summaryElement = createElement("p", "summary muted");
-  element = createElement("article", "answer streaming", this.#textElement, this.#partsElement, this.#summaryElement);
+/** Updates the article `element` from a turn's state. */
+export function renderAnswer(element, state) {
+  const parts = listParts(state);
+  const spans = parts.map(createPartSpan);
+  if (spans.length === 0 && state.texts.length > 0) spans.push(createElement("span", null, state.texts.join("")));
+  const rows = [
+    ...parts.map((part) => ({ offset: part.start_offset, element: createPartRow(part, state.charge) })),
+    ...state.routerChanges.map((change) => ({ offset: change.offset, element: createRouterRow(change) })),
+  ];
+  element.classList.toggle("streaming", !state.end);
+  element.classList.toggle("settled", state.charge?.state === "settled");
+  updateChildren(element, [
+    createElement("p", "text", ...spans),
+    createElement("ul", "parts", ...rows.sort((a, b) => a.offset - b.offset).map((row) => row.element)),
+    createSummary(state),
+  ]);
+}
 
-  constructor() {
-    this.#render();
-  }
+function listParts({ assignments, texts }) {
+  return assignments.map((assignment, index) => {
+    const next = assignments[index + 1];
+    const partTexts = texts.slice(assignment.start_offset, next?.start_offset);
+    return { ...assignment, texts: partTexts, replacementCause: next?.cause, color: `color-${index % COLOR_COUNT}` };
+  });
+}
 
-  get text() {
-    return this.#texts.join("");
-  }
+function createPartSpan(part) {
+  const span = createElement("span", `part ${part.color}`, part.texts.join(""));
+  span.title = `${part.worker_id}, epoch ${part.epoch}`;
+  return span;
+}
 
-  addTokens(texts) {
-    this.#texts.push(...texts);
-    this.#status = "streaming";
-    this.#render();
-  }
+function createPartRow(part, charge) {
+  const lastOffset = part.start_offset + part.texts.length - 1;
+  let outcome = "";
+  if (part.replacementCause) outcome = `replaced (${part.replacementCause.replaceAll("_", " ")}), earns nothing`;
+  else if (charge?.state === "settled") outcome = `earned ${formatCount(charge.paid_amount)} credits`;
+  return createElement(
+    "li",
+    `worker ${part.color}`,
+    createElement("span", "badge", `epoch ${part.epoch}`),
+    createElement("strong", null, part.worker_id),
+    createElement("span", null, part.texts.length > 0 ? `tokens ${part.start_offset}–${lastOffset}` : "no tokens"),
+    createElement("span", "muted", outcome),
+  );
+}
 
-  addRouterChange(routerUrl) {
-    this.#routerChanges.push({ offset: this.#texts.length, host: new URL(routerUrl).host });
+function createSummary(state) {
+  const items = [createElement("span", null, `${formatCount(state.texts.length)} tokens, ${describeStatus(state)}`)];
+  if (state.end) {
+    items.push(createElement("strong", "charge", describeCharge(state.charge)));
+    items.push(createElement("code", "receipt", state.receipt));
   }
+  return createElement("p", `summary muted${state.end?.isFailure ? " error" : ""}`, ...items);
+}
 
-  setAssignments(assignments) {
-    // Answers to overlapping polls may arrive out of order, and the list only grows.
-    if (assignments.length > this.#assignments.length) this.#assignments = assignments;
-    this.#render();
-  }
+function describeStatus({ end, isCancelled, isReconnecting, texts }) {
+  if (end) return end.description;
+  if (isReconnecting) return "no router can serve it now; retrying";
+  if (isCancelled) return "cancelling";
+  return texts.length > 0 ? "streaming" : "waiting for a worker";
+}
 
-  finish(status, { isFailure = false } = {}) {
-    this.#status = status;
-    this.element.classList.remove("streaming");
-    this.#summaryElement.classList.toggle("error", isFailure);
-    this.#render();
-  }
-
-  setReceipt(id, receipt) {
-    this.#receipt = { id, ...receipt };
-    this.element.classList.toggle("settled", receipt.state === "settled");
-    this.#render();
-  }
-
-  #render() {
-    const parts = this.#assignments.map((assignment, index) => {
-      const next = this.#assignments[index + 1];
-      const texts = this.#texts.slice(assignment.start_offset, next?.start_offset);
-      return { ...assignment, texts, replacementCause: next?.cause, color: `color-${index % COLOR_COUNT}` };
-    });
-    const spans = parts.map((part) => {
-      const span = createElement("span", `part ${part.color}`, part.texts.join(""));
-      span.title = `${part.worker_id}, epoch ${part.epoch}`;
-      return span;
-    });
-    this.#textElement.replaceChildren(...(spans.length > 0 ? spans : [this.text]));
-    const rows = [
-      ...parts.map((part) => ({ offset: part.start_offset, element: this.#createPartRow(part) })),
-      ...this.#routerChanges.map((change) => ({ offset: change.offset, element: createRouterRow(change) })),
-    ];
-    this.#partsElement.replaceChildren(...rows.sort((a, b) => a.offset - b.offset).map((row) => row.element));
-    this.#summaryElement.replaceChildren(...this.#createSummary());
-  }
-
-  #createPartRow(part) {
-    const lastOffset = part.start_offset + part.texts.length - 1;
-    let outcome = "";
-    if (part.replacementCause) outcome = `replaced (${part.replacementCause.replaceAll("_", " ")}), earns nothing`;
-    else if (this.#receipt?.state === "settled") outcome = `earned ${formatCount(this.#receipt.paid_amount)} credits`;
-    return createElement(
-      "li",
-      `worker ${part.color}`,
-      createElement("span", "badge", `epoch ${part.epoch}`),
-      createElement("strong", null, part.worker_id),
-      createElement("span", null, part.texts.length > 0 ? `tokens ${part.start_offset}–${lastOffset}` : "no tokens"),
-      createElement("span", "muted", outcome),
-    );
-  }
-
-  #createSummary() {
-    const items = [createElement("span", null, `${formatCount(this.#texts.length)} tokens, ${this.#status}`)];
-    if (this.#receipt) {
-      const { id, state, charged, reserved } = this.#receipt;
-      const charge = state === "settled" ? `Charged ${formatCount(charged)} credits` : "Settlement pending";
-      items.push(createElement("strong", "charge", `${charge} of ${formatCount(reserved)} reserved`));
-      items.push(createElement("code", "receipt", id));
-    }
-    return items;
-  }
+function describeCharge(charge) {
+  if (charge?.state === "unknown") return "The charge cannot be read with this API key";
+  if (charge?.state !== "settled") return "Settlement pending";
+  return `Charged ${formatCount(charge.charged)} credits of ${formatCount(charge.reserved)} reserved`;
 }
 
 function createRouterRow({ offset, host }) {

@@ -1,120 +1,146 @@
-// The conversation: sends prompts, follows each answer's workers, and shows its settlement.
+// The conversation: the composer and the turns, which a reload restores.
 
-import { AnswerView } from "./answer_view.js";
-import { createElement, formatCount, getElement, showMessage, sleep } from "./dom.js";
+import { renderAnswer } from "./answer_view.js";
+import { createElement, formatCount, getElement, showMessage } from "./dom.js";
+import { describeEnd, describeRefusal } from "./error_messages.js";
+import { generateKey } from "./nobleflow.js";
+import { loadValue, saveValue } from "./storage.js";
+import { createTurnState, Turn } from "./turn.js";
 
-const ASSIGNMENT_POLL_MS = 300;
-const SETTLEMENT_POLL_MS = 300;
+/** Keeps the unsent prompt across reloads, whatever the credentials. */
+export function restoreDraft() {
+  getElement("prompt").value ||= loadValue("draft", "");
+  addEventListener("pagehide", () => saveValue("draft", getElement("prompt").value));
+}
 
 export class Chat extends EventTarget {
-  /** The stream in progress, or null. The event `change` reports a new value. */
-  stream = null;
+  /** The turn whose answer is in progress, or null. The event `change` reports a new value. */
+  openTurn = null;
   /** Fields added to every request. */
   requestOptions = {};
   #client;
-  #messages = [];
-  #abortController = null;
+  #storageKey;
+  #states;
+  #refusedState = null;
 
-  constructor(client) {
+  /** Each API key has a conversation of its own, because a receipt is readable only by its wallet. */
+  constructor(client, apiKey) {
     super();
     this.#client = client;
+    this.#storageKey = `conversation:${apiKey}`;
+    this.#states = loadValue(this.#storageKey, []);
   }
 
-  async start() {
+  start(modelNames) {
     const form = getElement("composer");
     form.addEventListener("submit", (event) => {
       event.preventDefault();
-      const prompt = getElement("prompt").value.trim();
-      if (!prompt || this.stream || getElement("send").disabled) return;
-      form.reset();
-      this.#answerPrompt(prompt).catch(showError);
+      if (!this.openTurn) this.#sendPrompt();
     });
     getElement("prompt").addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
       form.requestSubmit();
     });
-    getElement("cancel").addEventListener("click", () => this.#cancelAnswer().catch(showError));
-    const modelNames = await this.#client.listModels();
-    getElement("model").append(...modelNames.map((name) => new Option(name)));
+    getElement("cancel").addEventListener("click", () => this.openTurn?.cancel());
+    getElement("new-chat").addEventListener("click", () => this.#clearConversation());
+    addEventListener("pagehide", () => this.#saveConversation());
+    const lastModel = loadValue("model", null);
+    getElement("model").append(...modelNames.map((name) => new Option(name, name, false, name === lastModel)));
     getElement("model").hidden = false;
-    getElement("send").disabled = false;
-    await this.#showWallet();
+    this.#setOpenTurn(null);
+    for (const state of this.#states) this.#runTurn(state);
+    this.#showWallet();
   }
 
-  async #answerPrompt(prompt) {
-    const view = new AnswerView();
-    const messages = [...this.#messages, { role: "user", content: prompt.toWellFormed() }];
-    showMessage("notice", null);
-    getElement("introduction").hidden = true;
-    getElement("conversation").append(createElement("p", "question", prompt), view.element);
-    view.element.scrollIntoView({ block: "end" });
-    this.#abortController = new AbortController();
+  #sendPrompt() {
+    const prompt = getElement("prompt").value.trim().toWellFormed();
+    if (!prompt) return;
+    const messages = [...this.#states.flatMap(listMessages), { role: "user", content: prompt }];
     const request = { model: getElement("model").value, messages, ...this.requestOptions };
-    const stream = this.#client.createStream(request, { signal: this.#abortController.signal });
-    this.#setStream(stream);
-    this.#followAssignments(stream, view).catch(showError);
-    await readAnswer(stream, view);
-    this.#setStream(null);
-    if (view.text) this.#messages = [...messages, { role: "assistant", content: view.text }];
-    if (stream.receipt) await this.#showSettlement(stream.receipt, view);
+    // A request that got no answer may have been accepted, so its repetition must name the same stream.
+    const isRepetition = JSON.stringify(request) === JSON.stringify(this.#refusedState?.request);
+    const state = createTurnState(prompt, request, isRepetition ? this.#refusedState.idempotencyKey : generateKey());
+    this.#refusedState = null;
+    this.#states.push(state);
+    getElement("composer").reset();
+    showMessage("notice", null);
+    saveValue("model", request.model);
+    this.#saveConversation();
+    this.#runTurn(state);
   }
 
-  async #followAssignments(stream, view) {
-    while (this.stream === stream) {
-      if (stream.receipt) {
-        const assignments = await this.#client.getAssignments(stream.receipt);
-        keepScrolled(() => view.setAssignments(assignments));
+  async #runTurn(state) {
+    const turn = new Turn(this.#client, state);
+    const answer = createElement("article", "answer");
+    const elements = [createElement("p", "question", state.prompt), answer];
+    renderAnswer(answer, state);
+    turn.addEventListener("change", () => keepScrolled(() => renderAnswer(answer, state)));
+    getElement("conversation").append(...elements);
+    answer.scrollIntoView({ block: "end" });
+    if (!state.end) {
+      this.#setOpenTurn(turn);
+      try {
+        await turn.readAnswer();
+      } catch (error) {
+        const message = await describeRefusal(this.#client, state.request, error);
+        for (const element of elements) element.remove();
+        this.#withdrawTurn(state, error);
+        showMessage("notice", message);
+        return;
+      } finally {
+        this.#saveConversation();
+        this.#setOpenTurn(null);
       }
-      await sleep(ASSIGNMENT_POLL_MS);
     }
+    if (state.charge) return;
+    await turn.waitForSettlement();
+    this.#saveConversation();
+    const message = describeEnd(state.end.reason, await this.#showWallet());
+    if (message && state === this.#states.at(-1)) showMessage("notice", message);
   }
 
-  async #showSettlement(receiptId, view) {
-    const assignments = await this.#client.getAssignments(receiptId);
-    keepScrolled(() => view.setAssignments(assignments));
-    for (;;) {
-      const receipt = await this.#client.getReceipt(receiptId);
-      keepScrolled(() => view.setReceipt(receiptId, receipt));
-      if (receipt.state === "settled") break;
-      await sleep(SETTLEMENT_POLL_MS);
-    }
-    await this.#showWallet();
+  /** Returns the prompt of a request that was not accepted to the composer. */
+  #withdrawTurn(state, error) {
+    this.#states.pop();
+    this.#refusedState = error.status ? null : state;
+    const input = getElement("prompt");
+    input.value = [state.prompt, input.value].filter(Boolean).join("\n");
   }
 
-  async #cancelAnswer() {
-    if (this.stream.receipt) await this.#client.cancelStream(this.stream.receipt);
-    else this.#abortController.abort(new Error("cancelled before it was accepted"));
+  #clearConversation() {
+    this.#states = [];
+    this.#saveConversation();
+    getElement("conversation").replaceChildren(getElement("introduction"));
+    showMessage("notice", null);
+    this.#setOpenTurn(null);
   }
 
+  #saveConversation() {
+    saveValue(this.#storageKey, this.#states);
+  }
+
+  /** Returns the available credits, or undefined while the ledger is down. */
   async #showWallet() {
-    showMessage("wallet", `${formatCount((await this.#client.getWallet()).available)} credits`);
+    const wallet = await this.#client.getWallet().catch(() => null);
+    showMessage("wallet", wallet ? `${formatCount(wallet.available)} credits` : "Balance unavailable");
+    return wallet?.available;
   }
 
-  #setStream(stream) {
-    this.stream = stream;
-    getElement("send").hidden = stream !== null;
-    getElement("cancel").hidden = stream === null;
+  #setOpenTurn(turn) {
+    this.openTurn = turn;
+    // Send keeps its position, so the second click of a double click cannot hit Cancel.
+    getElement("send").disabled = turn !== null;
+    getElement("cancel").hidden = turn === null;
+    getElement("new-chat").disabled = turn !== null || this.#states.length === 0;
+    getElement("introduction").hidden = this.#states.length > 0;
     this.dispatchEvent(new Event("change"));
   }
 }
 
-export function showError(error) {
-  showMessage("notice", error.message);
-}
-
-async function readAnswer(stream, view) {
-  let reconnectCount = 0;
-  try {
-    for await (const tokens of stream) {
-      if (tokens.offset > 0 && stream.reconnectCount > reconnectCount) view.addRouterChange(stream.routerUrl);
-      reconnectCount = stream.reconnectCount;
-      keepScrolled(() => view.addTokens(tokens.texts));
-    }
-    view.finish(`done (${stream.done.reason})`);
-  } catch (error) {
-    view.finish(error.message, { isFailure: true });
-  }
+function listMessages({ prompt, texts }) {
+  const answer = texts.join("");
+  return answer ? [{ role: "user", content: prompt }, { role: "assistant", content: answer }] : [];
 }
 
 /** Runs `update` and follows the conversation's end, unless the user has scrolled up. */

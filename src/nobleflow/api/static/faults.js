@@ -14,8 +14,9 @@ export function setUpFaultButtons(chat, adminClient, { controlUrl, adminToken })
   const longAnswer = getElement("long-answer");
 
   async function injectFault({ kind, action }) {
-    if (!chat.stream.receipt) throw new Error("the request has not been accepted yet");
-    const stream = await adminClient.fetchJson(`/admin/streams/${chat.stream.receipt}`);
+    const { receipt } = chat.openTurn.state;
+    if (!receipt) throw new Error("the request has not been accepted yet");
+    const stream = await adminClient.fetchJson(`/admin/streams/${receipt}`);
     const nodeId = kind === "router" ? stream.leader_router_id : stream.assignments.at(-1)?.worker_id;
     if (!nodeId) throw new Error(`the answer has no ${kind} yet`);
     const url = `${controlUrl}/nodes/${encodeURIComponent(nodeId)}/${action}?${ACTIONS[action].query}`;
@@ -26,7 +27,7 @@ export function setUpFaultButtons(chat, adminClient, { controlUrl, adminToken })
 
   function updateControls() {
     chat.requestOptions = longAnswer.checked ? LONG_ANSWER : {};
-    for (const button of buttons) button.disabled = chat.stream === null;
+    for (const button of buttons) button.disabled = chat.openTurn === null;
     showMessage("fault-result", null);
   }
 

@@ -1,22 +1,57 @@
-import { Chat, showError } from "./chat.js";
+import { Chat, restoreDraft } from "./chat.js";
+import { showMessage, sleep } from "./dom.js";
+import { isTransient, NO_ROUTER, WRONG_KEY } from "./error_messages.js";
 import { setUpFaultButtons } from "./faults.js";
 import { NobleflowClient } from "./nobleflow.js";
-import { runOperatorView } from "./operator.js";
+import { runOperatorView, showOperatorError } from "./operator.js";
 import { loadSettings, setUpSettingsDialog } from "./settings.js";
 
-const STATUS_RETRY_TIMEOUT_MS = 3000;
+// A failure is shown after this time. What must outlast it, such as an accepted answer, is retried by its caller.
+const RETRY_TIMEOUT_MS = 2000;
 
-async function startPage() {
-  const settings = loadSettings();
-  const { routerUrls, apiKey, adminToken, controlUrl } = settings;
-  setUpSettingsDialog(settings);
-  const adminClient =
-    adminToken && new NobleflowClient({ routerUrls, apiKey: adminToken, retryTimeoutMs: STATUS_RETRY_TIMEOUT_MS });
-  if (adminClient) runOperatorView(adminClient);
-  if (!apiKey) throw new Error("Enter an API key under Credentials to chat.");
-  const chat = new Chat(new NobleflowClient({ routerUrls, apiKey }));
-  if (adminClient && controlUrl) setUpFaultButtons(chat, adminClient, settings);
-  await chat.start();
+/** Returns a client of the page's own router and of those that `listOtherUrls` learns from it. */
+async function connectClient(apiKey, listOtherUrls) {
+  const options = { apiKey, retryTimeoutMs: RETRY_TIMEOUT_MS };
+  const ownRouter = new NobleflowClient({ routerUrls: location.origin, ...options });
+  const otherUrls = await retryUntilServed(() => listOtherUrls(ownRouter));
+  return new NobleflowClient({ routerUrls: [location.origin, ...otherUrls], ...options });
 }
 
-startPage().catch(showError);
+async function listUrlsAsUser(client) {
+  return (await client.fetchJson("/v1/service")).other_router_urls;
+}
+
+async function listUrlsAsAdmin(client) {
+  const { routers, answering_router_id: ownId } = await client.fetchJson("/admin/status");
+  return routers.filter((router) => router.router_id !== ownId && router.state !== "down").map((router) => router.url);
+}
+
+async function retryUntilServed(sendRequest) {
+  for (let hasFailed = false; ; hasFailed = true) {
+    try {
+      const result = await sendRequest();
+      if (hasFailed) showMessage("notice", null);
+      return result;
+    } catch (error) {
+      if (!isTransient(error)) throw error;
+      showMessage("notice", NO_ROUTER);
+      await sleep(RETRY_TIMEOUT_MS);
+    }
+  }
+}
+
+async function startChat(settings, adminClient) {
+  if (!settings.apiKey) throw new Error("Enter an API key under Credentials to chat.");
+  const client = await connectClient(settings.apiKey, listUrlsAsUser);
+  const chat = new Chat(client, settings.apiKey);
+  if (adminClient && settings.controlUrl) setUpFaultButtons(chat, adminClient, settings);
+  chat.start(await retryUntilServed(() => client.listModels()));
+}
+
+const settings = loadSettings();
+restoreDraft();
+setUpSettingsDialog(settings);
+const { adminToken } = settings;
+const adminClient = adminToken && (await connectClient(adminToken, listUrlsAsAdmin).catch(showOperatorError));
+if (adminClient) runOperatorView(adminClient);
+startChat(settings, adminClient).catch((error) => showMessage("notice", error.status === 401 ? WRONG_KEY : error.message));

@@ -4,6 +4,11 @@
 const RESPONSE_TIMEOUT_MS = 6000;
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
+// Tokens are charged until the cancellation arrives.
+const CANCELLATION_HEDGE_AFTER_MS = 250;
+// A hedge that does not win costs 1, and each operation earns HEDGE_BUDGET_PER_OPERATION. See journal/router-stalls.md.
+const MAX_HEDGE_BUDGET = 10;
+const HEDGE_BUDGET_PER_OPERATION = 0.1;
 
 export class NobleflowError extends Error {
   name = this.constructor.name;
@@ -11,9 +16,9 @@ export class NobleflowError extends Error {
 
 /** A router refused the request. */
 export class ApiError extends NobleflowError {
-  constructor(status, { code, message }) {
+  constructor(status, { code, message, router_urls: routerUrls = [] }) {
     super(`${code}: ${message}`);
-    Object.assign(this, { status, code });
+    Object.assign(this, { status, code, routerUrls });
   }
 }
 
@@ -31,16 +36,17 @@ export class ClusterUnreachableError extends NobleflowError {}
 export class NobleflowClient {
   #pool;
 
-  constructor({ routerUrls, apiKey, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
-    const urls = [routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
+  constructor({ routerUrls, apiKey, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
+    const urls = [...new Set([routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
     if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
     if (!/^[!-~]+$/.test(apiKey ?? "")) throw new TypeError("apiKey must consist of printable ASCII characters");
-    this.#pool = { urls, apiKey, idleTimeoutMs, retryTimeoutMs, preferredIndex: 0 };
+    this.#pool = { urls, apiKey, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0] };
+    this.#pool.hedgeBudget = MAX_HEDGE_BUDGET;
   }
 
   /** Returns a stream that is requested on its first iteration. It is billed once, however often it retries. */
-  createStream(request, { idempotencyKey = generateKey(), signal } = {}) {
-    return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, signal });
+  createStream(request, { idempotencyKey = generateKey(), signal, onAccept } = {}) {
+    return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, signal, onAccept });
   }
 
   /** Returns the tokens that follow the offset `after`, or all of them. */
@@ -50,7 +56,7 @@ export class NobleflowClient {
 
   /** Ends the stream unless it has ended, and returns its end marker. */
   cancelStream(receipt) {
-    return this.fetchJson(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, "POST");
+    return this.#fetchDocument(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, "POST", CANCELLATION_HEDGE_AFTER_MS);
   }
 
   async getAssignments(receipt) {
@@ -70,15 +76,18 @@ export class NobleflowClient {
   }
 
   /** Sends an idempotent request without a body to the routers in turn. */
-  async fetchJson(path, method = "GET") {
+  fetchJson(path, method = "GET") {
+    return this.#fetchDocument(path, method, null);
+  }
+
+  async #fetchDocument(path, method, hedgeAfterMs) {
     const failover = new Failover(this.#pool);
+    const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, { method }, RESPONSE_TIMEOUT_MS);
     for (;;) {
-      const attempt = new Attempt(failover);
       try {
-        const response = await attempt.sendRequest(path, { method }, RESPONSE_TIMEOUT_MS);
-        const document = await attempt.waitFor(response.json(), RESPONSE_TIMEOUT_MS);
+        const { value } = await failover.readHedged(createAttempt(failover.routerUrl), createAttempt, hedgeAfterMs);
         failover.recordProgress();
-        return document;
+        return value;
       } catch (error) {
         await failover.handleFailure(error);
       }
@@ -97,13 +106,15 @@ class Stream {
   #failover;
   #body;
   #idempotencyKey;
+  #onAccept;
 
-  constructor(pool, { body, idempotencyKey, receipt = null, nextOffset = 0, signal }) {
+  constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
     this.nextOffset = nextOffset;
     this.#failover = new Failover(pool, signal);
     this.#body = body;
     this.#idempotencyKey = idempotencyKey;
+    this.#onAccept = onAccept;
   }
 
   /** The router that serves the stream now. */
@@ -130,20 +141,18 @@ class Stream {
   }
 
   async *#readConnection() {
-    const attempt = new Attempt(this.#failover);
+    const failover = this.#failover;
+    let attempt = this.#createAttempt(failover.routerUrl);
     try {
-      const reader = (await this.#connect(attempt)).body.getReader();
-      const decoder = new TextDecoder();
-      let incompleteEvent = "";
-      for (;;) {
-        const { value, done } = await attempt.waitFor(reader.read(), this.#failover.pool.idleTimeoutMs);
-        if (done) throw new Error("the response ended without an end marker");
-        const blocks = (incompleteEvent + decoder.decode(value, { stream: true })).split("\n\n");
-        incompleteEvent = blocks.pop();
-        for (const block of blocks) {
-          const tokens = this.#handleEvent(parseEvent(block));
+      while (!this.done) {
+        // A slow acceptance is a sign of overload, and a second request would hold a second slot.
+        const hedgeAfterMs = this.receipt === null ? null : failover.pool.hedgeAfterMs;
+        const result = await failover.readHedged(attempt, this.#createAttempt, hedgeAfterMs);
+        if (result.attempt !== attempt) this.reconnectCount += 1;
+        attempt = result.attempt;
+        for (const event of result.value) {
+          const tokens = this.#handleEvent(event);
           if (tokens) yield tokens;
-          if (this.done) return;
         }
       }
     } finally {
@@ -151,15 +160,17 @@ class Stream {
     }
   }
 
-  #connect(attempt) {
+  #createAttempt = (routerUrl) => {
+    const failover = this.#failover;
     if (this.receipt === null) {
       // The key makes every attempt name the same stream, even one whose answer was lost.
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
-      return attempt.sendRequest("/v1/streams", { method: "POST", headers, body: this.#body }, RESPONSE_TIMEOUT_MS);
+      const options = { method: "POST", headers, body: this.#body };
+      return new EventAttempt(failover, routerUrl, "/v1/streams", options, RESPONSE_TIMEOUT_MS);
     }
     const path = `/v1/streams/${encodeURIComponent(this.receipt)}?after=${this.nextOffset - 1}`;
-    return attempt.sendRequest(path, {}, this.#failover.pool.idleTimeoutMs);
-  }
+    return new EventAttempt(failover, routerUrl, path, {}, failover.pool.idleTimeoutMs);
+  };
 
   #handleEvent({ name, data }) {
     switch (name) {
@@ -174,6 +185,7 @@ class Stream {
         this.receipt = data.receipt;
         this.resumeToken = data.resume_token;
         this.#failover.recordProgress();
+        this.#onAccept?.(this.receipt);
         return null;
       case "done":
         this.done = data;
@@ -190,23 +202,52 @@ class Stream {
 
 /** Chooses the router for each attempt of one operation, and decides when to give up. */
 class Failover {
-  #routerIndex;
-  #failureCount = 0;
-  #firstFailureTime = 0;
+  #failedUrls = new Set();
+  #roundCount = 0;
+  #firstFailureTime = null;
+  #suggestedUrls = [];
 
   constructor(pool, signal) {
     this.pool = pool;
     this.signal = signal;
-    this.#routerIndex = pool.preferredIndex;
-  }
-
-  get routerUrl() {
-    return this.pool.urls[this.#routerIndex];
+    this.routerUrl = pool.preferredUrl;
+    pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
   }
 
   recordProgress() {
-    this.#failureCount = 0;
-    this.pool.preferredIndex = this.#routerIndex;
+    this.#failedUrls.clear();
+    this.#roundCount = 0;
+    this.#firstFailureTime = null;
+    this.pool.preferredUrl = this.routerUrl;
+  }
+
+  /**
+   * Reads from `attempt`. After `hedgeAfterMs` of silence it also tries the other routers, one at a time.
+   * Returns the first `{attempt, value}` that arrives, and aborts the other attempt.
+   */
+  async readHedged(attempt, createAttempt, hedgeAfterMs) {
+    const read = async (source) => ({ attempt: source, value: await source.read() });
+    let isPending = true;
+    const result = read(attempt).finally(() => (isPending = false));
+    if (hedgeAfterMs === null) return result;
+    let timer;
+    await Promise.race([result, new Promise((resolve) => (timer = setTimeout(resolve, hedgeAfterMs)))]).finally(() =>
+      clearTimeout(timer),
+    );
+    for (const routerUrl of isPending ? this.#listOtherUrls() : []) {
+      if (!isPending || this.pool.hedgeBudget < 1) break;
+      const hedge = createAttempt(routerUrl);
+      const hedgeResult = read(hedge);
+      const winner = await Promise.race([result.catch(() => hedgeResult), hedgeResult]).catch(() => null);
+      if (winner?.attempt === hedge) {
+        attempt.abort();
+        this.routerUrl = routerUrl;
+        return winner;
+      }
+      hedge.abort();
+      this.pool.hedgeBudget -= 1;
+    }
+    return result;
   }
 
   /** Moves to the next router, and waits once all have failed. Throws if `error` is final or the time is up. */
@@ -214,52 +255,72 @@ class Failover {
     this.signal?.throwIfAborted();
     const isOverloaded = error.code === "overloaded";
     if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
-    if (this.#failureCount++ === 0) this.#firstFailureTime = performance.now();
     const { urls, retryTimeoutMs } = this.pool;
-    const roundCount = Math.floor(this.#failureCount / urls.length);
-    if (roundCount > 0 && performance.now() - this.#firstFailureTime >= retryTimeoutMs) {
+    this.#firstFailureTime ??= performance.now();
+    this.#suggestedUrls = error.routerUrls?.length ? error.routerUrls : this.#suggestedUrls;
+    const isRoundComplete = this.#failedUrls.add(this.routerUrl).size === urls.length;
+    if (isRoundComplete) {
+      this.#failedUrls.clear();
+      this.#roundCount += 1;
+    }
+    if (performance.now() - this.#firstFailureTime >= retryTimeoutMs && (this.#roundCount > 0 || isOverloaded)) {
       if (isOverloaded) throw error;
       const message = `no router served the request within retryTimeoutMs=${retryTimeoutMs}`;
       throw new ClusterUnreachableError(`${message}; ${this.routerUrl} failed with: ${error.message}`, { cause: error });
     }
-    this.#routerIndex = (this.#routerIndex + 1) % urls.length;
+    this.routerUrl = this.#listOtherUrls()[0] ?? this.routerUrl;
     if (isOverloaded) {
       // Every router draws on the same workers, so asking the next one at once would only add load.
       await sleep(MAX_BACKOFF_MS * (1 + Math.random()));
-    } else if (this.#failureCount % urls.length === 0) {
-      await sleep(Math.min(INITIAL_BACKOFF_MS * roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
+    } else if (isRoundComplete) {
+      await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
     }
+  }
+
+  /** Returns the configured routers that have not failed in this round: the suggested ones, then the others in turn. */
+  #listOtherUrls() {
+    const { urls } = this.pool;
+    const index = urls.indexOf(this.routerUrl);
+    const ordered = new Set([...this.#suggestedUrls, ...urls.slice(index), ...urls]);
+    return [...ordered].filter((url) => urls.includes(url) && url !== this.routerUrl && !this.#failedUrls.has(url));
   }
 }
 
 /** One HTTP request. Each wait has its own timeout, so time spent in the caller's loop does not count. */
 class Attempt {
   #controller = new AbortController();
-  #failover;
+  #routerUrl;
+  #path;
+  #options;
+  #responseTimeoutMs;
 
-  constructor(failover) {
-    this.#failover = failover;
+  constructor(failover, routerUrl, path, options, responseTimeoutMs) {
+    this.failover = failover;
+    this.#routerUrl = routerUrl;
+    this.#path = path;
+    this.#options = options;
+    this.#responseTimeoutMs = responseTimeoutMs;
   }
 
-  async sendRequest(path, { headers, ...options }, timeoutMs) {
-    const { pool, routerUrl, signal } = this.#failover;
+  async sendRequest() {
+    const { pool, signal } = this.failover;
     signal?.throwIfAborted();
-    const request = fetch(routerUrl + path, {
-      ...options,
-      headers: { ...headers, Authorization: `Bearer ${pool.apiKey}` },
+    const request = fetch(this.#routerUrl + this.#path, {
+      ...this.#options,
+      headers: { ...this.#options.headers, Authorization: `Bearer ${pool.apiKey}` },
       // Chromium otherwise queues a request behind an identical one that a silent router never answers.
       cache: "no-store",
       signal: this.#controller.signal,
     });
-    const response = await this.waitFor(request, timeoutMs);
+    const response = await this.waitFor(request, this.#responseTimeoutMs);
     if (response.status === 200) return response;
-    const document = await this.waitFor(response.json(), timeoutMs).catch(() => null);
+    const document = await this.waitFor(response.json(), this.#responseTimeoutMs).catch(() => null);
     const fallback = { code: "http_error", message: `status=${response.status}, probably from a proxy` };
     throw new ApiError(response.status, document?.error?.code ? document.error : fallback);
   }
 
   async waitFor(promise, timeoutMs) {
-    const { signal } = this.#failover;
+    const { signal } = this.failover;
     const timer = setTimeout(() => this.abort(new Error(`no data for ${timeoutMs} ms`)), timeoutMs);
     const forwardAbort = () => this.abort(signal.reason);
     if (signal?.aborted) forwardAbort();
@@ -277,13 +338,36 @@ class Attempt {
   }
 }
 
+class DocumentAttempt extends Attempt {
+  async read() {
+    return this.waitFor((await this.sendRequest()).json(), RESPONSE_TIMEOUT_MS);
+  }
+}
+
+class EventAttempt extends Attempt {
+  #reader = null;
+  #decoder = new TextDecoder();
+  #incompleteEvent = "";
+
+  /** Returns the events that the next bytes complete. */
+  async read() {
+    this.#reader ??= (await this.sendRequest()).body.getReader();
+    const { value, done } = await this.waitFor(this.#reader.read(), this.failover.pool.idleTimeoutMs);
+    if (done) throw new Error("the response ended without an end marker");
+    const blocks = (this.#incompleteEvent + this.#decoder.decode(value, { stream: true })).split("\n\n");
+    this.#incompleteEvent = blocks.pop();
+    return blocks.map(parseEvent);
+  }
+}
+
 function parseEvent(block) {
   const lines = block.split("\n");
   const getField = (prefix) => lines.find((line) => line.startsWith(prefix))?.slice(prefix.length);
   return { name: getField("event: "), data: JSON.parse(getField("data: ") ?? "null") };
 }
 
-function generateKey() {
+/** Returns a new idempotency key. */
+export function generateKey() {
   // Unlike `crypto.randomUUID`, this also exists on pages that are not served over TLS.
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }

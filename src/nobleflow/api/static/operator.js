@@ -1,21 +1,47 @@
 // The operator view: the cluster's status, polled with the admin token.
 
-import { createElement, formatCount, getElement, showMessage, sleep } from "./dom.js";
+import { createElement, formatCount, getElement, showMessage, sleep, updateChildren } from "./dom.js";
 
 const POLL_MS = 1000;
+const STALE_AFTER_MS = 3000;
 
 export async function runOperatorView(adminClient) {
   getElement("operator").hidden = false;
   for (;;) {
+    // A paused router fails a request only at its timeout.
+    const staleTimer = setTimeout(showOperatorError, STALE_AFTER_MS);
     try {
-      renderStatus(await adminClient.fetchJson("/admin/status"));
-      showMessage("operator-error", null);
+      const status = await adminClient.fetchJson("/admin/status");
+      renderStatus(status);
+      showMessage("operator-error", listWarnings(status).join("\n"));
     } catch (error) {
-      showMessage("operator-error", error.message);
+      showOperatorError(error);
       if (error.status === 401) return;
+    } finally {
+      clearTimeout(staleTimer);
     }
     await sleep(POLL_MS);
   }
+}
+
+/** Shows that the status cannot be read, and withdraws the routers' last states. */
+export function showOperatorError(error) {
+  const wrongToken = "The admin token is wrong. Enter a valid one under Credentials.";
+  showMessage("operator-error", error?.status === 401 ? wrongToken : "No router answers. The figures are outdated.");
+  getElement("operator").hidden = false;
+  for (const state of getElement("routers").querySelectorAll(".state")) state.textContent = state.dataset.state = "unknown";
+}
+
+function listWarnings({ routers, totals }) {
+  const failedIds = routers.filter((router) => router.state !== "serving").map((router) => router.router_id);
+  const outage = formatDuration(totals.ledger_outage_seconds);
+  return [
+    totals.ledger_outage_seconds > 0 && `The ledger has not answered for ${outage}. New streams and settlements wait.`,
+    failedIds.length > 0 && `Not serving: ${failedIds.join(", ")}.`,
+    totals.worker_count === 0 && "No worker is connected.",
+    totals.unavailable_segment_count > 0 && "Some streams wait, because their segment has no leader.",
+    totals.degraded_segment_count + totals.missing_copy_count > 0 && "Some streams have fewer than three copies.",
+  ].filter(Boolean);
 }
 
 function renderStatus({ routers, totals, stall_seconds: stalls }) {
@@ -29,12 +55,13 @@ function renderStatus({ routers, totals, stall_seconds: stalls }) {
     "Stall p50": formatDuration(stalls.p50),
     "Stall p99": formatDuration(stalls.p99),
   };
-  getElement("totals").replaceChildren(
-    ...Object.entries(figures).map(([name, value]) =>
+  updateChildren(
+    getElement("totals"),
+    Object.entries(figures).map(([name, value]) =>
       createElement("div", null, createElement("dt", "muted", name), createElement("dd", null, value)),
     ),
   );
-  getElement("routers").replaceChildren(...routers.map(createRouterRow));
+  updateChildren(getElement("routers"), routers.map(createRouterRow));
 }
 
 function createRouterRow(router) {

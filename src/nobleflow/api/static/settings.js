@@ -11,12 +11,10 @@ export function loadSettings() {
     history.replaceState(null, "", location.pathname);
   }
   const parameters = readParameters();
-  const otherRouterUrls = (parameters.get("routers") ?? "").split(",").filter(isLoopbackUrl);
   const controlUrl = parameters.get("control_url");
   return {
     apiKey: parameters.get("api_key"),
     adminToken: parameters.get("admin_token"),
-    routerUrls: [...new Set([location.origin, ...otherRouterUrls])],
     controlUrl: isLoopbackUrl(controlUrl) ? controlUrl : null,
   };
 }
@@ -28,8 +26,10 @@ export function setUpSettingsDialog({ apiKey, adminToken }) {
   getElement("open-settings").addEventListener("click", () => dialog.showModal());
   dialog.addEventListener("submit", () => {
     const parameters = readParameters();
-    parameters.set("api_key", getElement("api-key").value.trim());
-    parameters.set("admin_token", getElement("admin-token").value.trim());
+    const [newApiKey, newAdminToken] = ["api-key", "admin-token"].map((id) => getElement(id).value.trim());
+    if (newApiKey === (apiKey ?? "") && newAdminToken === (adminToken ?? "")) return;
+    parameters.set("api_key", newApiKey);
+    parameters.set("admin_token", newAdminToken);
     sessionStorage.setItem(STORAGE_KEY, parameters.toString());
     location.reload();
   });

@@ -1,0 +1,89 @@
+"""One HTTP request to one router. Each wait has its own timeout, so time spent in the caller's loop does not count."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+import aiohttp
+import msgspec
+
+from nobleflow.client.errors import ApiError
+from nobleflow.client.events import EventParser
+from nobleflow.client.models import ErrorDocument
+
+ValueT = TypeVar("ValueT")
+
+ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
+"""What one attempt can raise; OSError includes TimeoutError. `Failover.handle_failure` decides what is final."""
+
+# A router answers or refuses within about 4 s, and sends no keepalive before that.
+RESPONSE_TIMEOUT_SECONDS = 6.0
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body: bytes | None = None
+    headers: dict[str, str] | None = None
+    response_timeout_seconds: float = RESPONSE_TIMEOUT_SECONDS
+    read_timeout_seconds: float = RESPONSE_TIMEOUT_SECONDS
+
+
+class Attempt(ABC, Generic[ValueT]):
+    """The first `read` sends the request."""
+
+    def __init__(self, session: aiohttp.ClientSession, request: Request, router_url: str) -> None:
+        self._session = session
+        self._request = request
+        self._router_url = router_url
+        self._response: aiohttp.ClientResponse | None = None
+
+    async def read(self) -> ValueT:
+        response = self._response or await self._send_request()
+        async with asyncio.timeout(self._request.read_timeout_seconds):
+            if response.status != 200:
+                raise _parse_error(response.status, await response.read())
+            return await self._read_body(response)
+
+    def close(self) -> None:
+        if self._response is not None:
+            self._response.release()
+
+    @abstractmethod
+    async def _read_body(self, response: aiohttp.ClientResponse) -> ValueT: ...
+
+    async def _send_request(self) -> aiohttp.ClientResponse:
+        request, url = self._request, self._router_url + self._request.path
+        async with asyncio.timeout(request.response_timeout_seconds):
+            self._response = await self._session.request(
+                request.method, url, data=request.body, headers=request.headers, allow_redirects=False
+            )
+        return self._response
+
+
+class DocumentAttempt(Attempt[bytes]):
+    async def _read_body(self, response: aiohttp.ClientResponse) -> bytes:
+        return await response.read()
+
+
+class EventAttempt(Attempt[list[tuple[bytes, bytes]]]):
+    """Each `read` returns the events that the next bytes complete."""
+
+    def __init__(self, session: aiohttp.ClientSession, request: Request, router_url: str) -> None:
+        super().__init__(session, request, router_url)
+        self._parser = EventParser()
+
+    async def _read_body(self, response: aiohttp.ClientResponse) -> list[tuple[bytes, bytes]]:
+        if data := await response.content.readany():
+            return self._parser.parse_events(data)
+        raise ConnectionResetError("the response ended without an end marker")
+
+
+def _parse_error(status: int, body: bytes) -> ApiError:
+    try:
+        detail = msgspec.json.decode(body, type=ErrorDocument).error
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return ApiError(status, "http_error", f"{status=} with body={body[:200]!r}, probably from a proxy")
+    return ApiError(status, detail.code, detail.message, detail.router_urls)

@@ -1,0 +1,137 @@
+"""Hedged reads and the routers that an error names, in the Python and the JavaScript client."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+
+import pytest
+
+from nobleflow.client import AsyncClient
+from nobleflow.client.failover import MAX_HEDGE_BUDGET
+from nobleflow.protocol.errors import RequestError
+from nobleflow.streams.interface import StreamSink
+from tests.javascript import stream_script
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService, break_connection, serve_api
+
+# Longer than any test, so only a hedge can end a silence.
+IDLE_TIMEOUT_SECONDS = 600
+
+
+async def read_in_python(urls: list[str], hedge_after_seconds: float, *, cancels: bool) -> AsyncGenerator[str, None]:
+    options = {"hedge_after_seconds": hedge_after_seconds, "idle_timeout_seconds": IDLE_TIMEOUT_SECONDS}
+    async with AsyncClient(urls, API_KEY, **options) as client, client.create_stream(**REQUEST) as stream:
+        async for tokens in stream:
+            yield tokens.text
+            if cancels:
+                await client.cancel_stream(stream.receipt)
+
+
+async def read_in_node(urls: list[str], hedge_after_seconds: float, *, cancels: bool) -> AsyncGenerator[str, None]:
+    options = {"hedgeAfterMs": 1000 * hedge_after_seconds, "idleTimeoutMs": 1000 * IDLE_TIMEOUT_SECONDS}
+    parameters = {"urls": urls, "api_key": API_KEY, "model": MODEL.name, "options": options}
+    records = stream_script("read_answer.js", reader="cancellation" if cancels else "native", **parameters)
+    async with contextlib.aclosing(records):
+        async for record in records:
+            assert "error" not in record
+            if "text" in record:
+                yield record["text"]
+
+
+@pytest.fixture(params=[read_in_python, read_in_node])
+async def start_reading(request: pytest.FixtureRequest, gateway: FakeStreamService) -> AsyncIterator[Callable]:
+    """Returns the texts of a new stream that follow its first token."""
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start(routers: list[Api], hedge_after_seconds: float = 0.05, *, cancels: bool = False):
+            gateway.set_answer("a", end_reason=None)
+            texts = request.param([router.url for router in routers], hedge_after_seconds, cancels=cancels)
+            await stack.enter_async_context(contextlib.aclosing(texts))
+            assert await anext(texts) == "a"
+            return texts
+
+        yield start
+
+
+def refuse_reads(router: Api) -> list[str]:
+    """Return the receipts that `router`, which must have a stream service of its own, is asked for from now on."""
+    receipts = []
+
+    def refuse_read(receipt: str, wallet_id: str, next_offset: int, sink: StreamSink) -> None:
+        receipts.append(receipt)
+        sink.fail(RequestError("unavailable", "this router is overloaded"))
+
+    router.stream_service.read_stream = refuse_read
+    return receipts
+
+
+async def test_hedge_skips_a_failing_router_and_replaces_a_silent_one(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as failing_router:
+        refused_receipts = refuse_reads(failing_router)
+        texts = await start_reading([routers[0], failing_router, routers[1]], 0.5)
+        await break_connection(routers[0], "silence")
+        gateway.streams[0].append_tokens("b", "c")
+        gateway.streams[0].finish()
+        assert [text async for text in texts] == ["bc"]
+    assert (len(gateway.streams), len(refused_receipts) > 0) == (1, True)
+
+
+async def test_winning_hedges_are_free_and_close_the_other_connection(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    texts = await start_reading(routers)
+    [stream] = gateway.streams
+    next_text = asyncio.ensure_future(anext(texts))
+    for _ in range(2 * MAX_HEDGE_BUDGET):
+        previous_readers = set(stream.readers)
+        await wait_until(lambda: stream.readers and previous_readers.isdisjoint(stream.readers))  # noqa: B023
+    stream.append_tokens("b")
+    stream.finish()
+    assert [await next_text, *[text async for text in texts]] == ["b"]
+
+
+async def test_budget_bounds_the_hedges_that_do_not_win(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as overloaded_router:
+        refused_receipts = refuse_reads(overloaded_router)
+        texts = await start_reading([routers[0], overloaded_router], 0.01)
+        for index in range(MAX_HEDGE_BUDGET + 5):
+            next_text = asyncio.ensure_future(anext(texts))
+            await wait_until(lambda: len(refused_receipts) >= min(index + 1, MAX_HEDGE_BUDGET))  # noqa: B023
+            await asyncio.sleep(0.05)
+            gateway.streams[0].append_tokens(str(index))
+            assert await next_text == str(index)
+    assert len(refused_receipts) == MAX_HEDGE_BUDGET
+
+
+async def test_client_goes_to_the_configured_router_that_the_error_names(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as next_router, serve_api() as unconfigured_router:
+        refused_receipts = [refuse_reads(next_router), refuse_reads(unconfigured_router)]
+        texts = await start_reading([routers[0], next_router, routers[1]], IDLE_TIMEOUT_SECONDS)
+        gateway.streams[0].fail_readers([unconfigured_router.url, routers[1].url])
+        gateway.streams[0].append_tokens("b")
+        assert await anext(texts) == "b"
+    assert refused_receipts == [[], []]
+
+
+async def test_cancellation_does_not_wait_for_a_silent_router(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    queries = []
+    query_stream = gateway.query_stream
+
+    def answer_second_query(*arguments, **options) -> None:
+        queries.append(arguments)
+        if len(queries) > 1:
+            query_stream(*arguments, **options)
+
+    gateway.query_stream = answer_second_query
+    texts = await start_reading(routers, IDLE_TIMEOUT_SECONDS, cancels=True)
+    # Less than the timeout of the first request, after which a client without hedging would also succeed.
+    assert await asyncio.wait_for(anext(texts, None), 5) is None
+    assert (gateway.streams[0].end.reason, len(queries)) == ("cancelled", 2)
