@@ -188,3 +188,17 @@ def test_early_tokens_of_a_stopped_job_do_not_count_for_its_successor_on_the_sam
     candidates.stop_all(cluster.events.now)
 
     assert len(finish_stream(cluster, client)) == 2
+
+
+def test_handoff_prefers_the_slot_of_a_stream_without_a_token_to_a_far_slower_worker():
+    cluster = create_cluster(warm_standbys="never", slot_count=1)
+    client, worker = start_stream(cluster, prompt_length=2000)
+    new_client = open_stream(cluster)
+    cluster.advance_time(0.1)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=400)
+    cluster.advance_time(0.3)
+    worker.drop()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
+    assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 2

@@ -60,10 +60,10 @@ def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
     )
 
 
-def is_disruptive(worker: WorkerState, context_token_count: int) -> bool:
+def is_disruptive(pool: WorkerPool, worker: WorkerState, context_token_count: int) -> bool:
     """Return whether the prefill would slow the worker's other streams for long."""
     seconds = worker.estimates.predict_prefill_seconds(0, context_token_count)
-    return worker.stream_count > 0 and seconds > 2 * _DISRUPTIVE_PREFILL_SECONDS
+    return worker.stream_count > 0 and seconds > 2 * _DISRUPTIVE_PREFILL_SECONDS * pool.compute_prefill_scale()
 
 
 def _decodes_quickly(worker: WorkerState) -> bool:
@@ -97,7 +97,8 @@ def _select_first_worker(
 ) -> WorkerState | None:
     work = compute_prefill_work(request.context_token_count)
     median_seconds_per_work = pool.median_seconds_per_work
-    price_scale = pool.compute_prefill_scale() ** 2
+    prefill_scale = pool.compute_prefill_scale()
+    price_scale, disruptive_seconds = prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * prefill_scale
 
     def compute_cost(worker: WorkerState) -> float:
         estimates, stream_count = worker.estimates, worker.stream_count
@@ -105,8 +106,8 @@ def _select_first_worker(
         seconds = estimates.round_trip_seconds + prefill_seconds
         if worker.prefilling_jobs:
             seconds += worker.predict_queue_seconds(now)
-        if prefill_seconds > _DISRUPTIVE_PREFILL_SECONDS:
-            seconds += stream_count * (prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS)
+        if prefill_seconds > disruptive_seconds:
+            seconds += stream_count * (prefill_seconds - disruptive_seconds)
         relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
         price = _SPEED_PRICE * relative_speed * (stream_count + 1) / worker.slot_count
         price += _LOAD_PRICE * (stream_count + worker.standby_count) + _RESERVE_PRICE * worker.is_in_reserve

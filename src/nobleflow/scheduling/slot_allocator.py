@@ -17,6 +17,7 @@ from nobleflow.scheduling.worker_state import WorkerState
 UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _STARVATION_SECONDS = 1.0
+_LONG_STALL_SECONDS = 2.5
 _RESERVED_SHARE_PER_WALLET = 0.002
 
 
@@ -62,6 +63,8 @@ class SlotAllocator:
         victim = None
         if worker is None and may_preempt and request.max_first_token_seconds is None:
             victim, worker = self._select_victim(pool, request, now)
+        elif worker and request.is_stalling and leader_id == self._local_id:
+            victim, worker = _find_quicker_slot(pool, worker, request, now)
         if worker is None:
             if request.priority == Priority.HANDOFF and leader_id != self._local_id and not pool.free_slot_count:
                 pool.starved_until = now + _STARVATION_SECONDS
@@ -77,7 +80,7 @@ class SlotAllocator:
         if victim:
             session.preempt_job(victim, now)
         offer = OfferSlot(
-            request.receipt, worker.worker_id, seconds, is_disruptive(worker, request.context_token_count)
+            request.receipt, worker.worker_id, seconds, is_disruptive(pool, worker, request.context_token_count)
         )
         session.hold_slot(request, leader_id, now)
         pool.affinity.record_turn(request, worker.worker_id, pool.slot_count)
@@ -168,6 +171,18 @@ class SlotAllocator:
             ):
                 return victim
         return None, None
+
+
+def _find_quicker_slot(
+    pool: WorkerPool, worker: WorkerState, request: RequestSlot, now: float
+) -> tuple[Job | None, WorkerState]:
+    """Prefer the slot of a stream without a token to that of `worker`, if that halves a long stall."""
+    seconds = worker.predict_first_token_seconds(request.context_token_count, now)
+    if seconds > _LONG_STALL_SECONDS:
+        job, other = _select_job(pool.list_first_prefills(), request, now)
+        if other and other.predict_first_token_seconds(request.context_token_count, now, job) < seconds / 2:
+            return job, other
+    return None, worker
 
 
 def _select_job(
