@@ -14,6 +14,7 @@ network delay; a worker's are taken at its agent. Tokens are stored as fingerpri
 
 import os
 import zlib
+from array import array
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -314,11 +315,16 @@ GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSamp
 
 
 def compute_fingerprints(token_ids: ArrayLike) -> bytes:
-    return np.asarray(token_ids, np.int64).astype("<u2").tobytes()
+    return _convert_to_array(token_ids).astype("<u2").tobytes()
 
 
 def compute_prompt_digest(token_ids: ArrayLike) -> int:
-    return zlib.crc32(np.asarray(token_ids, "<u4").data)
+    return zlib.crc32(_convert_to_array(token_ids).data)
+
+
+def _convert_to_array(token_ids: ArrayLike) -> NDArray[np.uint32]:
+    # NumPy converts a list more slowly than `array` does.
+    return np.asarray(array("I", token_ids) if isinstance(token_ids, list) else token_ids, "<u4")
 
 
 def get_partition_index(receipt: str) -> int:

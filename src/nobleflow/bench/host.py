@@ -32,8 +32,8 @@ from nobleflow.bench.server_monitor import MonitoredNode, ServerMonitor
 from nobleflow.bench.settings import BenchError, RunSettings, get_first_error
 from nobleflow.network.addresses import format_address
 
-WORKERS_PER_PROCESS = 400
-"""About 32,000 tokens/s with the evening peak's fleet."""
+WORKERS_PER_PROCESS = 500
+"""About 40,000 tokens/s with the evening peak's fleet."""
 SAMPLED_STREAM_COUNT = 1500
 MIN_SAMPLE_PERIOD = 8
 READY_TIMEOUT_SECONDS = 180.0

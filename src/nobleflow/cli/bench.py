@@ -41,7 +41,7 @@ RouterOptionsOption = Annotated[
     list[str] | None, typer.Option(metavar="KEY=VALUE", help="Replaces a router default. Repeatable.")
 ]
 LoadProcessesOption = Annotated[
-    int | None, typer.Option(min=1, max=256, help="Load processes on this host. Default: one for each 400 workers.")
+    int | None, typer.Option(min=1, max=256, help="Load processes on this host. Default: one for each 500 workers.")
 ]
 
 
