@@ -51,7 +51,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the peak on 16 to 56 machines |
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
-| [Load generator](load-generator.md) | Thousands of clients and workers on real connections |
+| [Load generator](load-generator.md) | Thousands of clients and workers on real connections, and which of their work is native |
 | [History checker](history-checker.md) | Judging the promises from what clients and workers recorded |
 | [Independent check](independent-check.md) | The promises checked by a program written from the manual alone |
 | [Comparison](peer-comparison.md) | Dynamo, sglang-router and nginx |
