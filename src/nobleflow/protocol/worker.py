@@ -26,7 +26,7 @@ MAX_CLAIMS_PER_SECOND = 20
 MAX_CLAIM_BURST = MAX_JOBS
 
 PING_INTERVAL_SECONDS = 0.5
-ROUTER_TIMEOUT_SECONDS = 1.5
+ROUTER_TIMEOUT_SECONDS = 1.2
 """A worker that receives no frame for this long connects to another router."""
 REPORT_INTERVAL_SECONDS = 0.1
 """The longest time between two reports of a worker that has an unfinished job."""

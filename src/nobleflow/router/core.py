@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Probe, Reachability
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.token_store import TokenStore
@@ -52,7 +53,9 @@ from nobleflow.streams.segments import Segment, SegmentTable
 from nobleflow.streams.service import StreamService
 from nobleflow.streams.vocabularies import VocabularyCatalog, VocabularyMessage, VocabularyStorage
 
-PeerMessage = JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage | VocabularyMessage
+PeerMessage = (
+    JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage | VocabularyMessage | Probe
+)
 
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
@@ -94,10 +97,13 @@ class RouterCore:
         self._streams: dict[str, StreamLeader] = {}
         self._ticks = TickSchedule(clock, host, lambda: self.flush(), self._write_log)
         self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush, self._find_members)
-        self._reader_registry = ReaderRegistry(clock, outbox, random)
+        self._reachability = Reachability(outbox, membership, lambda peer_id: self.journal.is_peer_failing(peer_id))
+        self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random)
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(config, clock, outbox, {}, penalties, Ingress(random))
-        self._registry = WorkerRegistry(self._sessions, info, membership, vocabularies.by_model, random)
+        self._registry = WorkerRegistry(
+            self._sessions, info, membership, self._reachability, vocabularies.by_model, random
+        )
         self._remote_pools = RemotePoolCache(membership)
         self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
@@ -202,6 +208,7 @@ class RouterCore:
         if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
+        self._reachability.check_timeouts(read_at, now)
         self._redundancy.review_segments(now, is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.review_followers(now)
@@ -349,6 +356,8 @@ class RouterCore:
                 self._dispatcher.receive_reader_message(sender_id, message, now)
             elif isinstance(message, VocabularyMessage):
                 self._vocabularies.receive_message(sender_id, message)
+            elif isinstance(message, Probe):
+                self._reachability.receive_probe(sender_id, message)
             else:
                 self.journal.receive_message(sender_id, cast(JournalMessage, message))
 

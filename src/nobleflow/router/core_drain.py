@@ -1,6 +1,5 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
-from nobleflow.protocol.errors import RequestError
 from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.segments import SegmentTable
@@ -46,4 +45,4 @@ class Drain:
         if elapsed_seconds > _DISMISS_READERS_AFTER_SECONDS:
             for reader in list(self._reader_registry.readers.values()):
                 if reader.sink.is_resumable:
-                    reader.dismiss(RequestError("unavailable", "this router is draining; resume on another"))
+                    reader.dismiss("this router is draining; resume on another")

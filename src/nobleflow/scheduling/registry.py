@@ -4,11 +4,12 @@ from collections.abc import Mapping
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
-from nobleflow.protocol.identifiers import ProcessId, is_same_router
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
@@ -57,6 +58,7 @@ class WorkerRegistry:
         context: SessionContext,
         info: ProcessInfo,
         membership: MembershipView,
+        reachability: Reachability,
         vocabularies: Mapping[str, Vocabulary],
         random: Random,
     ) -> None:
@@ -64,6 +66,7 @@ class WorkerRegistry:
         self._config = context.config
         self._info = info
         self._membership = membership
+        self._reachability = reachability
         self._random = random
         self._router_urls: list[str] = []
         self.pools = {model.name: WorkerPool(self._config, model.context_tokens) for model in self._config.models}
@@ -282,11 +285,8 @@ class WorkerRegistry:
             session.stop_job(job, now)
             return
         session.jobs.send_report(job, now)
-        if search_seconds > _MOVE_AFTER_SEARCH_SECONDS:
-            self.move_worker(session, self._select_member_url(job.receipt), now)
-
-    def _select_member_url(self, receipt: str) -> str | None:
-        member_ids = self._context.outbox.find_members(receipt)
-        peers = (self._membership.get_peer(id_) for id_ in member_ids if not is_same_router(id_, self._info.process_id))
-        urls = [peer.info.worker_url for peer in peers if peer is not None]
-        return self._random.choice(urls) if urls else None
+        if job.lease.source_id is not None:
+            return
+        if self._reachability.is_cut_off(job.receipt) or search_seconds > _MOVE_AFTER_SEARCH_SECONDS:
+            members = self._reachability.list_serving_members(job.receipt)
+            self.move_worker(session, self._random.choice(members).worker_url if members else None, now)

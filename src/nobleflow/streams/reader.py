@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.batches import TextBatch
 from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.protocol.clock import Clock
@@ -33,6 +34,7 @@ START_TIMEOUT_SECONDS = 4.0
 class ReaderContext:
     clock: Clock
     outbox: Outbox
+    reachability: Reachability
     outputs: ReaderTable
     readers: dict[int, "Reader"]
     start_deadlines: dict["Reader", float]
@@ -42,6 +44,10 @@ class ReaderContext:
     replay_queue: ReplayQueue["Reader"]
     reader_counts: Counter[str]
     """By receipt."""
+
+    def build_unavailable_error(self, receipt: str, message: str) -> RequestError:
+        members = self.reachability.list_serving_members(receipt)
+        return RequestError("unavailable", message, router_urls=[member.client_url for member in members])
 
 
 class Reader:
@@ -178,11 +184,14 @@ class Reader:
             self.close()
             self.sink.fail(error)
 
-    def dismiss(self, error: RequestError) -> None:
+    def dismiss(self, message: str) -> None:
         """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
         if self.lease is not None and not self.lease.is_local:
             self.lease = None
-        self.fail(error)
+        if self._receipt:
+            self.fail(self._context.build_unavailable_error(self._receipt, message))
+        else:
+            self.fail(RequestError("unavailable", message))
 
     def search_source(self, now: float) -> None:
         assert self.lease is not None
@@ -194,10 +203,18 @@ class Reader:
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS:
-            self.fail(RequestError("unavailable", "this router cannot reach the stream's quorum; resume on another"))
-        elif self.lease.is_renewal_due(now):
+        is_due = self.lease.is_renewal_due(now)
+        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS or (is_due and self._should_leave_partition()):
+            message = "this router cannot reach the stream's quorum; resume on another"
+            self.fail(self._context.build_unavailable_error(self._receipt, message))
+        elif is_due:
             self.subscribe(now)
+
+    def _should_leave_partition(self) -> bool:
+        """A client that cannot resume waits for the partition to heal. A new one may need only a single member."""
+        assert self.lease is not None
+        is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
+        return is_cut_off and self.is_started and self.sink.is_resumable
 
     def _build_request(self) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue

@@ -7,6 +7,7 @@ from itertools import count, takewhile
 from random import Random
 
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
@@ -37,12 +38,12 @@ class _PendingQuery:
 
 
 class ReaderRegistry:
-    def __init__(self, clock: Clock, outbox: Outbox, random: Random) -> None:
+    def __init__(self, clock: Clock, outbox: Outbox, reachability: Reachability, random: Random) -> None:
         self._clock = clock
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
         self._context = ReaderContext(
-            clock, outbox, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter()
+            clock, outbox, reachability, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter()
         )
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
@@ -114,9 +115,11 @@ class ReaderRegistry:
         for query in list(self._queries.values()):
             if now > query.deadline:
                 del self._queries[query.message.request_id]
-                error = RequestError("unavailable", "this router cannot reach the stream's quorum; ask another")
+                message = "this router cannot reach the stream's quorum; ask another"
+                error = self._context.build_unavailable_error(query.message.receipt, message)
                 query.callback(error, self._outbox.local_id)
             elif now >= query.retry_at:
+                self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
 
     def _ask_members(self, query: _PendingQuery, now: float) -> None:

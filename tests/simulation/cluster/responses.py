@@ -25,6 +25,7 @@ class End(NamedTuple):
 class Error(NamedTuple):
     code: str
     message: str
+    router_urls: tuple[str, ...] = ()
 
 
 class Response:
@@ -121,7 +122,7 @@ class Response:
     def _receive_error(self, error):
         """OpenAI's encodings report an unfinished answer as an error that names the receipt."""
         if error["code"] not in _END_REASONS:
-            self.error = Error(error["code"], error["message"])
+            self.error = Error(error["code"], error["message"], tuple(error.get("router_urls", ())))
             return
         if "receipt=" in error["message"]:
             self._set_receipt(error["message"].partition("receipt=")[2].split()[0])

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.readers import TokenFormat
 from nobleflow.dataplane.templates import TOKEN_IDS
@@ -17,7 +18,7 @@ from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TO
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.subscriptions import Subscriptions, build_update
 from nobleflow.streams.token_log import TokenView
-from tests.unit.api.fakes import PROCESSES, SEGMENT_ID
+from tests.unit.api.fakes import PROCESSES, SEGMENT_ID, FakeMembership
 
 PROCESS_ID = PROCESSES[0].process_id
 VOCABULARY = get_simulated_vocabulary()
@@ -33,7 +34,9 @@ class Process:
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
         self._outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
-        self._registry = ReaderRegistry(SimpleNamespace(monotonic=lambda: self.now), self._outbox, Random(0))
+        reachability = Reachability(self._outbox, FakeMembership(), lambda _: False)
+        clock = SimpleNamespace(monotonic=lambda: self.now)
+        self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0))
         self._streams: dict[str, StreamInfo] = {}
 
     def open_reader(self, wallet_id: str, stream_index: int, token_count: int) -> SimpleNamespace:

@@ -24,6 +24,7 @@ class Failure(NamedTuple):
     """An HTTP error or an error event. It does not end the stream."""
 
     code: str
+    router_urls: tuple[str, ...] = ()
 
 
 Event = Accepted | Tokens | End | Failure
@@ -36,6 +37,7 @@ class EventDecoder(Protocol):
 
 class ErrorDetail(Struct):
     code: str
+    router_urls: tuple[str, ...] = ()
 
 
 class ErrorDocument(Struct):

@@ -51,7 +51,8 @@ def decode_event(name: bytes, event_id: bytes | None, data: bytes) -> Event:
             interruption = msgspec.json.decode(data, type=ErrorDocument)
             return End("interrupted", interruption.error.code, interruption.token_count)
         case b"error":
-            return Failure(msgspec.json.decode(data, type=ErrorDocument).error.code)
+            error = msgspec.json.decode(data, type=ErrorDocument).error
+            return Failure(error.code, error.router_urls)
     raise ValueError(f"unknown event {name[:40]!r}")
 
 

@@ -98,7 +98,9 @@ class Reader(ResponseListener):
         elif has_failed and is_retryable(record.status):
             self._context.counts["retries"] += 1
             random = self._context.random
-            self._schedule_request(random.uniform(*RETRY_DELAY_RANGE_SECONDS) if self._failure_count else 0)
+            delay_seconds = random.uniform(*RETRY_DELAY_RANGE_SECONDS) if self._failure_count else 0
+            is_hedging = self._context.settings.workload.clients.hedge_after_s is not None
+            self._schedule_request(delay_seconds, response.suggested_urls if is_hedging else ())
             self._failure_count += 1
         else:
             client.remove_reader(self)
@@ -113,8 +115,9 @@ class Reader(ResponseListener):
         if receipt and not self._is_slow and self._context.is_sampled(receipt):
             record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), times.tobytes())
 
-    def _schedule_request(self, delay_seconds: float) -> None:
-        self._router = self._context.choose_router(self._router)
+    def _schedule_request(self, delay_seconds: float, suggested_urls: tuple[str, ...] = ()) -> None:
+        suggested_routers = (router for url in suggested_urls for router in self._context.routers if router.url == url)
+        self._router = next(suggested_routers, None) or self._context.choose_router(self._router)
         self._timer = self._context.timers.call_later(delay_seconds + self._reaction_seconds, self._send_request)
 
     def _send_request(self) -> None:

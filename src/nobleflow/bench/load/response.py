@@ -72,6 +72,7 @@ class Response:
     ) -> None:
         """With `is_counted`, the tokens count toward the run's throughput."""
         self.router = router
+        self.suggested_urls: tuple[str, ...] = ()
         self.record = ResponseRecord(
             router_id=router.id, method=request.method, next_offset=request.next_offset, sent_at=context.get_time()
         )
@@ -170,8 +171,8 @@ class Response:
             case End(name, reason, token_count):
                 record.end = EndMarker(name, reason, token_count, now)
                 self.finish("ended")
-            case Failure(code):
-                record.error_code = code
+            case Failure(code, router_urls):
+                record.error_code, self.suggested_urls = code, router_urls
                 self.finish("error")
 
     def _report_outcome(self, outcome: ResponseOutcome) -> None:

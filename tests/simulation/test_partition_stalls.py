@@ -1,0 +1,77 @@
+"""A router that is cut off from a stream's quorum sends its reader and its worker to the other side."""
+
+import pytest
+
+from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def start_stream(**fields):
+    """Return five routers, a stream whose leader also has its client and its worker, and the stream's followers."""
+    cluster = SimulatedCluster(router_count=5).start()
+    leader = cluster.routers[0]
+    cluster.add_worker(router=leader, decode_tokens_per_second=40)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=leader, answer_length=400, max_tokens=400, **fields)
+    cluster.run_until(lambda: len(client.token_times) > 20)
+    member_ids = get_segment_members(parse_receipt(client.receipt).segment_id)
+    return cluster, client, [cluster.network.processes[member_id].router for member_id in member_ids[1:]]
+
+
+def finish_stream(cluster, client):
+    cluster.run_until(lambda: client.end, 30)
+    cluster.network.blocked_links.clear()
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 120, step_seconds=0.5)
+    [stream] = cluster.checker.check_final_state()
+    assert (len(stream.token_ids), len(stream.summary.assignments)) == (400, 1)
+
+
+@pytest.mark.parametrize("is_one_way", [False, True])
+def test_isolated_leader_names_the_followers_and_stalls_its_stream_briefly(is_one_way):
+    cluster, client, followers = start_stream()
+    leader, response = cluster.routers[0], client.response
+    if is_one_way:
+        cluster.network.blocked_links += [(leader.router_id, other.router_id) for other in cluster.routers[1:]]
+    else:
+        cluster.isolate_router(leader)
+    cluster.run_until(lambda: response.error, step_seconds=0.01)
+    assert sorted(response.error.router_urls) == sorted(router.url for router in followers)
+    client.connect(followers[0])
+    finish_stream(cluster, client)
+    assert client.get_longest_stall() < 1.5
+
+
+def test_majority_side_names_the_members_beyond_the_partition():
+    cluster, client, followers = start_stream()
+    minority = [cluster.routers[0], followers[0]]
+    majority = [router for router in cluster.routers if router not in minority]
+    client.disconnect()
+    client.connect(followers[1])
+    cluster.advance_time(0.5)
+    response = client.response
+    for router in minority:
+        cluster.isolate_router(router, majority)
+    cluster.run_until(lambda: response.error, step_seconds=0.01)
+    assert sorted(response.error.router_urls) == sorted(router.url for router in minority)
+    client.connect(minority[0])
+    finish_stream(cluster, client)
+    assert client.get_longest_stall() < 1.5
+
+
+def test_election_after_a_silent_loss_keeps_the_reader_on_its_router():
+    cluster, client, followers = start_stream()
+    client.disconnect()
+    client.connect(next(router for router in cluster.routers[1:] if router not in followers))
+    cluster.advance_time(0.5)
+    cluster.isolate_router(cluster.routers[0])
+    finish_stream(cluster, client)
+    assert len(client.responses) == 2
+
+
+def test_client_that_cannot_resume_outlasts_a_short_partition():
+    cluster, client, _ = start_stream(api="chat")
+    cluster.isolate_router(cluster.routers[0])
+    cluster.advance_time(1.5)
+    cluster.network.blocked_links.clear()
+    finish_stream(cluster, client)
+    assert len(client.responses) == 1
