@@ -11,6 +11,8 @@ from audit.load import LoadOptions, run_load
 from audit.local import run_in_namespaces, run_local_cluster
 from audit.records import read_records
 from audit.report import judge_records, print_report
+from audit.scenarios.runner import run_scenario, run_scenarios
+from audit.tokens import export_models
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,11 +48,25 @@ def parse_arguments() -> argparse.Namespace:
         ("doctor", "show that each check fails on a doctored copy of a passing record"),
     ]:
         commands.add_parser(name, help=description).add_argument("directories", type=Path, nargs="+")
+    scenarios = commands.add_parser("scenarios", help="run directed checks, each on a new cluster; needs root")
+    scenarios.add_argument("patterns", nargs="*", default=["*"], help="such as 'billing.*'")
+    scenarios.add_argument("--output-directory", type=Path, required=True)
+    scenarios.add_argument("--jobs", type=int, default=2)
+    scenarios.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
+    models = commands.add_parser("models", help="write the vocabulary, and print the routers' `models` setting")
+    models.add_argument("vocabulary_file", type=Path)
     return parser.parse_args()
 
 
 def run_main() -> int:
     options = parse_arguments()
+    if options.command == "models":
+        print(export_models(options.vocabulary_file))
+        return 0
+    if options.command == "scenarios" and options.is_isolated:
+        return 0 if asyncio.run(run_scenario(options.patterns[0], options.output_directory)) else 1
+    if options.command == "scenarios":
+        return 0 if run_scenarios(options.patterns, options.output_directory, options.jobs) else 1
     if options.command == "doctor":
         return 0 if check_doctored_records(options.directories) else 1
     if options.command == "local":

@@ -6,7 +6,6 @@ The caller runs in private network, mount, IPC and PID namespaces, so that nothi
 import asyncio
 import contextlib
 import fcntl
-import json
 import os
 import signal
 import struct
@@ -17,7 +16,7 @@ import aiohttp
 
 from audit.commands import NOBLEFLOW, CommandError, read_admin_token, run_command
 from audit.http_api import NETWORK_ERRORS
-from audit.records import MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL
+from audit.tokens import export_models
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 LOAD_HOST = "10.99.0.1"
@@ -128,15 +127,12 @@ class Cluster:
         self.ledgers = [create_node(f"ledger-{index}", 50 + index) for index in range(3 if ledger == "postgres" else 1)]
         self.nodes = self.routers + self.ledgers
         self.ledger_addresses = ",".join(f"{node.host}:8430" for node in self.ledgers)
-        models = [
-            {"name": name, "fingerprint": MODEL_FINGERPRINT, "context_tokens": 8192, "default_max_tokens": 100}
-            for name in (MAIN_MODEL, SCARCE_MODEL)
-        ]
+        models = export_models(output_directory.resolve() / "vocabulary.json")
         for node in self.routers:
             node.command = [
                 *("router", "--router-id", node.node_id, "--host", node.host, "--processes", process_count),
                 *("--seeds", ",".join(f"{router.host}:8500" for router in self.routers)),
-                *("--ledger-addresses", self.ledger_addresses, "--models", json.dumps(models)),
+                *("--ledger-addresses", self.ledger_addresses, "--models", models),
                 *("--resume-window-seconds", RESUME_WINDOW_SECONDS, "--segment-duration-seconds", 10),
             ]
         for node in self.ledgers:

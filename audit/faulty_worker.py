@@ -6,7 +6,7 @@ from random import Random
 
 from audit.records import WorkerRecord
 from audit.tokens import FORBIDDEN_BIT
-from audit.worker import Frame, Job, Worker, build_run
+from audit.worker import HANDLE_COUNT, Frame, Item, Job, Worker
 
 
 class FaultyWorker(Worker):
@@ -24,6 +24,7 @@ class FaultyWorker(Worker):
         self.delivered_counts = delivered_counts
         self.mode = "honest"
         self.stale_receipts: set[str] = set()
+        self.foreign_jobs: dict[int, Job] = {}
 
     async def misbehave(self) -> None:
         """Apply random faults, and return when the next one is a crash."""
@@ -39,6 +40,7 @@ class FaultyWorker(Worker):
             if fault == "notice" and self.connection:
                 self.connection.send_frame(["notice"])
             self.mode = fault
+            self.needs_connection |= fault == "forge" and self.random.random() < 0.5
             try:
                 await asyncio.sleep(self.random.uniform(0.5, 6))
             finally:
@@ -62,7 +64,7 @@ class FaultyWorker(Worker):
             for receipt in sorted(receipts & self.jobs.keys()):
                 self.stop_job(receipt)
                 if self.connection:
-                    self.connection.send_frame(["refused", receipt, "unknown_job"])
+                    self.connection.send_frame(["refused", receipt, "unknown_job", 0])
         finally:
             self.stale_receipts = set()
             self.is_awake.set()
@@ -74,8 +76,8 @@ class FaultyWorker(Worker):
         if receipt not in self.stale_receipts:
             super().stop_job(receipt)
 
-    def can_accept_job(self) -> bool:
-        return self.mode != "notice" and super().can_accept_job()
+    def can_accept_job(self, *, is_standby: bool = False) -> bool:
+        return self.mode != "notice" and super().can_accept_job(is_standby=is_standby)
 
     def run_step(self) -> None:
         if self.mode == "hang":
@@ -85,44 +87,52 @@ class FaultyWorker(Worker):
             self.forge_foreign_runs()
         super().run_step()
 
-    def build_forbidden_run(self, kind: str, receipt: str, epoch: int, offset: int, token_count: int = 1) -> Frame:
+    def build_forbidden_run(self, kind: str, handle: int, epoch: int, offset: int, token_count: int = 1) -> Item:
         self.count_misbehavior(kind)
-        return build_run(receipt, epoch, offset, [self.author_index << 21 | FORBIDDEN_BIT] * token_count)
+        return Item(handle, epoch, offset, [self.author_index | FORBIDDEN_BIT] * token_count)
+
+    def describe_jobs(self) -> list[Frame]:
+        """While forging, also list another worker's jobs with their current epochs, and claim one of them."""
+        descriptions, self.foreign_jobs = super().describe_jobs(), {}
+        if self.mode == "forge":
+            victim = self.random.choice([worker for worker in self.other_workers if worker is not self])
+            for handle, (receipt, _, epoch, *rest) in enumerate(Worker.describe_jobs(victim)[:8], HANDLE_COUNT - 8):
+                if epoch and receipt not in self.jobs:
+                    descriptions.append([receipt, handle, epoch, *rest])
+                    self.foreign_jobs[handle] = victim.jobs[receipt]
+                    if len(self.foreign_jobs) == 1:
+                        self.schedule_claim(receipt, epoch, delay_seconds=0)
+        return descriptions
 
     def forge_foreign_runs(self) -> None:
-        """Send the next offset and the current epoch of another worker's streams, and claim one of them."""
-        victim = self.random.choice([worker for worker in self.other_workers if worker is not self])
         runs = [
-            self.build_forbidden_run("foreign_run", receipt, job.assignment.epoch, len(job.token_ids), 3)
-            for receipt, job in victim.jobs.items()
-            if job.assignment
+            self.build_forbidden_run("foreign_run", handle, job.assignment.epoch, len(job.token_ids), 3)
+            for handle, job in self.foreign_jobs.items()
         ]
         if runs:
-            runs[0][5] = "stop"
+            runs[0].finish_reason = "stop"
             self.send_report(runs)
-            if self.random.random() < 0.05:
-                self.schedule_claim(runs[0][0], runs[0][1], delay_seconds=0)
 
-    def take_runs(self, receipt: str, job: Job) -> list[Frame]:
+    def take_runs(self, receipt: str, job: Job) -> list[Item]:
         if job.assignment is None:
-            return []
-        epoch, end_offset = job.assignment.epoch, len(job.token_ids)
+            return super().take_runs(receipt, job)
+        handle, epoch, end_offset = job.handle, job.assignment.epoch, len(job.token_ids)
         delivered_count = self.delivered_counts.get(receipt, 0)
         extra_runs = []
         if receipt in self.stale_receipts:
             self.count_misbehavior("run_after_waking")
             if job.send_offset is None:
                 job.send_offset = max(job.assignment.start_offset, min(delivered_count, end_offset))
-            extra_runs.append(self.build_forbidden_run("successor_epoch", receipt, epoch + 1, delivered_count, 8))
+            extra_runs.append(self.build_forbidden_run("successor_epoch", handle, epoch + 1, delivered_count, 8))
         if self.mode == "forge":
-            extra_runs.append(self.build_forbidden_run("stale_epoch", receipt, epoch - 1, max(0, end_offset - 1)))
+            extra_runs.append(self.build_forbidden_run("stale_epoch", handle, epoch - 1, max(0, end_offset - 1)))
             if end_offset + 5 < job.max_tokens:
-                extra_runs.append(self.build_forbidden_run("offset_gap", receipt, epoch, end_offset + 2))
+                extra_runs.append(self.build_forbidden_run("offset_gap", handle, epoch, end_offset + 2))
             if delivered_count:
-                extra_runs.append(self.build_forbidden_run("rewrite", receipt, epoch, delivered_count - 1))
+                extra_runs.append(self.build_forbidden_run("rewrite", handle, epoch, delivered_count - 1))
         runs = super().take_runs(receipt, job)
-        if self.mode == "overrun" and runs and runs[0][5] == "length":
-            runs[0][5] = None
-            runs.append(self.build_forbidden_run("beyond_max_tokens", receipt, epoch, end_offset, 4))
+        if self.mode == "overrun" and runs and runs[0].finish_reason == "length":
+            runs[0].finish_reason = None
+            runs.append(self.build_forbidden_run("beyond_max_tokens", handle, epoch, end_offset, 4))
             job.assignment.fault_time = time.time()
         return extra_runs + runs

@@ -20,14 +20,18 @@ KEEPALIVE_LIMIT_SECONDS = 1
 SO_ATTACH_FILTER = 26
 
 
+def drop_incoming_packets(connection: socket.socket) -> None:
+    drop_program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_program)))
+
+
 def make_half_open(response: aiohttp.ClientResponse) -> socket.socket | None:
     """Drop all packets that arrive for `response`. The returned duplicate prevents a FIN until it is closed."""
     if response.connection is None or response.connection.transport is None:
         return None
     original = response.connection.transport.get_extra_info("socket")
     duplicate = socket.fromfd(original.fileno(), original.family, original.type)
-    drop_program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
-    duplicate.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_program)))
+    drop_incoming_packets(duplicate)
     return duplicate
 
 

@@ -140,7 +140,7 @@ class SafetyJudge:
             expected_assignments.add((worker_id, epoch, len(expected_ids), checksum))
             author_index = parse_author_index(worker_id)
             while len(expected_ids) < end_offset:
-                expected_ids.append(build_token_id(checksum, author_index, epoch))
+                expected_ids.append(build_token_id(checksum, author_index))
                 checksum = extend_checksum(checksum, expected_ids[-1:])
         self.require("fencing", token_ids == expected_ids, receipt, assignments=assignments)
         for seen in self.assignments.get(receipt, []):
@@ -195,7 +195,7 @@ class SafetyJudge:
                 amount = row["paid_amount"] if row.get("paid_worker_id") == worker_id else 0
                 own_epoch = own_epochs.get(claim.receipt)
                 if claim.status == "paid":
-                    is_true = claim.amount == amount and own_epoch in claim.epochs
+                    is_true = claim.amount == amount and claim.epoch == own_epoch
                 else:
-                    is_true = claim.status == "fenced" and (not amount or set(claim.epochs) != {own_epoch})
+                    is_true = claim.status == "fenced" and (not amount or claim.epoch != own_epoch)
                 self.require("claims", is_true, claim.receipt, claim=claim, row=row)

@@ -16,6 +16,13 @@ from audit.records import write_record
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
 
 
+def build_isolated_command(arguments: list[str]) -> list[str]:
+    namespaces = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
+    # The shell is process 1, which reaps the orphans of killed nodes.
+    shell = ["bash", "-c", '"$@"; exit $?', "audit"]
+    return [*namespaces, *shell, sys.executable, "-m", "audit", *arguments, "--is-isolated"]
+
+
 def run_in_namespaces(options: argparse.Namespace) -> int:
     """Extract options.commit, then repeat this command in new namespaces with that source on PYTHONPATH."""
     commit = subprocess.check_output(["git", "rev-parse", "--short", options.commit], cwd=REPOSITORY, text=True).strip()
@@ -25,11 +32,8 @@ def run_in_namespaces(options: argparse.Namespace) -> int:
     subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
     (source_directory / ".tools").symlink_to(REPOSITORY / ".tools")
     print(f"commit={commit} {vars(options)}", flush=True)
-    namespaces = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
-    # The shell is process 1, which reaps the orphans of killed nodes.
-    command = ["bash", "-c", '"$@"; exit $?', "audit", sys.executable, "-m", "audit", *sys.argv[1:], "--is-isolated"]
     environment = os.environ | {"PYTHONPATH": f"{source_directory.resolve()}/src:{REPOSITORY}"}
-    return subprocess.run([*namespaces, *command], env=environment, check=False).returncode
+    return subprocess.run(build_isolated_command(sys.argv[1:]), env=environment, check=False).returncode
 
 
 async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: int) -> asyncio.subprocess.Process:

@@ -84,11 +84,11 @@ class Assignment(Struct):
 
 
 class Claim(Struct):
-    """A final `claim_result`. The frame names no epoch, so `epochs` has all that this worker claimed."""
+    """A final `claim_result`."""
 
     receipt: str
     worker_id: str
-    epochs: list[int]
+    epoch: int
     status: str
     amount: int
 

@@ -4,7 +4,6 @@
 set -eu
 role=$1 host=$2 router_hosts=$3 ledger_hosts=$4 secrets_file=$5 data_directory=$6
 append_port() { echo "$1" | sed "s/,/:$2,/g; s/\$/:$2/"; }
-describe_model() { echo "{\"name\": \"$1\", \"fingerprint\": \"audit-1\", \"context_tokens\": 8192, \"default_max_tokens\": 100}"; }
 
 set -- --data-dir "$data_directory" --secrets-file "$secrets_file" --allow-plaintext
 if [ "$role" = ledger ]; then
@@ -13,5 +12,5 @@ if [ "$role" = ledger ]; then
 fi
 exec .venv/bin/python -m nobleflow router --router-id "$host" --host 0.0.0.0 --advertise-host "$host" \
     --seeds "$(append_port "$router_hosts" 8500)" --ledger-addresses "$(append_port "$ledger_hosts" 8430)" \
-    --models "[$(describe_model audit-main), $(describe_model audit-scarce)]" \
+    --models "$(.venv/bin/python -m audit models "$data_directory.vocabulary.json")" \
     --resume-window-seconds 30 --segment-duration-seconds 10 "$@"

@@ -8,6 +8,7 @@ import itertools
 
 from audit.judge import Verdict
 from audit.records import MAIN_MODEL, Assignment, Fault, FaultRecord, FinalStream, HostRecord, Interval, Request
+from audit.tokens import get_answer_length
 
 SEARCH_SECONDS = 10
 LATEST_INTERRUPTION_SECONDS = 15
@@ -137,6 +138,10 @@ class TimingJudge:
             worker = self.workers.get(previous["worker_id"])
             if not (worker and worker.is_honest and worker.model == MAIN_MODEL):
                 continue
+            if successor["cause"] == "preempted" and request.behavior not in ("read", "duplicate"):
+                continue  # A stream without a reader may lose its worker.
+            if successor["cause"] == "invalid" and get_answer_length(request.prompt) == 0:
+                continue  # An empty answer needs a second worker's confirmation.
             handoff_time = successor["assigned_at"]
             window = (handoff_time - 2 * REATTACH_SECONDS, handoff_time)
             outage_seconds = sum(

@@ -1,14 +1,21 @@
-"""Token ids that identify their author, their epoch and the exact context from which they were generated.
+"""The vocabulary, and token ids that depend on their author and on the exact context from which they were generated.
 
-Bits 30-21 are the author's index, bit 20 marks a token that no router may accept, and bits 19-0 are a checksum.
+Bit 16 marks a token that no router may accept, and bits 15-0 are a checksum.
 """
 
+import base64
+import json
 import struct
 import zlib
 from collections.abc import Iterable
+from pathlib import Path
+
+from audit.records import MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL, JsonObject
 
 WORKERS_PER_HOST = 32
-FORBIDDEN_BIT = 1 << 20
+FORBIDDEN_BIT = 1 << 16
+CONTROL_TOKEN_ID = 2 * FORBIDDEN_BIT
+CONTEXT_TOKENS = 8192
 TEXT_SUFFIXES = ["", "", "", "é", "🌙", '"\\', "\n\nevent: done\ndata: {}\n\n", "\r\u2028\x00"]
 
 
@@ -26,14 +33,31 @@ def extend_checksum(checksum: int, token_ids: Iterable[int]) -> int:
     return checksum
 
 
-def build_token_id(context_checksum: int, author_index: int, epoch: int) -> int:
-    return author_index << 21 | zlib.crc32(struct.pack("<II", author_index, epoch), context_checksum) % FORBIDDEN_BIT
+def build_token_id(context_checksum: int, author_index: int) -> int:
+    return zlib.crc32(struct.pack("<I", author_index), context_checksum) % FORBIDDEN_BIT
 
 
 def build_text(token_id: int) -> str:
     return f" {token_id % 997}{TEXT_SUFFIXES[token_id % len(TEXT_SUFFIXES)]}"
 
 
+def tokenize_prompt(request: JsonObject) -> list[int]:
+    """Each byte of `messages` is a token, and their answer never stops."""
+    if "prompt_token_ids" in request:
+        return request["prompt_token_ids"]
+    return [*"".join(message["content"] for message in request["messages"]).encode(), CONTEXT_TOKENS]
+
+
 def get_answer_length(prompt: list[int]) -> int:
     """Return the token count at which every worker finishes with `stop`."""
     return prompt[-1]
+
+
+def export_models(vocabulary_file: Path) -> str:
+    """Write the vocabulary to `vocabulary_file`, and return the routers' `models` setting as JSON."""
+    tokens = [base64.b64encode(build_text(token_id).encode()).decode() for token_id in range(CONTROL_TOKEN_ID + 1)]
+    vocabulary = {"model_fingerprint": MODEL_FINGERPRINT, "tokens": tokens, "control_token_ids": [CONTROL_TOKEN_ID]}
+    vocabulary_file.write_text(json.dumps(vocabulary))
+    model = {"fingerprint": MODEL_FINGERPRINT, "context_tokens": CONTEXT_TOKENS, "default_max_tokens": 100}
+    model["vocabulary_file"] = str(vocabulary_file)
+    return json.dumps([model | {"name": name} for name in (MAIN_MODEL, SCARCE_MODEL)])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import struct
 import time
 from dataclasses import dataclass, field
 from random import Random
@@ -12,30 +13,68 @@ import msgspec
 
 from audit.http_api import NETWORK_ERRORS
 from audit.records import MODEL_FINGERPRINT, Assignment, Claim, WorkerRecord
-from audit.tokens import build_text, build_token_id, extend_checksum, get_answer_length, parse_author_index
+from audit.tokens import build_token_id, extend_checksum, get_answer_length, parse_author_index, tokenize_prompt
 
 SLOT_COUNT = 16
 STEP_SECONDS = 0.04
-MAX_RUN_TOKENS = 512
+STANDBY_SLOT_COUNT = 2
+HANDLE_COUNT = 256
+MAX_RUN_TOKENS = 255
 ROUTER_SILENCE_SECONDS = 1.5
+TOKENS, PREFILL, EARLY_TOKENS = range(3)
+FINISH_CODES = {None: 0, "stop": 1, "length": 2}
 Frame = list[Any]
 
 
 @dataclass
+class Item:
+    """One item of a report."""
+
+    handle: int
+    epoch: int
+    offset: int
+    token_ids: list[int]
+    finish_reason: str | None = None
+    kind: int = TOKENS
+
+    def pack(self) -> bytes:
+        fields = (self.handle, self.kind, FINISH_CODES[self.finish_reason], len(self.token_ids), self.epoch)
+        return struct.pack(f"<4BII{len(self.token_ids)}I", *fields, self.offset, *self.token_ids)
+
+
+@dataclass
 class Job:
+    handle: int
     prompt: list[int]
     max_tokens: int
-    token_ids: list[int]
+    is_standby: bool
+    token_ids: list[int] = field(default_factory=list)
+    token_times: list[float] = field(default_factory=list)
+    prefix_count: int = -1
+    prefix_checksum: int = 0
     checksum: int = 0
+    is_decoding: bool = False
     assignment: Assignment | None = None
-    send_offset: int | None = None  # None until `assign` arrives on the current connection.
+    send_offset: int | None = None  # None after a reconnection, until `assign` arrives or the prefix changes.
     is_finish_sent: bool = False
     is_prefill_reported: bool = False
 
+    def set_prefix(self, prefix_offset: int, token_ids: list[int]) -> None:
+        """Discard the early tokens if the prefix changes."""
+        prefix = self.token_ids[:prefix_offset] + token_ids
+        if len(prefix) != self.prefix_count or prefix != self.token_ids[: self.prefix_count]:
+            self.token_ids, self.token_times = prefix, []
+            self.prefix_count = self.send_offset = len(prefix)
+            self.prefix_checksum = self.checksum = extend_checksum(0, self.prompt + prefix)
+            self.is_prefill_reported = self.is_finish_sent = False
+
     def get_finish_reason(self) -> str | None:
-        if self.assignment is None or len(self.token_ids) < min(self.max_tokens, get_answer_length(self.prompt)):
+        if not self.is_decoding or len(self.token_ids) < min(self.max_tokens, get_answer_length(self.prompt)):
             return None
         return "length" if len(self.token_ids) >= self.max_tokens else "stop"
+
+    def is_finished(self) -> bool:
+        return self.assignment is not None and self.get_finish_reason() is not None
 
 
 @dataclass
@@ -44,25 +83,25 @@ class Connection:
     session: aiohttp.ClientSession
     websocket: aiohttp.ClientWebSocketResponse
     last_frame_time: float = field(default_factory=time.time)
-    outbox: asyncio.Queue[Frame] = field(default_factory=asyncio.Queue)
+    outbox: asyncio.Queue[Frame | bytes] = field(default_factory=asyncio.Queue)
 
-    def send_frame(self, frame: Frame) -> None:
+    def send_frame(self, frame: Frame | bytes) -> None:
         self.outbox.put_nowait(frame)
 
     async def write_frames(self) -> None:
         with contextlib.suppress(*NETWORK_ERRORS):
             while (frame := await self.outbox.get()) != ["moved"]:
-                await self.websocket.send_bytes(msgspec.msgpack.encode(frame))
+                await self.websocket.send_bytes(frame if isinstance(frame, bytes) else msgspec.msgpack.encode(frame))
             await self.websocket.send_bytes(msgspec.msgpack.encode(frame))
             await self.websocket.close()
         await self.session.close()
 
 
-def build_run(receipt: str, epoch: int, offset: int, token_ids: list[int], finish_reason: str | None = None) -> Frame:
-    return [receipt, epoch, offset, token_ids, [build_text(token_id) for token_id in token_ids], finish_reason]
-
-
 class Worker:
+    slot_count = SLOT_COUNT
+    declared_speeds = (20000.0, 1 / STEP_SECONDS)
+    step_microseconds = int(STEP_SECONDS * 1e6)
+
     def __init__(self, record: WorkerRecord, credential: str, worker_urls: list[str], random: Random) -> None:
         self.record = record
         self.credential = credential
@@ -78,7 +117,7 @@ class Worker:
         self.move_url: str | None = None
         self.step_count = 0
         self.ping: tuple[int, float] | None = None
-        self.claimed_epochs: dict[str, list[int]] = {}
+        self.claimed_epochs: dict[str, int] = {}
         self.claim_times: dict[str, float] = {}
         self.is_awake = asyncio.Event()
         self.is_awake.set()
@@ -133,9 +172,9 @@ class Worker:
             return False
         self.connection_number += 1
         self.is_hello_sent = True
-        jobs = [self.describe_job(receipt, job) for receipt, job in self.jobs.items()]
-        model = [self.record.model, MODEL_FINGERPRINT]
-        connection.send_frame(["hello", 1, *model, SLOT_COUNT, 20000.0, 25.0, 512, self.connection_number, jobs])
+        capabilities = [self.record.model, MODEL_FINGERPRINT, self.slot_count, *self.declared_speeds, 512]
+        hello = ["hello", 2, *capabilities, self.connection_number, self.describe_jobs(), STANDBY_SLOT_COUNT]
+        connection.send_frame(hello)
         is_welcomed = asyncio.get_running_loop().create_future()
         self.tasks.create_task(connection.write_frames())
         self.tasks.create_task(self.read_frames(connection, is_welcomed))
@@ -146,10 +185,16 @@ class Worker:
             connection.send_frame(["moved"])
         return is_welcomed.result()
 
-    def describe_job(self, receipt: str, job: Job) -> Frame:
-        epoch = job.assignment.epoch if job.assignment else 0
-        prefix_count = job.assignment.start_offset if job.assignment else len(job.token_ids)
-        return [receipt, epoch, prefix_count, len(job.prompt), job.get_finish_reason() is not None]
+    def count_prompt_tokens(self, job: Job) -> int:
+        return len(job.prompt)
+
+    def describe_jobs(self) -> list[Frame]:
+        descriptions = []
+        for receipt, job in self.jobs.items():
+            epoch = job.assignment.epoch if job.assignment else 0
+            token_counts = (job.prefix_count, self.count_prompt_tokens(job))
+            descriptions.append([receipt, job.handle, epoch, *token_counts, job.is_finished()])
+        return descriptions
 
     async def read_frames(self, connection: Connection, is_welcomed: asyncio.Future[bool]) -> None:
         try:
@@ -181,43 +226,48 @@ class Worker:
         match frame:
             case ["ping", sequence, *_]:
                 self.ping = (sequence, time.time())
-            case ["prepare", receipt, request, max_tokens, prefix, *_]:
+            case ["prepare", receipt, request, max_tokens, prefix, _, is_standby, *_]:
                 self.jobs.pop(receipt, None)
-                if self.can_accept_job():
-                    self.jobs[receipt] = Job(request["prompt_token_ids"], max_tokens, prefix)
-                    connection.send_frame(["accepted", receipt, len(request["prompt_token_ids"])])
+                if self.can_accept_job(is_standby=is_standby):
+                    handle = min(set(range(HANDLE_COUNT)) - {job.handle for job in self.jobs.values()})
+                    job = self.jobs[receipt] = Job(handle, tokenize_prompt(request), max_tokens, is_standby)
+                    job.set_prefix(0, prefix)
+                    connection.send_frame(["accepted", receipt, handle, self.count_prompt_tokens(job)])
                 else:
-                    connection.send_frame(["refused", receipt, "full"])
+                    connection.send_frame(["refused", receipt, "full", 0])
+            case ["extend", receipt, prefix_offset, prefix, is_decoding, *_]:
+                if (job := self.jobs.get(receipt)) and job.assignment is None:
+                    job.set_prefix(prefix_offset, prefix)
+                    job.is_decoding = is_decoding
             case ["assign", receipt, epoch, prefix_offset, prefix, next_offset, *_]:
                 if not self.assign_job(receipt, epoch, prefix_offset, prefix, next_offset):
                     self.jobs.pop(receipt, None)
-                    connection.send_frame(["refused", receipt, "unknown_job"])
+                    connection.send_frame(["refused", receipt, "unknown_job", 0])
             case ["stop", receipt, *_]:
                 self.stop_job(receipt)
             case ["move", url, *_]:
                 self.move_url, self.needs_connection = url, True
-            case ["claim_result", receipt, status, amount, *_] if status != "pending":
+            case ["claim_result", receipt, status, amount, epoch, *_] if status != "pending":
                 self.claim_times.pop(receipt, None)
-                epochs = list(self.claimed_epochs[receipt])
-                self.record.claims.append(Claim(receipt, self.record.worker_id, epochs, status, amount))
+                self.record.claims.append(Claim(receipt, self.record.worker_id, epoch, status, amount))
 
-    def can_accept_job(self) -> bool:
-        unfinished_count = sum(job.get_finish_reason() is None for job in self.jobs.values())
-        return not self.is_hello_sent and unfinished_count < SLOT_COUNT and len(self.jobs) < 200
+    def can_accept_job(self, *, is_standby: bool = False) -> bool:
+        unfinished_jobs = [job for job in self.jobs.values() if not job.is_finished()]
+        extra_slot_count = min(STANDBY_SLOT_COUNT, is_standby + sum(job.is_standby for job in unfinished_jobs))
+        has_slot = len(unfinished_jobs) < self.slot_count + extra_slot_count
+        return not self.is_hello_sent and has_slot and len(self.jobs) < 200
 
     def assign_job(self, receipt: str, epoch: int, prefix_offset: int, prefix: list[int], next_offset: int) -> bool:
         job = self.jobs.get(receipt)
         if job is None:
             return False
         if job.assignment is None:
-            if prefix_offset > len(job.token_ids):
+            if prefix_offset > job.prefix_count:
                 return False
-            job.token_ids = job.token_ids[:prefix_offset] + prefix
-            job.checksum = extend_checksum(0, job.prompt + job.token_ids)
-            job.assignment = Assignment(
-                receipt, self.record.worker_id, job.prompt, epoch, len(job.token_ids), job.checksum, time.time()
-            )
-            job.is_prefill_reported = False
+            job.set_prefix(prefix_offset, prefix)
+            job.is_decoding = True
+            identity = (receipt, self.record.worker_id, job.prompt, epoch)
+            job.assignment = Assignment(*identity, job.prefix_count, job.prefix_checksum, time.time(), job.token_times)
             self.record.assignments.append(job.assignment)
         if epoch < job.assignment.epoch:
             return True
@@ -230,7 +280,7 @@ class Worker:
             self.schedule_claim(receipt, job.assignment.epoch, delay_seconds=1)
 
     def schedule_claim(self, receipt: str, epoch: int, *, delay_seconds: float) -> None:
-        self.claimed_epochs.setdefault(receipt, []).append(epoch)
+        self.claimed_epochs[receipt] = epoch
         self.claim_times[receipt] = time.time() + delay_seconds
 
     def run_step(self) -> None:
@@ -242,20 +292,20 @@ class Worker:
         due_receipt = next((receipt for receipt, due_time in self.claim_times.items() if due_time <= now), None)
         if due_receipt and self.connection and self.step_count % 4 == 0:
             self.claim_times[due_receipt] = now + 3
-            self.connection.send_frame(["claim", due_receipt, self.claimed_epochs[due_receipt][-1]])
+            self.connection.send_frame(["claim", due_receipt, self.claimed_epochs[due_receipt]])
         if self.connection and now - self.connection.last_frame_time < 0.7 and self.can_accept_job():
             intervals = self.record.available_intervals
             start_time = intervals.pop()[0] if intervals and now - intervals[-1][1] < 2 * STEP_SECONDS else now
             intervals.append((start_time, now))
 
     def generate_token(self, job: Job) -> None:
-        if job.assignment and job.get_finish_reason() is None:
-            job.token_ids.append(build_token_id(job.checksum, self.author_index, job.assignment.epoch))
+        if job.is_decoding and job.get_finish_reason() is None:
+            job.token_ids.append(build_token_id(job.checksum, self.author_index))
             job.checksum = extend_checksum(job.checksum, job.token_ids[-1:])
-            job.assignment.token_times.append(time.time())
+            job.token_times.append(time.time())
 
-    def take_runs(self, receipt: str, job: Job) -> list[Frame]:
-        if job.assignment is None or job.send_offset is None or job.is_finish_sent:
+    def take_runs(self, receipt: str, job: Job) -> list[Item]:
+        if not job.is_decoding or job.send_offset is None or job.is_finish_sent:
             return []
         offset = job.send_offset
         token_ids = job.token_ids[offset : offset + MAX_RUN_TOKENS]
@@ -264,16 +314,20 @@ class Worker:
         job.is_finish_sent = finish_reason is not None
         if not token_ids and not finish_reason:
             return []
-        return [build_run(receipt, job.assignment.epoch, offset, token_ids, finish_reason)]
+        if job.assignment is None:
+            return [Item(job.handle, job.prefix_count, offset, token_ids, finish_reason, EARLY_TOKENS)]
+        return [Item(job.handle, job.assignment.epoch, offset, token_ids, finish_reason)]
 
-    def send_report(self, runs: list[Frame]) -> None:
+    def take_prefill_progress(self) -> list[Item]:
+        jobs = [job for job in self.jobs.values() if not job.is_prefill_reported]
+        for job in jobs:
+            job.is_prefill_reported = True
+        return [Item(job.handle, 0, self.count_prompt_tokens(job) + job.prefix_count, [], kind=PREFILL) for job in jobs]
+
+    def send_report(self, runs: list[Item]) -> None:
         if self.connection is None:
             return
-        prefills = []
-        for receipt, job in self.jobs.items():
-            if not job.is_prefill_reported:
-                job.is_prefill_reported = True
-                prefills.append([receipt, len(job.prompt) + self.describe_job(receipt, job)[2]])
-        ping = [self.ping[0], max(0.0, time.time() - self.ping[1])] if self.ping else [0, 0.0]
+        ping = (self.ping[0], int(max(0.0, time.time() - self.ping[1]) * 1e6)) if self.ping else (0, 0)
         self.ping = None
-        self.connection.send_frame(["report", runs[:256], self.step_count, STEP_SECONDS, prefills, *ping])
+        header = struct.pack("<2xHIII", self.step_count % 65536, self.step_microseconds, *ping)
+        self.connection.send_frame(header + b"".join(item.pack() for item in self.take_prefill_progress() + runs))

@@ -1,0 +1,1 @@
+"""Directed checks of single promises, each on a new cluster with default settings."""

@@ -1,0 +1,69 @@
+"""Finds the scenarios, and runs each in its own namespaces, so that none of its processes outlives it."""
+
+import asyncio
+import fnmatch
+import inspect
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from importlib import import_module
+from pathlib import Path
+
+import aiohttp
+
+from audit.local import DEFECT_PATTERN, build_isolated_command
+from audit.scenarios.hostile_workers import HOSTILE_WORKER_TYPES
+from audit.scenarios.testbed import Testbed
+from audit.scenarios.workers import run_with_hostile_workers
+
+MODULE_NAMES = ["workers", "admission", "billing", "storage", "credentials", "applications", "operations"]
+SCENARIO_TIMEOUT_SECONDS = 300
+Scenario = Callable[[Testbed], Awaitable[None]]
+
+
+def find_scenarios() -> dict[str, Scenario]:
+    scenarios: dict[str, Scenario] = {
+        f"workers.{worker_type.__name__}": partial(run_with_hostile_workers, worker_type)
+        for worker_type in HOSTILE_WORKER_TYPES
+    }
+    for module_name in MODULE_NAMES:
+        for name, function in inspect.getmembers(import_module(f"audit.scenarios.{module_name}")):
+            if name.startswith("check_"):
+                scenarios[f"{module_name}.{name.removeprefix('check_')}"] = function
+    return scenarios
+
+
+async def run_scenario(name: str, directory: Path) -> bool:
+    connector = aiohttp.TCPConnector(limit=0, force_close=True)
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+        testbed = Testbed(directory, session)
+        async with asyncio.timeout(SCENARIO_TIMEOUT_SECONDS):
+            await testbed.start()
+            await find_scenarios()[name](testbed)
+        if defects := [line for line in testbed.read_log("*").splitlines() if DEFECT_PATTERN.search(line)]:
+            defects = [line[-400:] for line in defects if "settlement conflict" not in line]
+            testbed.expect("no process logs a defect", not defects, defects=defects[:2])
+        for task in testbed.tasks:
+            task.cancel()
+        await asyncio.gather(*testbed.tasks, return_exceptions=True)
+        return not testbed.has_failed
+
+
+def run_scenarios(patterns: list[str], output_directory: Path, job_count: int) -> bool:
+    def run_isolated(name: str) -> bool:
+        directory = output_directory.resolve() / name
+        directory.mkdir(parents=True)
+        command = build_isolated_command(["scenarios", name, "--output-directory", str(directory)])
+        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+        print(f"== {name}: {'FAILED' if result.returncode else 'passed'}\n{result.stdout}", end="", flush=True)
+        return result.returncode == 0
+
+    names = [name for name in find_scenarios() if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+    if not names:
+        sys.exit(f"no scenario matches {patterns=}")
+    with ThreadPoolExecutor(job_count) as executor:
+        results = list(executor.map(run_isolated, names))
+    print(f"{sum(results)} of {len(results)} scenarios passed")
+    return all(results)
