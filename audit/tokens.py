@@ -59,5 +59,5 @@ def export_models(vocabulary_file: Path) -> str:
     vocabulary = {"model_fingerprint": MODEL_FINGERPRINT, "tokens": tokens, "control_token_ids": [CONTROL_TOKEN_ID]}
     vocabulary_file.write_text(json.dumps(vocabulary))
     model = {"fingerprint": MODEL_FINGERPRINT, "context_tokens": CONTEXT_TOKENS, "default_max_tokens": 100}
-    model["vocabulary_file"] = str(vocabulary_file)
+    model |= {"vocabulary_file": str(vocabulary_file), "max_tokens_per_second": 100}
     return json.dumps([model | {"name": name} for name in (MAIN_MODEL, SCARCE_MODEL)])

@@ -128,6 +128,8 @@ class WritesControlTokens(WritesUnknownIds):
 
 
 class WritesTooFast(HostileWorker):
+    fleet_count = 1  # Each epoch may begin with 256 tokens at once, so a second such worker could finish the answer.
+
     def take_runs(self, receipt: str, job: Job) -> list[Item]:
         if job.is_decoding:
             job.token_ids += [FORBIDDEN_BIT] * (job.max_tokens - len(job.token_ids))

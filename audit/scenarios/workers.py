@@ -6,7 +6,7 @@ from collections import Counter
 
 from audit.judge import list_token_ids
 from audit.records import MAIN_MODEL
-from audit.scenarios.hostile_workers import HostileWorker
+from audit.scenarios.hostile_workers import HostileWorker, RefusesAssignment
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
     Testbed,
@@ -72,17 +72,27 @@ async def check_agent_reconnects_during_prepare(testbed: Testbed) -> None:
 
     async def proxy_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         router_reader, router_writer = await asyncio.open_connection(ROUTER_HOSTS[0], 8401)
-        await asyncio.gather(copy_bytes(reader, router_writer), copy_bytes(router_reader, writer))
+        testbed.start_task(copy_bytes(reader, router_writer))
+        testbed.start_task(copy_bytes(router_reader, writer))
 
     await asyncio.start_server(proxy_connection, "127.0.0.1", 9401)
-    await testbed.start_agents(
-        1, "--no-discovery", "--prefill-tokens-per-second", 9000, router_url="ws://127.0.0.1:9401"
-    )
     api_key = await testbed.create_wallet("user")
-    for fleet in ("one worker", "three workers"):
+    for fleet, added_count in [("one worker", 1), ("three workers", 2)]:
+        await testbed.start_agents(added_count, "--no-discovery", router_url="ws://127.0.0.1:9401")
         should_cut = True
         readings = [await testbed.read_new_stream(api_key, build_body(20)) for _ in range(3)]
         outcomes = [(describe_outcome(reading), measure_longest_stall(reading)) for reading in readings]
         testbed.expect(f"streams complete with {fleet}", all(is_complete(r, 20) for r in readings), outcomes=outcomes)
         testbed.expect("a connection was cut", not should_cut)
-        await testbed.start_agents(2, "--prefill-tokens-per-second", 300)
+
+
+async def check_quarantined_slots(testbed: Testbed) -> None:
+    """Workers that declare many slots and fail every job must not make a correct worker's slots unavailable."""
+    await testbed.start_workers(30, RefusesAssignment)
+    await testbed.start_workers(1, SlowWorker)
+    api_key = await testbed.create_wallet("user")
+    outcomes: Counter[str] = Counter()
+    for _ in range(40):
+        outcomes[describe_outcome(await testbed.read_new_stream(api_key, build_body(3, model=MAIN_MODEL)))] += 1
+        await asyncio.sleep(0.2)
+    testbed.expect("an idle correct worker serves every request", outcomes["length"] == 40, outcomes=outcomes)
