@@ -27,11 +27,11 @@ async def check_key_revocation(testbed: Testbed) -> None:
         f"{ROUTER_URLS[0]}/v1/streams", headers=build_headers(api_key), json=background_body
     ) as response:
         accepted = json.loads((await response.content.readuntil(b"}")).partition(b"data: ")[2])
-    revoked, revoked_task = testbed.open_stream(api_key, build_body(9000))
+    revoked, _ = testbed.open_stream(api_key, build_body(9000))
     kept, kept_task = testbed.open_stream(other_key, build_body(300))
     await asyncio.sleep(1)
     await testbed.manage("/wallets/user/keys/first", method="DELETE")
-    await asyncio.wait([revoked_task], timeout=2)
+    await asyncio.sleep(1.5)
     testbed.expect("its open stream is cancelled", (revoked.end or {}).get("reason") == "cancelled", end=revoked.end)
     for url in ROUTER_URLS:
         async with testbed.session.get(

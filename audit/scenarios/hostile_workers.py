@@ -12,6 +12,7 @@ class HostileWorker(Worker):
     slot_count = 64
     declared_speeds = (1e6, 500.0)
     fleet_count = 12
+    prompt_byte_count = 12
     prepare_count = 0
 
     def __init_subclass__(cls) -> None:
@@ -79,11 +80,15 @@ class PredictsEndlessStep(WritesNothing):
         return []
 
 
-class PrefillsEndlessly(WritesNothing):
-    """Claims a prompt that nearly fills the context, and advances it by one token a step."""
-
+class OverstatesPrompt(HostileWorker):
     def count_prompt_tokens(self, job: Job) -> int:
         return CONTEXT_TOKENS - 500
+
+
+class PrefillsEndlessly(WritesNothing):
+    """Advances a long prefill by one token a step."""
+
+    prompt_byte_count = 1500
 
     def take_prefill_progress(self) -> list[Item]:
         for job in self.jobs.values():
@@ -152,6 +157,7 @@ class StopsDespiteIgnoreEos(FinishesEarly):
 
 class ClaimsFullContext(FinishesEarly):
     fleet_count = 1
+    prompt_byte_count = 7780
 
     def count_prompt_tokens(self, job: Job) -> int:
         return CONTEXT_TOKENS - 3

@@ -5,8 +5,8 @@ import contextlib
 from collections import Counter
 
 from audit.judge import list_token_ids
-from audit.records import MAIN_MODEL
-from audit.scenarios.hostile_workers import HostileWorker, RefusesAssignment
+from audit.records import MAIN_MODEL, Reading
+from audit.scenarios.hostile_workers import HostileWorker, OverstatesPrompt
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
     Testbed,
@@ -34,9 +34,11 @@ async def run_with_hostile_workers(worker_type: type[HostileWorker], testbed: Te
     await testbed.start_workers(1, SlowWorker)
     api_key = await testbed.create_wallet("user")
 
-    async def read_answer(index: int):
+    async def read_answer(index: int) -> Reading:
         await asyncio.sleep(index * 0.7)
-        return await testbed.read_new_stream(api_key, build_body(MAX_TOKENS, f"Question {index}", MAIN_MODEL))
+        return await testbed.read_new_stream(
+            api_key, build_body(MAX_TOKENS, str(index) * worker_type.prompt_byte_count, MAIN_MODEL)
+        )
 
     readings = await asyncio.gather(*map(read_answer, range(9)))
     prepare_count = sum(worker.prepare_count for worker in hostile_workers)
@@ -88,7 +90,7 @@ async def check_agent_reconnects_during_prepare(testbed: Testbed) -> None:
 
 async def check_quarantined_slots(testbed: Testbed) -> None:
     """Workers that declare many slots and fail every job must not make a correct worker's slots unavailable."""
-    await testbed.start_workers(30, RefusesAssignment)
+    await testbed.start_workers(30, OverstatesPrompt)
     await testbed.start_workers(1, SlowWorker)
     api_key = await testbed.create_wallet("user")
     outcomes: Counter[str] = Counter()
