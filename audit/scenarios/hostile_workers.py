@@ -157,7 +157,7 @@ class StopsDespiteIgnoreEos(FinishesEarly):
 
 class ClaimsFullContext(FinishesEarly):
     fleet_count = 1
-    prompt_byte_count = 7780
+    prompt_byte_count = 4000  # Routers do not tokenize, so they cannot refute the claim for a prompt near 8,192 bytes.
 
     def count_prompt_tokens(self, job: Job) -> int:
         return CONTEXT_TOKENS - 3

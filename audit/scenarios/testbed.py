@@ -226,7 +226,7 @@ class Testbed:
         return reading
 
     async def resume_stream(self, api_key: str, receipt: str, router_url: str = "") -> Reading:
-        reading = Reading("resume", router_url or self.api.choose_router(), 0, time.time())
+        reading = Reading("resume", router_url or self.api.choose_router(), 0, time.time(), receipt=receipt)
         await self.api.read_events(reading, f"/v1/streams/{receipt}", build_headers(api_key))
         return reading
 
