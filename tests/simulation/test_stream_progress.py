@@ -41,6 +41,10 @@ def refuse_prompts(worker, prompt_token_count=0):
     intercept_frames(worker, Prepare, lambda frame: send(Refused(frame.receipt, "invalid_prompt", prompt_token_count)))
 
 
+def fail_jobs(worker):
+    intercept_frames(worker, Prepare, lambda frame: worker.agent._link.send(Refused(frame.receipt, "failed")))
+
+
 def withhold_tokens(worker):
     intercept_frames(worker, (Assign, Extend), lambda _: None)
 
@@ -180,6 +184,22 @@ def test_quarantine_survives_reconnection_to_another_router():
     assert worker.agent.is_connected and count_free_slots() == 0
     cluster.advance_time(2.5)
     assert count_free_slots() == ATTRACTIVE_PROFILE["slot_count"]
+
+
+def test_slots_of_quarantined_workers_do_not_enlarge_the_headroom():
+    cluster = SimulatedCluster().start()
+    for _ in range(3):
+        cluster.add_worker(router=cluster.routers[0], **ATTRACTIVE_PROFILE | {"slot_count": 64})
+    cluster.advance_time(1)
+    for worker in cluster.workers:
+        fail_jobs(worker)
+    cluster.add_worker(router=cluster.routers[0], slot_count=4, prefill_tokens_per_second=100)
+    cluster.advance_time(1)
+    first_client = cluster.open_stream(router=cluster.routers[0], answer_length=ANSWER_LENGTH)
+    cluster.run_until(lambda: first_client.token_ids, step_seconds=0.05)
+    assert all(any(list_quarantine_causes(cluster, worker)) for worker in cluster.workers[:3])
+
+    assert len(run_stream(cluster).token_ids) == ANSWER_LENGTH
 
 
 def test_false_refusal_of_a_prompt_is_penalized():

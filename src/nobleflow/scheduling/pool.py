@@ -114,7 +114,8 @@ class WorkerPool:
         """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
         spare_count = self.free_slot_count + self.count_preemptible_slots(priority) - self.demand_count
         if priority >= Priority.ADMISSION:
-            spare_count -= int(self.slot_count * self._config.headroom_share)
+            # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
+            spare_count -= int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
         return min(spare_count, 0) if now < self.starved_until else spare_count
 
     def get_load(self, now: float) -> PoolLoad:
