@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from nobleflow.protocol.worker import Assign, Move
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -202,3 +203,24 @@ def test_handoff_prefers_the_slot_of_a_stream_without_a_token_to_a_far_slower_wo
 
     assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
     assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 2
+
+
+def test_worker_that_moves_before_it_learns_of_its_committed_early_tokens_is_replaced_at_once():
+    cluster = create_cluster(worker_count=3, warm_standbys="never")
+    client, worker = start_stream(cluster, prompt_length=20)
+    worker.drop(is_silent=True)
+    cluster.run_until(lambda: any(job.token_ids for job in list_standbys(cluster)), step_seconds=0.01)
+    successor = next(other for other in cluster.workers if other.agent.jobs)
+    handle_frame = successor.agent.handle_frame
+
+    def move_instead_of_assigning(frame):
+        if isinstance(frame, Assign):
+            [process] = cluster.routers[0].processes
+            process.core._registry.sessions[successor.worker_id].connection.send_frame(Move(None))
+        else:
+            handle_frame(frame)
+
+    successor.agent.handle_frame = move_instead_of_assigning
+
+    assert len(finish_stream(cluster, client)) == 3
+    assert client.get_longest_stall() < 1

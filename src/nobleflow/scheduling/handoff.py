@@ -151,6 +151,9 @@ class Handoff:
             self._replaced.registry_id = registry_id
         else:
             self._decline_job(registry_id, report.worker_id, report.epoch)
+            if primary and primary.has_written and primary.is_superseded_by(report):
+                # It reconnected before `Assign` arrived, and nothing proves that this job wrote the early tokens.
+                primary.set_condition("lost", now)
         self.advance(now)
 
     def build_slot_request(self) -> RequestSlot:

@@ -146,6 +146,15 @@ class JobProxy:
     def has_written(self) -> bool:
         return self._stream.next_offset > self.start_offset
 
+    def is_superseded_by(self, report: JobReport) -> bool:
+        """Whether `report` comes from a later connection of this job's worker."""
+        known = self.report
+        return (
+            known is not None
+            and report.worker_id == self.worker_id
+            and report.connection_number > known.connection_number
+        )
+
     def is_unanswered(self, now: float) -> bool:
         return not self.is_accepted and now > self._accept_deadline
 
