@@ -41,7 +41,7 @@ def run_streams(stream_count):
     for stream in cluster.checker.check_final_state():
         judged_count += check_latency(cluster, stream)
         emissions = list_emissions(cluster, stream)
-        latencies += [time - emissions[count - 1][1] for time, count in stream.clients[0].response.arrivals]
+        latencies += [time - emissions[count - 1].time for time, count in stream.clients[0].response.arrivals]
     assert judged_count > stream_count * ANSWER_TOKENS / 2
     return latencies, counts["tokens"] / counts["events"], counts["writes"] / MEASURED_SECONDS
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from nobleflow.protocol.worker import Accepted, Refused
+from nobleflow.protocol.worker import Accepted, Extend, JobRun, Refused, Report
 from nobleflow.router.core_config import CoreConfig
-from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.behaviors import POISON_TOKEN_ID, Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -18,15 +18,16 @@ def start_stream(answer_length, config=None):
     return cluster, client, worker
 
 
-def test_worker_that_closes_right_after_its_last_token_is_paid():
-    cluster, client, worker = start_stream(10)
+@pytest.mark.parametrize("answer_length", range(6, 11))
+def test_worker_that_closes_right_after_its_last_token_is_paid(answer_length):
+    cluster, client, worker = start_stream(answer_length)
     cluster.min_flush_seconds = 0.05
     cluster.run_until(lambda: worker.agent.jobs[client.receipt].finish_reason, step_seconds=0.001)
     worker.drop()
 
     cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
 
-    assert cluster.ledger.state.earnings == {worker.worker_id: 10}
+    assert cluster.ledger.state.earnings == {worker.worker_id: answer_length}
 
 
 def test_replaced_worker_is_stopped_as_its_successor_is_assigned():
@@ -54,6 +55,7 @@ def test_job_that_is_accepted_after_a_refusal_is_not_left_on_the_worker():
     worker.behavior = [RefuseEarlierPrepare()]
     client = cluster.open_stream(answer_length=10)
     cluster.run_until(lambda: worker.agent.jobs, step_seconds=0.005)
+    cluster.advance_time(0.1)
     client.cancel()
 
     cluster.advance_time(1)
@@ -77,3 +79,24 @@ def test_early_tokens_do_not_outlive_the_prefix_that_they_continue(outage_second
 
     assert client.end == ("stop", 100)
     cluster.checker.check_final_state()
+
+
+class SendOutdatedEarlyToken(Trait):
+    """What the router sees if an early token of a shorter prefix was in flight as it sent Extend."""
+
+    def filter_received(self, worker, frame):
+        if isinstance(frame, Extend) and frame.decodes:
+            offset, handle = frame.prefix_offset + len(frame.prefix_token_ids), worker.agent.jobs[frame.receipt].handle
+            worker.link.send_frame(Report([JobRun(handle, 0, offset, [POISON_TOKEN_ID], None, offset - 1)], 0, 0.0))
+        return [frame]
+
+
+def test_early_token_of_another_prefix_is_discarded_although_its_offset_fits():
+    cluster, client, worker = start_stream(40)
+    cluster.add_worker(router=cluster.routers[0]).behavior = [SendOutdatedEarlyToken()]
+    cluster.advance_time(0.5)
+    worker.drop(is_silent=True)
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 40) and POISON_TOKEN_ID not in client.token_ids

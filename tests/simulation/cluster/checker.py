@@ -14,6 +14,8 @@ class PromiseChecker:
         """By receipt, the token at each offset that any reader has received."""
         self.ends = {}
         """By receipt, the end that a cancellation returned."""
+        self.free_worker_ids = {}
+        """By receipt, the correct workers that had a free slot throughout the search before its interruption."""
         self.required_copy_count = 2
         """Lowered to 1 once a disk has been rolled back or emptied."""
         self.disk_search_interval = 1

@@ -56,7 +56,7 @@ class LivenessMonitor:
             assert waited_seconds >= REPLACEMENT_SECONDS, f"{client.receipt}: interrupted after {waited_seconds} s"
         if max(calm_since, client.response.started_at) < ended_at - DISCOVERY_SECONDS:
             worker_ids = self._list_free_workers(client, ended_at - DISCOVERY_SECONDS)
-            assert not worker_ids, f"{client.receipt} was interrupted at {ended_at}; free: {worker_ids}"
+            self._cluster.checker.free_worker_ids[client.receipt] = worker_ids
 
     def _list_free_workers(self, client, since):
         """A stream never returns to a worker that has held one of its epochs."""

@@ -3,13 +3,14 @@
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 from math import inf
+from typing import NamedTuple
 
 from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
 from tests.simulation.cluster.stream_checks import find_author
-from tests.simulation.cluster.workers import MAX_JITTER_SECONDS
+from tests.simulation.cluster.workers import MAX_JITTER_SECONDS, Worker
 
 RECOVERY_SECONDS = 4.0
 """The time after a fault, or after a worker's move to another router, in which no latency is expected."""
@@ -25,6 +26,14 @@ READER_LEASE_SECONDS = 2.5
 """How much later than its edge a remote leader may notice that a reader has left."""
 
 
+class Emission(NamedTuple):
+    worker: Worker
+    time: float
+    """When the token was generated, or the worker got its assignment if that was later."""
+    is_assigned: bool
+    """False for an early token whose assignment never reached the worker."""
+
+
 def check_latency(cluster, stream):
     """Every token that no fault delayed must arrive within the configured batching. Return how many were judged."""
     config = cluster.config
@@ -35,14 +44,15 @@ def check_latency(cluster, stream):
     emissions, judged_count = list_emissions(cluster, stream), 0
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
-            worker, emitted_at = emissions[offset]
+            worker, emitted_at, is_assigned = emissions[offset]
             deadline = emitted_at + worker.round_trip_seconds / 2 + MAX_JITTER_SECONDS + max_added_seconds
             # Tokens wait at the worker only while the stream has no reader, and the response that created it is one.
             if len(stream.clients) > 1 or response is not stream.clients[0].responses[0]:
                 deadline = max(deadline, response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS)
             calm_since = emitted_at - RECOVERY_SECONDS
             if (
-                deadline < min(response.closed_at, response.paused_at)
+                is_assigned
+                and deadline < min(response.closed_at, response.paused_at)
                 and not cluster.fault_log.has_fault((ROUTERS, worker), calm_since, deadline)
                 and not any(calm_since < time < deadline for time in worker.dial_times[1:])
             ):
@@ -56,7 +66,7 @@ def check_billing_follows_reader(cluster, stream):
     """No token is charged that was generated after the last connection had been closed, reset or lost in a crash."""
     if stream.request.is_background or not stream.token_ids:
         return
-    _, emitted_at = list_emissions(cluster, stream)[-1]
+    emitted_at = list_emissions(cluster, stream)[-1].time
     closed_at = max(_get_detection_time(response) for client in stream.clients for response in client.responses)
     assert emitted_at <= closed_at + READER_LEASE_SECONDS, f"{stream.receipt}: {emitted_at=} is after {closed_at=}"
 
@@ -70,7 +80,7 @@ def check_unreceived_is_free(cluster, stream):
     if not stream.token_ids or stream.list_responses() or (request.is_background and request.has_key):
         return
     description = f"{stream.receipt} reached no client, but is charged {len(stream.token_ids)} for {request}"
-    emission_times = [time for _, time in list_emissions(cluster, stream)]
+    emission_times = [emission.time for emission in list_emissions(cluster, stream)]
     if request.is_background:
         decided_at = cluster.ledger.reservation_times[stream.receipt]
     elif request.is_streaming:
@@ -105,7 +115,7 @@ def check_handoffs_have_causes(cluster, stream):
             1 + BATCH_COST_RATIO * (worker.profile.slot_count - 1)
         ) / worker.profile.decode_tokens_per_second
         is_slow = assignment.cause == "slow" and step_seconds > SLOW_STEP_SECONDS
-        if is_slow or assignment.cause == "preempted":
+        if is_slow or assignment.cause == "preempted" or _has_moved_before_assignment(stream, worker):
             continue
         scopes = [worker]
         if assignment.cause not in ("lost", "invalid", "notice"):
@@ -118,7 +128,7 @@ def check_handoffs_have_causes(cluster, stream):
 
 
 def list_emissions(cluster, stream):
-    """Return for each token its worker, and the time from which that worker could send it."""
+    """Return one for each token."""
     emissions = []
     for assignment, end_offset in stream.list_epochs():
         worker = cluster.get_worker(assignment.worker_id)
@@ -126,8 +136,18 @@ def list_emissions(cluster, stream):
             job = find_author(cluster, stream, assignment, end_offset)
             [state] = [state for state in worker.simulated_jobs if state.job is job]
             times = [max(time, state.assigned_at or 0) for time in state.emit_times[:token_count]]
-            emissions += [(worker, time - START_MONOTONIC_TIME) for time in times]
+            emissions += [Emission(worker, time - START_MONOTONIC_TIME, bool(job.epoch)) for time in times]
     return emissions
+
+
+def _has_moved_before_assignment(stream, worker):
+    """Its Hello then lists the job without an epoch, and no leader can tell which tokens that job has generated."""
+    return any(
+        state.prepared_at < START_MONOTONIC_TIME + dial_time < (state.assigned_at or inf)
+        for state in worker.simulated_jobs
+        if state.job.receipt == stream.receipt
+        for dial_time in worker.dial_times
+    )
 
 
 def _list_arrivals(stream, response):
