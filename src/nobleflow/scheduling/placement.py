@@ -1,6 +1,7 @@
 """Chooses a worker for a stream. Pure functions of the pool's state. See journal/warm-standbys.md."""
 
 from collections.abc import Sequence
+from math import inf
 from random import Random
 
 from nobleflow.protocol.generation import compute_prefill_work
@@ -36,10 +37,12 @@ def select_worker(
     if not config.interference_limit:
         candidates = _list_candidates(pool.workers, request)
         return random.choices(candidates, [worker.free_slot_count for worker in candidates])[0] if candidates else None
-    candidates = _list_candidates(_sample_workers(pool, request.context_token_count, random), request)
-    if not candidates or candidates[0].is_slow:
-        candidates = _list_candidates(pool.workers, request)
-    return _select_first_worker(candidates, pool, request, now)
+    sampled_workers = _sample_workers(pool, request.context_token_count, random)
+    return (
+        _select_first_worker(sampled_workers, pool, request, now, is_slow=False)
+        or _select_first_worker(pool.workers, pool, request, now, is_slow=False)
+        or _select_first_worker(pool.workers, pool, request, now, is_slow=True)
+    )
 
 
 def _sample_workers(pool: WorkerPool, context_token_count: int, random: Random) -> list[WorkerState]:
@@ -93,26 +96,32 @@ def _select_replacement(
 
 
 def _select_first_worker(
-    candidates: Sequence[WorkerState], pool: WorkerPool, request: RequestSlot, now: float
+    workers: Sequence[WorkerState], pool: WorkerPool, request: RequestSlot, now: float, *, is_slow: bool
 ) -> WorkerState | None:
+    """Return the eligible worker with the least cost. Most workers are ruled out by a part of their cost."""
     work = compute_prefill_work(request.context_token_count)
     median_seconds_per_work = pool.median_seconds_per_work
     prefill_scale = pool.compute_prefill_scale()
     price_scale, disruptive_seconds = prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * prefill_scale
 
-    def compute_cost(worker: WorkerState) -> float:
+    best_worker, best_cost = None, inf
+    for worker in workers:
         estimates, stream_count = worker.estimates, worker.stream_count
         prefill_seconds = work * estimates.seconds_per_work
+        relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
+        price = _SPEED_PRICE * relative_speed * (stream_count + 1) / worker.slot_count
+        price += _LOAD_PRICE * (stream_count + worker.standby_count)
+        if prefill_seconds * prefill_seconds + price_scale * price >= best_cost or not worker.free_slot_count:
+            continue
         seconds = estimates.round_trip_seconds + prefill_seconds
         if worker.prefilling_jobs:
             seconds += worker.predict_queue_seconds(now)
         if prefill_seconds > disruptive_seconds:
             seconds += stream_count * (prefill_seconds - disruptive_seconds)
-        relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
-        price = _SPEED_PRICE * relative_speed * (stream_count + 1) / worker.slot_count
-        price += _LOAD_PRICE * (stream_count + worker.standby_count) + _RESERVE_PRICE * worker.is_in_reserve
+        price += _RESERVE_PRICE * worker.is_in_reserve
         if worker.standby_count and worker.idle_slot_count <= 0:
             price += _EVICTION_PRICE
-        return seconds * seconds + price_scale * price
-
-    return min(candidates, key=compute_cost, default=None)
+        cost = seconds * seconds + price_scale * price
+        if cost < best_cost and worker.is_slow == is_slow and is_eligible(worker, request):
+            best_worker, best_cost = worker, cost
+    return best_worker
