@@ -38,6 +38,7 @@ class ClientConnection(web.RequestHandler):
         "has_request",
         "is_busy",
         "is_draining",
+        "next_check_at",
         "observer",
         "opened_at",
         "socket",
@@ -58,7 +59,7 @@ class ClientConnection(web.RequestHandler):
             read_bufsize=_READ_BUFFER_BYTES,
         )
         self.observer: ConnectionObserver | None = None
-        self.opened_at = loop.time()
+        self.opened_at = self.next_check_at = loop.time()
         self.has_request = False
         self.is_busy = False
         self.is_draining = False

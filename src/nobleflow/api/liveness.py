@@ -1,7 +1,7 @@
 """Tells a vanished client, which must not be billed further, from a slow one, which must not be cut off.
 
 A short TCP_USER_TIMEOUT cannot: Linux also applies it to a zero window whose probes are all answered. So the server
-reads each reader's TCP state once a second. See journal/half-open-clients.md.
+polls each reader's TCP state. See journal/half-open-clients.md.
 """
 
 import socket
@@ -32,9 +32,14 @@ def configure_listener(listener: socket.socket) -> None:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
 
 
-def is_half_open(client_socket: socket.socket) -> bool:
-    """Return whether the client's kernel has stopped answering. That of a slow reader answers every window probe."""
+def compute_recheck_delay(client_socket: socket.socket) -> float | None:
+    """Return the seconds before which the connection cannot count as half-open, or None if it does now.
+
+    It does if the client's kernel has stopped answering. That of a slow reader answers every window probe.
+    """
     tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     retransmission_count, probe_count, silence_milliseconds = _TCP_INFO.unpack(tcp_info)
-    unanswered_count: int = max(retransmission_count, probe_count)
-    return silence_milliseconds >= _SILENCE_MILLISECONDS and unanswered_count >= _MIN_UNANSWERED_TRANSMISSIONS
+    remaining_milliseconds: int = _SILENCE_MILLISECONDS - silence_milliseconds
+    if remaining_milliseconds <= 0 and max(retransmission_count, probe_count) >= _MIN_UNANSWERED_TRANSMISSIONS:
+        return None
+    return max(remaining_milliseconds, 0) / 1000

@@ -11,7 +11,7 @@ from nobleflow.api import accounts, native, openapi, service_status, web_page
 from nobleflow.api.connection import ClientConnection, get_connection
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
 from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
-from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, configure_listener, is_half_open
+from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, compute_recheck_delay, configure_listener
 from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
@@ -86,13 +86,18 @@ class ApiServer:
     def _check_connections(self) -> None:
         loop = asyncio.get_running_loop()
         self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_connections)
-        earliest_open_time = loop.time() - self._context.request_timeout_seconds
-        for connection in list(self._connections):
+        now = loop.time()
+        earliest_open_time = now - self._context.request_timeout_seconds
+        for connection in [connection for connection in self._connections if connection.next_check_at <= now]:
             if connection.transport is None or connection.transport.is_closing():
                 continue
-            is_silent = not connection.has_request and connection.opened_at < earliest_open_time
-            if is_silent or (connection.observer is not None and is_half_open(connection.socket)):
+            if not connection.has_request and connection.opened_at < earliest_open_time:
                 connection.reset()
+            elif connection.observer is not None:
+                if (delay_seconds := compute_recheck_delay(connection.socket)) is None:
+                    connection.reset()
+                else:
+                    connection.next_check_at = now + delay_seconds
 
 
 class _RefusedConnection(asyncio.Protocol):
