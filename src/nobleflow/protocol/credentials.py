@@ -157,4 +157,12 @@ def _verify_fields(secrets: Secrets, kind: str, token: str) -> list[str] | None:
 
 
 def _compute_signature(secret: str, body: str) -> str:
-    return hmac.digest(secret.encode(), body.encode(), hashlib.sha256)[:20].hex()
+    mac = _build_keyed_mac(secret).copy()
+    mac.update(body.encode())
+    return mac.digest()[:20].hex()
+
+
+@functools.lru_cache(maxsize=16)
+def _build_keyed_mac(secret: str) -> hmac.HMAC:
+    """Copying it skips OpenSSL's lookup of the algorithm. See journal/cpu-per-request.md."""
+    return hmac.new(secret.encode(), digestmod=hashlib.sha256)
