@@ -47,13 +47,14 @@ class EventEncoder(Protocol):
 class RequestSink:
     """A sink that lives as long as one request. By itself it only waits for the stream's end."""
 
-    __slots__ = ("_completion", "_connection", "_reader", "_request")
+    __slots__ = ("_completion", "_connection", "_error", "_reader", "_request")
 
     def __init__(self, request: web.Request) -> None:
         self._request = request
         self._connection = get_connection(request)
         self._reader: ReaderControl | None = None
-        self._completion: asyncio.Future[Exception | None] = asyncio.get_running_loop().create_future()
+        self._completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._error: Exception | None = None
 
     @property
     def is_resumable(self) -> bool:
@@ -69,10 +70,13 @@ class RequestSink:
             # An earlier response on this connection may still fill its buffer.
             if self._connection.writing_paused:
                 self.pause_writing()
-            if error := await self._completion:
-                raise error
+            await self._completion
+            if self._error:
+                raise self._error
         finally:
             self._complete()
+            # The error's traceback refers to this frame, so a remaining reference to the error would be a cycle.
+            self._error = None
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         pass
@@ -103,7 +107,8 @@ class RequestSink:
         if reader is not None:
             reader.close()
         if not self._completion.done():
-            self._completion.set_result(error)
+            self._error = error
+            self._completion.set_result(None)
 
 
 class AcceptanceSink(RequestSink):

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import gc
 import json
 import time
+import weakref
 from pathlib import Path
 
 import aiohttp
@@ -138,3 +140,16 @@ async def test_incomplete_bodies_of_one_wallet_are_refused_and_leave_room_for_an
             writer.close()
         await wait_until(lambda: api.server.connection_count <= 2)
         assert await send_largest_body(API_KEY) == 200
+
+
+async def test_refusal_is_freed_without_a_garbage_collection(api: Api) -> None:
+    api.stream_service.refusal = RequestError("overloaded", "no free slot")
+    error_reference = weakref.ref(api.stream_service.refusal)
+    gc.disable()
+    try:
+        response = await api.send_request("POST", "/v1/streams", json=REQUEST)
+        api.stream_service.refusal = None
+        assert (await response.json())["error"]["code"] == "overloaded"
+        assert error_reference() is None
+    finally:
+        gc.enable()
