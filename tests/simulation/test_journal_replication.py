@@ -1,12 +1,16 @@
 """Commits, elections, transfers and failure detection of open segments."""
 
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
 import pytest
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.messages import Append, TermQuery
 from nobleflow.journal.roster import build_first_roster
 from nobleflow.protocol.identifiers import SegmentId
-from tests.simulation.journal_cluster import JournalCluster
+from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.journal_faults import FaultRun
 from tests.simulation.memory_storage import MemoryDisk
 
@@ -314,3 +318,26 @@ def test_follower_with_a_failed_disk_buffers_a_bounded_amount_over_many_segments
 
     assert sum(follower.journal.get_log_position(key).last_index for key in segment_ids) < 25
     cluster.assert_convergence(segment_ids[-1])
+
+
+def test_new_leader_replays_for_as_long_as_other_work_took() -> None:
+    cluster = JournalCluster()
+    segment_id = start_segment(cluster)
+    for index in range(5000):
+        cluster.nodes[0].journal.propose_entry(segment_id, b"%d" % index)
+    cluster.advance_time(1)
+    flush_counts = Counter()
+
+    def count_replaying_flushes(node: Node, flush: Callable[[], None]) -> None:
+        applied_count = len(node.list_applied(segment_id))
+        flush()
+        flush_counts[node] += len(node.list_applied(segment_id)) > applied_count
+
+    for node in cluster.nodes:
+        node.restart()
+        node.is_paused = True
+        node.journal.flush = partial(count_replaying_flushes, node, node.journal.flush)
+    cluster.advance_time(0.1)
+    cluster.heal()
+
+    assert flush_counts[cluster.wait_for_leader(segment_id)] == 1

@@ -47,6 +47,7 @@ MAX_EAGER_APPLY_COUNT = 16
 """A longer backlog is replayed by `flush`, a slice at a time."""
 REPLAY_SLICE_SECONDS = 0.004
 REPLAY_SLICE_COUNT = 256
+MAX_TAKEOVER_SLICE_SECONDS = 0.08
 MAX_STUCK_SEGMENT_QUERIES = 16
 
 
@@ -92,6 +93,7 @@ class Journal:
         self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._repair_log)
         self._heartbeat_time = 0.0
         self._roster_time = 0.0
+        self._replay_end_time = clock.monotonic()
         self._leaderless_ids: set[SegmentId] = set()
 
     def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
@@ -458,13 +460,18 @@ class Journal:
 
     def _replay_entries(self, replicas: list[Replica]) -> None:
         """Apply entries for a bounded time: led segments first, then the newest."""
-        deadline = self._clock.monotonic() + REPLAY_SLICE_SECONDS
-        remaining_count = REPLAY_SLICE_COUNT
+        start_time, slice_seconds = self._clock.monotonic(), REPLAY_SLICE_SECONDS
+        if any(replica.leadership is not None and not replica.leadership.is_announced for replica in replicas):
+            # Its streams are stalled, so the replay gets as much time as all other work, which is mostly their retries.
+            slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
+        deadline = start_time + slice_seconds
+        remaining_count = round(REPLAY_SLICE_COUNT * slice_seconds / REPLAY_SLICE_SECONDS)
         for replica in sorted(replicas, key=lambda replica: replica.leadership is None):
             while remaining_count and self._can_apply(replica):
                 replica.apply_next_entry()
                 remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0
             self._finish_applying(replica)
+        self._replay_end_time = self._clock.monotonic()
         if not remaining_count:
             self._context.request_flush()
 
