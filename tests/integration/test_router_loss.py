@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from nobleflow.localcluster import RouterNode
-from tests.integration.commands import run_json_command
+from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream
 from tests.support import wait_until
 
@@ -66,4 +66,19 @@ async def test_one_of_two_remaining_routers_restarts(start_probe: ProbeFactory, 
     await cluster.kill([restarted])
     await stream.wait_for_new_tokens()
     await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+
+
+async def test_retiring_a_router_fails_while_its_segments_have_no_quorum(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_count=5, worker_count=1)
+    stream = await probe.start_stream(ENDLESS)
+    _, *lost_routers = await list_replicas(probe, stream)
+    await probe.cluster.kill(lost_routers)
+    await wait_until(lambda: stream.failures)
+    arguments = ["drain", lost_routers[0].node_id, "--force", "--data-dir", probe.cluster.config.directory]
+    assert "segment force-close" in (await run_command(*arguments, expected_code=1)).stderr
+
+    await run_json_command(probe.cluster, "segment", "force-close", stream.receipt, "--force")
+    await run_json_command(probe.cluster, "drain", lost_routers[1].node_id, "--force")
+    await run_json_command(probe.cluster, "status")
     await probe.verify_streams(stream)

@@ -29,6 +29,8 @@ from nobleflow.cli.common import (
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
 
+QUORUM_TIMEOUT_SECONDS = 10.0
+
 app = typer.Typer()
 segment_app = typer.Typer(no_args_is_help=True, help="Inspect a journal segment, or close one that lost its quorum.")
 app.add_typer(segment_app, name="segment")
@@ -102,7 +104,15 @@ def drain_router(
     deadline = time.monotonic() + timeout_seconds
 
     def wait_for_status(is_expected: Callable[[ClusterStatus], bool], failure: str) -> None:
-        while not is_expected(_get_status(client)):
+        had_quorum_at = time.monotonic()
+        while not is_expected(status := _get_status(client)):
+            if not status.totals.unavailable_segment_count or _is_running(status, router_id):
+                had_quorum_at = time.monotonic()
+            if time.monotonic() > had_quorum_at + QUORUM_TIMEOUT_SECONDS:
+                raise CommandError(
+                    f"unavailable_segment_count={status.totals.unavailable_segment_count}: these segments cannot be "
+                    "copied without a quorum; start their members again, or use `nobleflow segment force-close`"
+                )
             if time.monotonic() > deadline:
                 raise CommandError(f"{failure} after {timeout_seconds=}")
             time.sleep(0.2)

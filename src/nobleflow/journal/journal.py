@@ -1,54 +1,33 @@
 """The journal of one router process: routes calls, messages and timeouts to the segments that it is a member of."""
 
-import logging
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from random import Random
 from typing import get_args
 
-from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
+from nobleflow.journal.anti_entropy import AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
+from nobleflow.journal.dispatcher import MessageDispatcher
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, LogPosition, Member, SegmentPhase
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
     EntryKind,
-    HeaderBootIds,
-    ItemReply,
-    ItemRequest,
     JournalMessage,
-    Notice,
-    ReplicaMessage,
-    RosterNotice,
-    SegmentClosed,
-    SegmentDeleted,
-    SegmentQuery,
-    TermQuery,
 )
-from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
-from nobleflow.journal.roster import REPLICA_COUNT, Roster, build_first_roster, list_holders
+from nobleflow.journal.replica_set import ReplicaSet
+from nobleflow.journal.roster import Roster, build_first_roster, list_holders
 from nobleflow.journal.scrubber import Scrubber
-from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.journal.startup import restore_logs
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
-from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
+from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
 
-logger = logging.getLogger(__name__)
-
 HEARTBEATS_PER_ELECTION_TIMEOUT = 5
-
-MAX_EAGER_APPLY_COUNT = 16
-"""A longer backlog is replayed by `flush`, a slice at a time."""
-REPLAY_SLICE_SECONDS = 0.004
-REPLAY_SLICE_COUNT = 256
-MAX_TAKEOVER_SLICE_SECONDS = 0.08
-MAX_STUCK_SEGMENT_QUERIES = 16
 
 
 class Journal:
@@ -87,14 +66,11 @@ class Journal:
         self._store = ArchiveStore(context, files, self._write_ahead_log, clock)
         self._anti_entropy = AntiEntropy(context, self._store)
         self._locator = SegmentLocator(context, list_alive_peers)
-        logs = restore_logs(self._write_ahead_log, self._store.catalog, member.process_id)
-        self._replicas = {log.segment_id: Replica(context, log) for log in logs}
-        """The open segments, newest first."""
-        self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._repair_log)
+        self._replica_set = ReplicaSet(context, self._store, self._write_ahead_log, clock)
+        self._replicas = self._replica_set.by_id
+        self._dispatcher = MessageDispatcher(context, self._replica_set, self._store, self._anti_entropy, self._locator)
+        self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._replica_set.repair_log)
         self._heartbeat_time = 0.0
-        self._roster_time = 0.0
-        self._replay_end_time = clock.monotonic()
-        self._leaderless_ids: set[SegmentId] = set()
 
     def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
         self._context.clock.advance_time()
@@ -103,7 +79,7 @@ class Journal:
         assert len(set(member_ids)) == 3, f"{member_ids=} must be distinct"
         boot_ids = opener.boot_id, first.boot_id, second.boot_id
         segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random)
-        replica = self._create_replica(segment_id, boot_ids, build_first_roster(segment_id))
+        replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_roster(segment_id))
         replica.lead_first_term()
         replica.send_periodic_messages()
         return segment_id
@@ -140,8 +116,7 @@ class Journal:
 
     def get_roster(self, segment_id: SegmentId) -> Roster | None:
         """Return the last roster that this present or former member of an open segment knows."""
-        replica = self._replicas.get(segment_id)
-        return replica.log.roster if replica else self._store.catalog.departures.get(segment_id)
+        return self._replica_set.get_roster(segment_id)
 
     def find_members(self, segment_id: SegmentId) -> Sequence[ProcessId]:
         """Return the processes to ask about a segment. While nobody answers, later calls return a better guess."""
@@ -230,19 +205,7 @@ class Journal:
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
         self._context.clock.advance_time()
-        self._anti_entropy.recent_peer_ids.add(sender)
-        replica = self._replicas.get(message.segment_id)
-        match message:
-            case ReplicaMessage():
-                self._receive_replica_message(sender, message, replica)
-            case RosterNotice() | SegmentClosed() | SegmentDeleted():
-                self._receive_notice(sender, message, replica)
-            case SegmentQuery():
-                self._answer_query(sender, message.segment_id)
-            case ItemRequest():
-                self._anti_entropy.receive_request(sender, message)
-            case ItemReply():
-                self._anti_entropy.receive_reply(sender, message)
+        self._dispatcher.receive_message(sender, message)
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
         self._context.clock.advance_time()
@@ -258,13 +221,13 @@ class Journal:
             self._scrubber.advance()
         elif completion.queue == "archive":
             self._store.finish_write(is_successful=completion.error is None)
-            if any(map(self._can_apply, self._replicas.values())):
+            if any(map(self._replica_set.can_apply, self._replicas.values())):
                 self._context.request_flush()
         elif completion.error is None:
             for segment_id in self._write_ahead_log.finish_write():
                 if (replica := self._replicas.get(segment_id)) is not None:
                     replica.handle_sync()
-                    self._apply_eagerly(replica)
+                    self._replica_set.apply_eagerly(replica)
             if self._write_ahead_log.can_start_write():
                 self._context.request_flush()
 
@@ -273,7 +236,7 @@ class Journal:
         self.send_entries()
         self._write_ahead_log.start_write()
         if replicas := [replica for replica in self._replicas.values() if replica.applied_index < replica.commit_index]:
-            self._replay_entries(replicas)
+            self._replica_set.replay_entries(replicas)
 
     def send_entries(self) -> None:
         self._context.clock.advance_time()
@@ -297,189 +260,14 @@ class Journal:
         for replica in self._replicas.values():
             if replica.leadership is None:
                 replica.election.check_timeout()
-        if context.clock.now >= self._roster_time:
-            self._roster_time = context.clock.now + MARKER_INTERVAL_SECONDS
-            self._exchange_rosters()
+        self._dispatcher.check_timeouts()
         self._store.check_timeouts()
         self._anti_entropy.check_timeouts()
         self._scrubber.advance()
         if self._write_ahead_log.can_start_write():
             context.request_flush()
 
-    def _exchange_rosters(self) -> None:
-        """Tell former members where a segment went, and ask everyone about segments that may have gone on elsewhere."""
-        for replica in self._replicas.values():
-            if replica.leadership is not None and replica.log.roster.generation:
-                holder_ids = self._context.list_other_holders(replica.segment_id)
-                self._send_roster(replica.segment_id, replica.log.roster, set(holder_ids) - set(replica.peer_ids))
-        leaderless_ids = {key for key, replica in self._replicas.items() if replica.leader_id is None}
-        stuck_ids, self._leaderless_ids = sorted(leaderless_ids & self._leaderless_ids), leaderless_ids
-        for segment_id in self._context.random.sample(stuck_ids, min(len(stuck_ids), MAX_STUCK_SEGMENT_QUERIES)):
-            self._locator.broadcast_query(segment_id)
-
-    def _send_roster(self, segment_id: SegmentId, roster: Roster, process_ids: Iterable[ProcessId]) -> None:
-        for process_id in sorted(process_ids):
-            self._context.send_message(process_id, RosterNotice(segment_id, roster))
-
-    def _repair_log(self, block: LogBlock) -> None:
-        """Fetch the entries from `block` on again. That suspends this member's votes, so it waits until all serve."""
-        replicas = [self._replicas[key] for key in self._write_ahead_log.list_segments(block) if key in self._replicas]
-        if any(replica.count_serving_members() < REPLICA_COUNT for replica in replicas):
-            return
-        self._write_ahead_log.abandon_records(block)
-        for replica in replicas:
-            replica.discard_corrupt_entries(replica.log.find_first_index(block.position))
-            replica.log.write_term(replica.log.term)
-
     def _get_leadership(self, segment_id: SegmentId) -> Leadership:
         leadership = self._replicas[segment_id].leadership
         assert leadership is not None and leadership.is_announced, f"segment_id={segment_id.hex()} is not led here"
         return leadership
-
-    def _create_replica(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, roster: Roster) -> Replica:
-        log = SegmentLog(segment_id, header_boot_ids, self._write_ahead_log)
-        self._store.catalog.departures.pop(segment_id, None)
-        log.write_header(roster)
-        replica = self._replicas[segment_id] = Replica(self._context, log)
-        self._replicas = {key: self._replicas[key] for key in sorted(self._replicas, reverse=True)}
-        replica.query_terms()
-        return replica
-
-    def _remove_replica(self, replica: Replica) -> None:
-        """Call this after the store knows the segment's fate, because the observer may ask for its phase."""
-        del self._replicas[replica.segment_id]
-        replica.step_down("closed")
-        self._context.observer.release_segment(replica.segment_id)
-
-    def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
-        segment_id, roster = message.segment_id, message.roster
-        known_roster = self.get_roster(segment_id)
-        is_valid = roster == known_roster or roster.is_valid(segment_id)
-        process_id = self._context.member.process_id
-        if not (is_valid and sender != process_id and sender in roster.member_ids and process_id in roster.member_ids):
-            logger.warning("journal message from a non-member", extra={"sender": sender})
-            return
-        self._anti_entropy.record_boot_id(sender, message.boot_id)
-        if isinstance(message, TermQuery):
-            self._context.peers.record_success(sender)  # The peer has restarted.
-        notice = self._store.build_notice(segment_id) if replica is None else replica.close_notice
-        if notice is not None:
-            self._context.send_message(sender, notice)
-            return
-        if known_roster is not None and roster != known_roster and roster.generation <= known_roster.generation:
-            self._send_roster(segment_id, known_roster, [sender])
-            return
-        if replica is None:
-            if self._store.is_releasing(segment_id):
-                return
-            replica = self._create_replica(segment_id, message.header_boot_ids, roster)
-        elif roster != known_roster:
-            replica.adopt_roster(roster)
-        replica.receive_message(sender, message)
-        self._apply_eagerly(replica)
-
-    def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:
-        catalog = self._store.catalog
-        if (roster := self.get_roster(segment_id)) is not None:
-            self._send_roster(segment_id, roster, [sender])
-        elif segment_id in catalog.markers or segment_id in catalog.tombstones:
-            self._anti_entropy.send_notice(segment_id, [sender])
-
-    def _receive_notice(self, sender: ProcessId, notice: Notice, replica: Replica | None) -> None:
-        self._locator.receive_notice(sender, notice)
-        added_ids = notice.roster.added_ids if isinstance(notice, RosterNotice) else notice.added_ids
-        if replica is None and self._context.member.process_id not in list_holders(notice.segment_id, added_ids):
-            return
-        match notice:
-            case RosterNotice():
-                self._receive_roster_notice(notice.segment_id, notice.roster, replica)
-            case SegmentClosed():
-                self._receive_close_notice(notice, replica)
-            case SegmentDeleted():
-                self._receive_delete_notice(sender, notice, replica)
-
-    def _receive_roster_notice(self, segment_id: SegmentId, roster: Roster, replica: Replica | None) -> None:
-        known_generation = (self.get_roster(segment_id) or build_first_roster(segment_id)).generation
-        if roster.generation <= known_generation or not roster.is_valid(segment_id):
-            return
-        is_member = self._context.member.process_id in roster.member_ids
-        if replica is None:
-            if not is_member and self._store.get_phase(segment_id) == "unknown":
-                self._store.leave_segment(segment_id, roster)
-            return
-        # A member whose seat is still vacant keeps its log, because it is the first choice to fill that seat.
-        awaits_return = not is_member and roster.has_vacancy() and roster.generation == known_generation + 1
-        if replica.close_notice is None and not awaits_return:
-            replica.adopt_roster(roster)
-            self._apply_eagerly(replica)
-
-    def _receive_close_notice(self, notice: SegmentClosed, replica: Replica | None) -> None:
-        if replica is None and self._store.get_phase(notice.segment_id) == "deleted":
-            return
-        self._store.add_holders(notice.segment_id, notice.added_ids)
-        if replica is None:
-            if self._store.get_phase(notice.segment_id) == "unknown":
-                self._store.adopt_closed_segment(notice, keeps_items=False)
-        elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
-            replica.close_notice = notice
-            replica.commit_index = max(replica.commit_index, notice.close_index)
-            self._apply_eagerly(replica)
-        else:
-            is_forced = replica.is_forced() or notice.close_term >= FORCED_TERM_STEP
-            self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
-            self._remove_replica(replica)
-
-    def _receive_delete_notice(self, sender: ProcessId, notice: SegmentDeleted, replica: Replica | None) -> None:
-        if replica is None:
-            if notice.has_tombstone and self._store.get_phase(notice.segment_id) == "unknown":
-                self._store.add_holders(notice.segment_id, notice.added_ids)
-                self._store.delete_segment(notice.segment_id)
-            return
-        # Without a tombstone, one peer may simply never have heard of a segment that the other two still serve.
-        replica.disowning_peer_ids.add(sender)
-        if notice.has_tombstone or replica.disowning_peer_ids.issuperset(replica.peer_ids):
-            self._store.delete_segment(notice.segment_id)
-            self._remove_replica(replica)
-
-    def _can_apply(self, replica: Replica) -> bool:
-        """Only a leader must go on while the archive queue is behind."""
-        return replica.get_unapplied_count() > 0 and (replica.leadership is not None or not self._store.is_congested())
-
-    def _apply_eagerly(self, replica: Replica) -> None:
-        if (roster := replica.excluding_roster) is not None:
-            self._send_roster(replica.segment_id, roster, roster.member_ids)
-            self._store.leave_segment(replica.segment_id, roster)
-            self._remove_replica(replica)
-            return
-        if replica.get_unapplied_count() <= MAX_EAGER_APPLY_COUNT:
-            while self._can_apply(replica):
-                replica.apply_next_entry()
-        elif self._can_apply(replica):
-            self._context.request_flush()
-        self._finish_applying(replica)
-
-    def _replay_entries(self, replicas: list[Replica]) -> None:
-        """Apply entries for a bounded time: led segments first, then the newest."""
-        start_time, slice_seconds = self._clock.monotonic(), REPLAY_SLICE_SECONDS
-        if any(replica.leadership is not None and not replica.leadership.is_announced for replica in replicas):
-            # Its streams are stalled, so the replay gets as much time as all other work, which is mostly their retries.
-            slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
-        deadline = start_time + slice_seconds
-        remaining_count = round(REPLAY_SLICE_COUNT * slice_seconds / REPLAY_SLICE_SECONDS)
-        for replica in sorted(replicas, key=lambda replica: replica.leadership is None):
-            while remaining_count and self._can_apply(replica):
-                replica.apply_next_entry()
-                remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0
-            self._finish_applying(replica)
-        self._replay_end_time = self._clock.monotonic()
-        if not remaining_count:
-            self._context.request_flush()
-
-    def _finish_applying(self, replica: Replica) -> None:
-        replica.log.evict_entries(replica.applied_index)
-        if replica.close_position is None:
-            return
-        if replica.leadership is not None:
-            replica.leadership.send_heartbeats()  # They carry the commit index that closes the followers.
-        self._store.close_segment(replica.segment_id, replica.close_position)
-        self._remove_replica(replica)

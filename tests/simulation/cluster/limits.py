@@ -33,7 +33,7 @@ _ALTERNATIVES = [
     [{"streams.dispatcher._CACHED_STREAM_COUNT": 1}],
     [{"journal.leadership.MAX_APPEND_BYTES": 300}],
     [{"journal.segment_log.MAX_CACHED_DURABLE_ENTRIES": 2}],
-    [{"journal.journal.MAX_EAGER_APPLY_COUNT": 1}],
+    [{"journal.replica_set.MAX_EAGER_APPLY_COUNT": 1}],
     [{"journal.anti_entropy.MAX_REQUESTED_ITEMS": 2}],
     [{"journal.write_ahead_log.MAX_FILE_AGE_SECONDS": 2.0}],
     [

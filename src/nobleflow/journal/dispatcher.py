@@ -1,0 +1,169 @@
+"""Decides what a message means here: for an open replica, for a segment that has moved on, or nothing."""
+
+import logging
+
+from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.context import Context
+from nobleflow.journal.locator import SegmentLocator
+from nobleflow.journal.messages import (
+    ItemReply,
+    ItemRequest,
+    JournalMessage,
+    Notice,
+    ReplicaMessage,
+    RosterNotice,
+    SegmentClosed,
+    SegmentDeleted,
+    SegmentQuery,
+    TermQuery,
+)
+from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
+from nobleflow.journal.replica_set import ReplicaSet
+from nobleflow.journal.roster import Roster, build_first_roster, list_holders
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+MAX_STUCK_SEGMENT_QUERIES = 16
+
+logger = logging.getLogger(__name__)
+
+
+class MessageDispatcher:
+    def __init__(
+        self,
+        context: Context,
+        replicas: ReplicaSet,
+        store: ArchiveStore,
+        anti_entropy: AntiEntropy,
+        locator: SegmentLocator,
+    ) -> None:
+        self._context = context
+        self._replicas = replicas
+        self._store = store
+        self._anti_entropy = anti_entropy
+        self._locator = locator
+        self._roster_time = 0.0
+        self._leaderless_ids: set[SegmentId] = set()
+
+    def check_timeouts(self) -> None:
+        if self._context.clock.now >= self._roster_time:
+            self._roster_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
+            self._exchange_rosters()
+
+    def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
+        self._anti_entropy.recent_peer_ids.add(sender)
+        replica = self._replicas.by_id.get(message.segment_id)
+        match message:
+            case ReplicaMessage():
+                self._receive_replica_message(sender, message, replica)
+            case RosterNotice() | SegmentClosed() | SegmentDeleted():
+                self._receive_notice(sender, message, replica)
+            case SegmentQuery():
+                self._answer_query(sender, message.segment_id)
+            case ItemRequest():
+                self._anti_entropy.receive_request(sender, message)
+            case ItemReply():
+                self._anti_entropy.receive_reply(sender, message)
+
+    def _exchange_rosters(self) -> None:
+        """Tell former members where a segment went, and ask everyone about segments that may have gone on elsewhere."""
+        for replica in self._replicas.by_id.values():
+            if replica.leadership is not None and replica.log.roster.generation:
+                holder_ids = self._context.list_other_holders(replica.segment_id)
+                self._replicas.send_roster(
+                    replica.segment_id, replica.log.roster, set(holder_ids) - set(replica.peer_ids)
+                )
+        leaderless_ids = {key for key, replica in self._replicas.by_id.items() if replica.leader_id is None}
+        stuck_ids, self._leaderless_ids = sorted(leaderless_ids & self._leaderless_ids), leaderless_ids
+        for segment_id in self._context.random.sample(stuck_ids, min(len(stuck_ids), MAX_STUCK_SEGMENT_QUERIES)):
+            self._locator.broadcast_query(segment_id)
+
+    def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
+        segment_id, roster = message.segment_id, message.roster
+        known_roster = self._replicas.get_roster(segment_id)
+        is_valid = roster == known_roster or roster.is_valid(segment_id)
+        process_id = self._context.member.process_id
+        if not (is_valid and sender != process_id and sender in roster.member_ids and process_id in roster.member_ids):
+            logger.warning("journal message from a non-member", extra={"sender": sender})
+            return
+        self._anti_entropy.record_boot_id(sender, message.boot_id)
+        if isinstance(message, TermQuery):
+            self._context.peers.record_success(sender)  # The peer has restarted.
+        notice = self._store.build_notice(segment_id) if replica is None else replica.close_notice
+        if notice is not None:
+            self._context.send_message(sender, notice)
+            return
+        if known_roster is not None and roster != known_roster and roster.generation <= known_roster.generation:
+            self._replicas.send_roster(segment_id, known_roster, [sender])
+            return
+        if replica is None:
+            if self._store.is_releasing(segment_id):
+                return
+            replica = self._replicas.create_replica(segment_id, message.header_boot_ids, roster)
+        elif roster != known_roster:
+            replica.adopt_roster(roster)
+        replica.receive_message(sender, message)
+        self._replicas.apply_eagerly(replica)
+
+    def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:
+        catalog = self._store.catalog
+        if (roster := self._replicas.get_roster(segment_id)) is not None:
+            self._replicas.send_roster(segment_id, roster, [sender])
+        elif segment_id in catalog.markers or segment_id in catalog.tombstones:
+            self._anti_entropy.send_notice(segment_id, [sender])
+
+    def _receive_notice(self, sender: ProcessId, notice: Notice, replica: Replica | None) -> None:
+        self._locator.receive_notice(sender, notice)
+        added_ids = notice.roster.added_ids if isinstance(notice, RosterNotice) else notice.added_ids
+        if replica is None and self._context.member.process_id not in list_holders(notice.segment_id, added_ids):
+            return
+        match notice:
+            case RosterNotice():
+                self._receive_roster_notice(notice.segment_id, notice.roster, replica)
+            case SegmentClosed():
+                self._receive_close_notice(notice, replica)
+            case SegmentDeleted():
+                self._receive_delete_notice(sender, notice, replica)
+
+    def _receive_roster_notice(self, segment_id: SegmentId, roster: Roster, replica: Replica | None) -> None:
+        known_generation = (self._replicas.get_roster(segment_id) or build_first_roster(segment_id)).generation
+        if roster.generation <= known_generation or not roster.is_valid(segment_id):
+            return
+        is_member = self._context.member.process_id in roster.member_ids
+        if replica is None:
+            if not is_member and self._store.get_phase(segment_id) == "unknown":
+                self._store.leave_segment(segment_id, roster)
+            return
+        # A member whose seat is still vacant keeps its log, because it is the first choice to fill that seat.
+        awaits_return = not is_member and roster.has_vacancy() and roster.generation == known_generation + 1
+        if replica.close_notice is None and not awaits_return:
+            replica.adopt_roster(roster)
+            self._replicas.apply_eagerly(replica)
+
+    def _receive_close_notice(self, notice: SegmentClosed, replica: Replica | None) -> None:
+        if replica is None and self._store.get_phase(notice.segment_id) == "deleted":
+            return
+        self._store.add_holders(notice.segment_id, notice.added_ids)
+        if replica is None:
+            if self._store.get_phase(notice.segment_id) == "unknown":
+                self._store.adopt_closed_segment(notice, keeps_items=False)
+        elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
+            replica.close_notice = notice
+            replica.commit_index = max(replica.commit_index, notice.close_index)
+            self._replicas.apply_eagerly(replica)
+        else:
+            is_forced = replica.is_forced() or notice.close_term >= FORCED_TERM_STEP
+            self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
+            self._replicas.remove_replica(replica)
+
+    def _receive_delete_notice(self, sender: ProcessId, notice: SegmentDeleted, replica: Replica | None) -> None:
+        if replica is None:
+            if notice.has_tombstone and self._store.get_phase(notice.segment_id) == "unknown":
+                self._store.add_holders(notice.segment_id, notice.added_ids)
+                self._store.delete_segment(notice.segment_id)
+            return
+        # Without a tombstone, one peer may simply never have heard of a segment that the other two still serve.
+        replica.disowning_peer_ids.add(sender)
+        if notice.has_tombstone or replica.disowning_peer_ids.issuperset(replica.peer_ids):
+            self._store.delete_segment(notice.segment_id)
+            self._replicas.remove_replica(replica)

@@ -1,0 +1,112 @@
+"""The open segments of a process: adding and removing their replicas, and applying their committed entries."""
+
+from collections.abc import Iterable
+
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.context import Context
+from nobleflow.journal.messages import (
+    HeaderBootIds,
+    RosterNotice,
+)
+from nobleflow.journal.replica import Replica
+from nobleflow.journal.roster import REPLICA_COUNT, Roster
+from nobleflow.journal.segment_log import SegmentLog
+from nobleflow.journal.startup import restore_logs
+from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+MAX_EAGER_APPLY_COUNT = 16
+"""A longer backlog is replayed by `flush`, a slice at a time."""
+REPLAY_SLICE_SECONDS = 0.004
+REPLAY_SLICE_COUNT = 256
+MAX_TAKEOVER_SLICE_SECONDS = 0.08
+
+
+class ReplicaSet:
+    def __init__(self, context: Context, store: ArchiveStore, write_ahead_log: WriteAheadLog, clock: Clock) -> None:
+        self._context = context
+        self._store = store
+        self._write_ahead_log = write_ahead_log
+        self._clock = clock
+        logs = restore_logs(write_ahead_log, store.catalog, context.member.process_id)
+        self.by_id = {log.segment_id: Replica(context, log) for log in logs}
+        """Newest first."""
+        self._replay_end_time = clock.monotonic()
+
+    def get_roster(self, segment_id: SegmentId) -> Roster | None:
+        replica = self.by_id.get(segment_id)
+        return replica.log.roster if replica else self._store.catalog.departures.get(segment_id)
+
+    def create_replica(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, roster: Roster) -> Replica:
+        log = SegmentLog(segment_id, header_boot_ids, self._write_ahead_log)
+        self._store.catalog.departures.pop(segment_id, None)
+        log.write_header(roster)
+        replica = self.by_id[segment_id] = Replica(self._context, log)
+        for key in sorted(self.by_id, reverse=True):
+            self.by_id[key] = self.by_id.pop(key)
+        replica.query_terms()
+        return replica
+
+    def remove_replica(self, replica: Replica) -> None:
+        """Call this after the store knows the segment's fate, because the observer may ask for its phase."""
+        del self.by_id[replica.segment_id]
+        replica.step_down("closed")
+        self._context.observer.release_segment(replica.segment_id)
+
+    def repair_log(self, block: LogBlock) -> None:
+        """Fetch the entries from `block` on again. That suspends this member's votes, so it waits until all serve."""
+        replicas = [self.by_id[key] for key in self._write_ahead_log.list_segments(block) if key in self.by_id]
+        if any(replica.count_serving_members() < REPLICA_COUNT for replica in replicas):
+            return
+        self._write_ahead_log.abandon_records(block)
+        for replica in replicas:
+            replica.discard_corrupt_entries(replica.log.find_first_index(block.position))
+            replica.log.write_term(replica.log.term)
+
+    def can_apply(self, replica: Replica) -> bool:
+        """Only a leader must go on while the archive queue is behind."""
+        return replica.get_unapplied_count() > 0 and (replica.leadership is not None or not self._store.is_congested())
+
+    def apply_eagerly(self, replica: Replica) -> None:
+        if (roster := replica.excluding_roster) is not None:
+            self.send_roster(replica.segment_id, roster, roster.member_ids)
+            self._store.leave_segment(replica.segment_id, roster)
+            self.remove_replica(replica)
+            return
+        if replica.get_unapplied_count() <= MAX_EAGER_APPLY_COUNT:
+            while self.can_apply(replica):
+                replica.apply_next_entry()
+        elif self.can_apply(replica):
+            self._context.request_flush()
+        self._finish_applying(replica)
+
+    def replay_entries(self, replicas: list[Replica]) -> None:
+        """Apply entries for a bounded time: led segments first, then the newest."""
+        start_time, slice_seconds = self._clock.monotonic(), REPLAY_SLICE_SECONDS
+        if any(replica.leadership is not None and not replica.leadership.is_announced for replica in replicas):
+            # Its streams are stalled, so the replay gets as much time as all other work, which is mostly their retries.
+            slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
+        deadline = start_time + slice_seconds
+        remaining_count = round(REPLAY_SLICE_COUNT * slice_seconds / REPLAY_SLICE_SECONDS)
+        for replica in sorted(replicas, key=lambda replica: replica.leadership is None):
+            while remaining_count and self.can_apply(replica):
+                replica.apply_next_entry()
+                remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0
+            self._finish_applying(replica)
+        self._replay_end_time = self._clock.monotonic()
+        if not remaining_count:
+            self._context.request_flush()
+
+    def _finish_applying(self, replica: Replica) -> None:
+        replica.log.evict_entries(replica.applied_index)
+        if replica.close_position is None:
+            return
+        if replica.leadership is not None:
+            replica.leadership.send_heartbeats()  # They carry the commit index that closes the followers.
+        self._store.close_segment(replica.segment_id, replica.close_position)
+        self.remove_replica(replica)
+
+    def send_roster(self, segment_id: SegmentId, roster: Roster, process_ids: Iterable[ProcessId]) -> None:
+        for process_id in sorted(process_ids):
+            self._context.send_message(process_id, RosterNotice(segment_id, roster))
