@@ -263,3 +263,18 @@ def test_long_prompts_go_to_idle_workers_of_other_routers():
 
     workers = {cluster.get_assigned_worker(client) for client in clients}
     assert len(workers) == 3 and workers.isdisjoint(local_workers)
+
+
+def test_worker_that_overruns_a_moderate_prediction_gets_a_competitor():
+    """It predicts 8 s for the overstated prompt and the other worker 5 s, so that one starts at 8 + 2 x 5 s."""
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=700)
+    cluster.advance_time(1)
+    prefill_slowly(worker)
+    fake_steps(worker)
+    add_remote_worker(cluster)
+    started_at = cluster.events.now
+
+    client = run_stream(cluster)
+
+    assert len(client.token_ids) == ANSWER_LENGTH and client.ended_at - started_at < 21

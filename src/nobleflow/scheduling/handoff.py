@@ -347,7 +347,7 @@ class Handoff:
         if fence is Fence.NEVER:
             return inf
         if fence is Fence.WHEN_AHEAD:
-            return -inf if candidate.has_early_tokens and primary.predicted_at > now + _MIN_LEAD_SECONDS else inf
+            return -inf if candidate.has_early_tokens and primary.predict_wait_seconds(now) > _MIN_LEAD_SECONDS else inf
         if not config.speculative_standby:
             return -inf
         if fence is Fence.AFTER_DELAY:
@@ -399,7 +399,7 @@ class Handoff:
             return SlotQuery(priority, max_seconds, needs_idle_worker=True)
         if now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS:
             # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
-            max_seconds = (min(job.predicted_at for job in jobs) - now) // 2
+            max_seconds = min(job.predict_wait_seconds(now) for job in jobs) // 2
             if max_seconds >= _MIN_LEAD_SECONDS:
                 return SlotQuery(Priority.OPTIONAL, max_seconds)
         return None

@@ -155,6 +155,10 @@ class JobProxy:
             and report.connection_number > known.connection_number
         )
 
+    def predict_wait_seconds(self, now: float) -> float:
+        """Return the time until the first token. A job that is late is expected to be as late again."""
+        return abs(self.predicted_at - now)
+
     def is_unanswered(self, now: float) -> bool:
         return not self.is_accepted and now > self._accept_deadline
 
