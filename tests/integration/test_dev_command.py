@@ -69,7 +69,7 @@ async def test_killed_node_stays_down_until_its_command_or_the_control_endpoint_
     async with run_dev(NOBLEFLOW, tmp_path, "--workers", "1") as dev, aiohttp.ClientSession() as session:
         description = dev.read_cluster_file()
         router = description["routers"][0]
-        control_url = re.search(r"control_url=([^&]+)", dev.output_file.read_text())[1]
+        control_url = re.search(r"control_url=([^&\s]+)", dev.output_file.read_text())[1]
 
         async def send_control_request(method: str, path: str, token: str = description["admin_token"]) -> tuple:
             headers = {"Authorization": f"Bearer {token}"}
