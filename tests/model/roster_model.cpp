@@ -20,11 +20,12 @@ int process_count, max_term, max_log, max_generation;
 
 enum Weakening {
   NONE, COMMIT_WITH_ANY_TWO, ELECT_WITH_ANY_TWO, ADOPT_BEFORE_COMMIT, ACCEPT_OLDER_GENERATION, ADDED_MEMBER_IS_NORMAL,
-  RETURNING_MEMBER_IS_NORMAL, FORGET_DEPARTURE, FORMER_MEMBERS_MAY_FORGET, WEAKENING_COUNT
+  RETURNING_MEMBER_IS_NORMAL, FORGET_DEPARTURE, FORMER_MEMBERS_MAY_FORGET, ANY_BOOT_IS_NAMED, WEAKENING_COUNT
 } weakening;
 const char* WEAKENING_NAMES[] = {
   "none", "commit_with_any_two", "elect_with_any_two", "adopt_before_commit", "accept_older_generation",
   "added_member_is_normal", "returning_member_is_normal", "forget_departure", "former_members_may_forget",
+  "any_boot_is_named",
 };
 
 bool contains(ProcessSet set, int index) { return set >> index & 1; }
@@ -54,11 +55,13 @@ struct Process {
   ProcessSet members;
   Log log;
   // Volatile.
-  u8 role, has_voted, is_recovering, has_restarted;
+  u8 role, has_voted, is_recovering, has_restarted, is_named;
   ProcessSet reporters, voters, normal_voters;
   u8 acked_lengths[PROCESS_CAPACITY];
   // For the assumption: the process has lost synced state, which included this generation.
   u8 is_lossy, lost_generation;
+  // A roster names the boot that it adds. Any boot is taken for that one if no earlier boot knew the generation.
+  u8 highest_generation;
 };
 
 // What one leader sent in one term and generation. Every prefix stays deliverable forever.
@@ -98,7 +101,7 @@ bool has_adopted_term(const Process& process, int index) {
 }
 
 void finish_recovery(Process& process) {
-  process.is_recovering = process.reporters = process.is_lossy = process.lost_generation = 0;
+  process.is_recovering = process.is_named = process.reporters = process.is_lossy = process.lost_generation = 0;
 }
 
 void send_appends(State& state, int index) {
@@ -114,8 +117,12 @@ ProcessSet get_stayers(const Process& process) {
 
 void adopt_roster(State& state, int index, int generation, ProcessSet members) {
   Process& process = state.processes[index];
+  bool is_added = generation && !contains(state.rosters[generation - 1], index);
+  process.is_named = is_added && (generation > process.highest_generation || weakening == ANY_BOOT_IS_NAMED);
+  process.highest_generation = std::max<int>(process.highest_generation, generation);
   if (!contains(members, index)) {
     Process departed{};
+    departed.highest_generation = process.highest_generation;
     departed.generation = weakening == FORGET_DEPARTURE ? 0 : generation;
     departed.has_restarted = process.has_restarted;
     if (generation < process.lost_generation) departed.is_lossy = 1, departed.lost_generation = process.lost_generation;
@@ -251,7 +258,9 @@ bool lose_disk(State& state, int index) {
   for (int peer = 0; peer < process_count; peer++)
     if (peer != index && contains(counted, index) && contains(counted, peer) && state.processes[peer].is_lossy) return false;
   u8 lost_generation = std::max(process.generation, process.lost_generation);
+  u8 highest_generation = process.highest_generation;
   process = {};
+  process.highest_generation = highest_generation;
   process.has_restarted = 1;
   if (contains(counted, index)) process.is_lossy = 1, process.lost_generation = lost_generation;
   return true;
@@ -290,6 +299,7 @@ bool apply_action(State& state, Action action) {
       raise_term(process, peer.term);
       process.reporters |= 1 << peer_index;
       process.has_voted |= has_adopted_term(process, index);
+      if (process.is_named && has_adopted_term(process, index)) finish_recovery(process);
       return true;
     }
     case RECOVER: {
@@ -339,6 +349,10 @@ void normalize(State& state) {
     if (weakening != FORGET_DEPARTURE) process.has_restarted &= !process.has_copy && !process.generation && index < 3;
     if (process.has_copy && !has_adopted_term(process, index)) process.has_voted = 1;
     if (process.is_lossy && process.lost_generation <= process.generation) process.lost_generation = 0;
+    bool can_be_added = false;
+    for (int generation = 1; generation <= process.highest_generation; generation++)
+      can_be_added |= contains(state.rosters[generation] & ~state.rosters[generation - 1], index);
+    if (!can_be_added) process.highest_generation = 0;
   }
 }
 

@@ -112,9 +112,9 @@ class FaultRun:
         """Replace or remove any member, also a healthy one, which is the harder case."""
         if stayer_ids := leader.journal.list_possible_stayers(segment_id):
             stayer_id, member_ids = self.random.choice(stayer_ids), leader.journal.get_roster(segment_id).member_ids
-            added_ids = [node.process_id for node in self.cluster.nodes if node.process_id not in member_ids]
-            added_id = self.random.choice(added_ids + [None] * (len(member_ids) == 3))
-            leader.journal.propose_roster(segment_id, stayer_id, added_id)
+            candidates = [node.member for node in self.cluster.nodes if node.process_id not in member_ids]
+            added = self.random.choice(candidates + [None] * (len(member_ids) == 3))
+            leader.journal.propose_roster(segment_id, stayer_id, added)
 
     def _inject_fault(self, node: Node) -> None:
         random = self.random

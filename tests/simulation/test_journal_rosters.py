@@ -4,7 +4,7 @@ import pytest
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.locator import BROADCAST_BURST_SECONDS, BROADCASTS_PER_SECOND
-from nobleflow.journal.messages import SegmentQuery, TermQuery, VoteRequest
+from nobleflow.journal.messages import Append, SegmentQuery, TermQuery, VoteRequest
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.identifiers import build_segment_id
 from tests.simulation.journal_cluster import JournalCluster, Node, Packet
@@ -39,7 +39,7 @@ class RosterCluster(JournalCluster):
 
     def propose_roster(self, leader: Node, stayer: Node, added: Node | None = None) -> None:
         self.run_until(lambda: stayer.process_id in leader.journal.list_possible_stayers(self.segment_id))
-        leader.journal.propose_roster(self.segment_id, stayer.process_id, added and added.process_id)
+        leader.journal.propose_roster(self.segment_id, stayer.process_id, added and added.member)
 
     def change_roster(self, stayers: tuple[Node, Node], added: Node | None = None) -> None:
         """Return once all members of the new roster serve."""
@@ -77,6 +77,42 @@ def test_segment_survives_a_second_loss_after_a_replacement(cluster: RosterClust
     assert cluster.takeover_count == 0
     a.crash()
     cluster.assert_progress(b, d)
+
+
+@pytest.mark.parametrize("lost_index", [0, 1], ids=["leader", "follower"])
+def test_segment_survives_a_second_loss_before_the_added_member_has_the_log(
+    cluster: RosterCluster, lost_index: int
+) -> None:
+    a, b, c, d, *_ = cluster.nodes
+    c.crash()
+    cluster.is_dropped = lambda packet: packet.receiver is d and bool(getattr(packet.message, "entries", []))
+    cluster.propose_roster(a, b, d)
+    cluster.advance_time(1)
+    assert cluster.get_replica(d).log.last_index == 0 and cluster.get_phase(d) == "recovering"
+
+    cluster.nodes[lost_index].crash()
+    cluster.is_dropped = lambda packet: False
+    cluster.assert_progress(cluster.nodes[1 - lost_index], d)
+    cluster.run_until(d.journal.is_recovered)
+
+
+def test_later_boot_of_an_added_member_must_catch_up_before_it_votes(cluster: RosterCluster) -> None:
+    """any_boot_is_named"""
+    a, b, c, d, *_ = cluster.nodes
+    c.crash()
+    cluster.change_roster((a, b), d)
+    cluster.is_dropped = lambda packet: isinstance(packet.message, Append) and packet.receiver is b
+    cluster.commit_entry(cluster.segment_id, b"unknown to b")
+    d.restart(MemoryDisk())
+    cluster.is_dropped = lambda packet: bool(getattr(packet.message, "entries", []))
+    cluster.advance_time(0.3)
+    assert cluster.get_replica(d).has_adopted_term()
+
+    cluster.connect_only(b, d)
+    cluster.advance_time(3)
+    assert cluster.get_replica(b).leadership is None
+    cluster.heal()
+    cluster.assert_progress(a, b, d)
 
 
 def test_added_member_keeps_its_seat_across_restarts(cluster: RosterCluster) -> None:
@@ -156,7 +192,7 @@ def test_member_is_not_added_again_before_its_old_log_is_released(cluster: Roste
 def test_leader_that_commits_its_own_removal_hands_the_segment_on(cluster: RosterCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
     cluster.connect_only(a, c)
-    a.journal.propose_roster(cluster.segment_id, b.process_id, d.process_id)
+    a.journal.propose_roster(cluster.segment_id, b.process_id, d.member)
     cluster.settle()
     a.restart()
     cluster.is_dropped = lambda packet: packet.sender is a and isinstance(packet.message, VoteRequest)

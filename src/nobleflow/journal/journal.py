@@ -105,9 +105,9 @@ class Journal:
         leadership = self._replicas[segment_id].leadership
         return leadership.list_possible_stayers() if leadership else []
 
-    def propose_roster(self, segment_id: SegmentId, stayer_id: ProcessId, added_id: ProcessId | None) -> None:
-        """Continue the segment with this process, `stayer_id` and `added_id`. With None, the third seat is vacant."""
-        self._get_leadership(segment_id).propose_roster(stayer_id, added_id)
+    def propose_roster(self, segment_id: SegmentId, stayer_id: ProcessId, added: Member | None) -> None:
+        """Continue the segment with this process, `stayer_id` and `added`. With None, the third seat is vacant."""
+        self._get_leadership(segment_id).propose_roster(stayer_id, added)
 
     def add_holder(self, segment_id: SegmentId, process_id: ProcessId) -> None:
         """Make that process fetch a copy of a closed segment."""

@@ -4,6 +4,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from nobleflow.journal.interface import Member
 from nobleflow.journal.messages import (
     Append,
     AppendAccepted,
@@ -70,10 +71,11 @@ class Leadership:
             return []
         return [peer_id for peer_id, progress in self._followers.items() if progress.is_serving]
 
-    def propose_roster(self, stayer_id: ProcessId, added_id: ProcessId | None) -> None:
+    def propose_roster(self, stayer_id: ProcessId, added: Member | None) -> None:
         assert stayer_id in self.list_possible_stayers(), f"{stayer_id=} cannot commit a roster now"
-        member_ids = (self._replica.process_id, stayer_id) + (() if added_id is None else (added_id,))
-        roster = self._log.roster.build_successor(self._replica.segment_id, member_ids)
+        roster = self._log.roster.build_successor(
+            self._replica.segment_id, (self._replica.process_id, stayer_id), added
+        )
         self.append_entry(EntryKind.ROSTER, encode_roster(roster))
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:

@@ -1,10 +1,11 @@
 """One member of one open segment: terms, the follower's side of replication, recovery, and applying entries."""
 
 import logging
+from math import inf
 
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
-from nobleflow.journal.interface import LogPosition
+from nobleflow.journal.interface import LogPosition, Member
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.messages import (
     Append,
@@ -62,8 +63,8 @@ class Replica:
         self._recovery = None if is_named_boot else Recovery(set(self.peer_ids))
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
-        self._serving_index = 0
-        """After a recovery, reads wait until this entry has been applied."""
+        self._serving_index: float = 0
+        """After a recovery, reads wait until this entry has been applied. Infinite until a leader has named one."""
         self._serving_count = 0
         """What the leader last reported."""
         self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
@@ -200,6 +201,7 @@ class Replica:
         self.leadership.append_entry(EntryKind.NO_OP)
         if self._recovery is not None:
             self._finish_recovery(self.leadership.first_index)
+        self._serving_index = min(self._serving_index, self.leadership.first_index)
         self._log_event("segment leadership acquired")
 
     def force_leadership(self) -> None:
@@ -265,6 +267,8 @@ class Replica:
             assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
             self.leader_id, self._serving_count = sender, message.serving_count
             self.election.abandon_campaign()
+            if self._serving_index == inf:
+                self._serving_index = message.commit_index
         if message.term < log.term or not log.has_entry(message.previous_index, message.previous_term):
             hint_index = log.find_last_index(message.previous_index, message.previous_term)
             hint = hint_index, log.get_entry_term(hint_index)
@@ -328,12 +332,15 @@ class Replica:
             return
         # An earlier boot may have voted in this term, and in none above it.
         self.election.voted_for = self.process_id
+        if self.log.roster.has_added(Member(self.process_id, self.boot_id)):
+            # It votes before it has the log, so that the segment survives the loss of its leader during the transfer.
+            self._finish_recovery(inf)
         if self.leader_id is None:
             self.election.start_pre_vote()
         else:
             self._acknowledge_entries(self.leader_id)
 
-    def _finish_recovery(self, serving_index: int) -> None:
+    def _finish_recovery(self, serving_index: float) -> None:
         self._recovery = None
         self._serving_index = serving_index
         self._log_event("segment recovered")

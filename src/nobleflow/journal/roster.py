@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from nobleflow.journal.interface import Member
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 REPLICA_COUNT = 3
@@ -18,20 +19,27 @@ class Roster(msgspec.Struct, array_like=True, frozen=True, gc=False):
     member_ids: Annotated[tuple[ProcessIdField, ...], msgspec.Meta(min_length=2, max_length=REPLICA_COUNT)]
     added_ids: tuple[ProcessIdField, ...] = ()
     """The present and former members that the segment id does not name."""
+    added_boot_id: int | None = None
+    """If this generation adds a member, which is the last: its boot at that time, which has nothing to lose yet."""
 
     def has_vacancy(self) -> bool:
         return len(self.member_ids) < REPLICA_COUNT
+
+    def has_added(self, member: Member) -> bool:
+        return (self.member_ids[-1], self.added_boot_id) == (member.process_id, member.boot_id)
 
     def is_valid(self, segment_id: SegmentId) -> bool:
         if self.generation == 0 and self != build_first_roster(segment_id):
             return False
         return len(set(self.member_ids).intersection(list_holders(segment_id, self.added_ids))) == len(self.member_ids)
 
-    def build_successor(self, segment_id: SegmentId, member_ids: tuple[ProcessId, ...]) -> "Roster":
-        stayer_count = len(set(member_ids).intersection(self.member_ids))
-        assert stayer_count == 2, f"{member_ids=} must keep exactly two of {self.member_ids}"
+    def build_successor(
+        self, segment_id: SegmentId, stayer_ids: tuple[ProcessId, ProcessId], added: Member | None
+    ) -> "Roster":
+        member_ids = (*stayer_ids, added.process_id) if added else stayer_ids
+        assert set(member_ids) & set(self.member_ids) == set(stayer_ids), f"{member_ids=} must keep two of {self}"
         holder_ids = list_holders(segment_id, self.added_ids + member_ids)
-        return Roster(self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:])
+        return Roster(self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:], added.boot_id if added else None)
 
 
 def build_first_roster(segment_id: SegmentId) -> Roster:

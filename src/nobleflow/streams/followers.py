@@ -44,7 +44,7 @@ def select_replacement(
     holders: Sequence[ProcessInfo],
     candidates: Sequence[ProcessInfo],
     former_ids: Collection[ProcessId],
-) -> ProcessId | None:
+) -> ProcessInfo | None:
     """Return a process of another router than those of `holders`, if there is one.
 
     A former member comes first, because it may still have the data, and then another zone. Rendezvous hashing spreads
@@ -56,8 +56,7 @@ def select_replacement(
         digest = blake2s(segment_id + info.process_id.to_bytes(5)).digest()
         return info.process_id in former_ids, info.zone not in zones, digest
 
-    best = max((info for info in candidates if info.router_id not in router_ids), key=rank_candidate, default=None)
-    return best.process_id if best else None
+    return max((info for info in candidates if info.router_id not in router_ids), key=rank_candidate, default=None)
 
 
 def _rotate(items: list[Item], step_count: int) -> list[Item]:

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Sequence
 
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
+from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.roster import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
@@ -66,12 +67,12 @@ class RedundancyController:
         is_urgent = is_draining or not stayer.load.accepts_segments
         if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
             return
-        added_id = self._select_holder(segment_id, [self._info, stayer.info])
+        added = self._select_holder(segment_id, [self._info, stayer.info])
         may_vacate = removed_id is not None and (is_urgent or self._has_failed(removed_id, VACATE_AFTER_SECONDS))
-        if added_id is not None or may_vacate:
-            fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added_id}
+        if added or may_vacate:
+            fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added and added.process_id}
             logger.info("segment changes its members", extra=fields)
-            self._journal.propose_roster(segment_id, stayer.info.process_id, added_id)
+            self._journal.propose_roster(segment_id, stayer.info.process_id, added)
 
     def _review_closed_segment(self, segment_id: SegmentId) -> None:
         """Every holder decides alone. They select the same process, and an extra copy would be harmless."""
@@ -81,11 +82,11 @@ class RedundancyController:
         if count_routers(holder_ids) >= REPLICA_COUNT:
             return
         holders = [self._info, *(peer.info for peer in map(self._membership.get_peer, holder_ids) if peer)]
-        added_id = self._select_holder(segment_id, holders)
-        if added_id is not None and self._journal.get_phase(segment_id) == "closed":
-            self._journal.add_holder(segment_id, added_id)
+        added = self._select_holder(segment_id, holders)
+        if added and self._journal.get_phase(segment_id) == "closed":
+            self._journal.add_holder(segment_id, added.process_id)
 
-    def _select_holder(self, segment_id: SegmentId, holders: Sequence[ProcessInfo]) -> ProcessId | None:
+    def _select_holder(self, segment_id: SegmentId, holders: Sequence[ProcessInfo]) -> Member | None:
         former_ids = self._journal.list_holders(segment_id)
 
         def is_candidate(peer: Peer) -> bool:
@@ -94,4 +95,5 @@ class RedundancyController:
             return not is_failing and is_stable and peer.load.accepts_segments
 
         candidates = [peer.info for peer in self._membership.list_peers() if is_candidate(peer)]
-        return select_replacement(segment_id, holders, candidates, former_ids)
+        info = select_replacement(segment_id, holders, candidates, former_ids)
+        return Member(info.process_id, info.boot_id) if info else None
