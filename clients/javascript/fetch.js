@@ -32,6 +32,7 @@ class Call {
   #cancelsOnClose;
   #callerSignal;
   #routerIndex;
+  #suggestedIndexes = [];
   #closure = new AbortController();
   #attempt = null;
   #failureCount = 0;
@@ -164,7 +165,11 @@ class Call {
 
   #recordEvent(data) {
     const event = data === "[DONE]" ? {} : JSON.parse(data);
-    if (RESUMABLE_ERROR_CODES.includes(event.error?.code)) throw new TypeError(event.error.message);
+    if (RESUMABLE_ERROR_CODES.includes(event.error?.code)) {
+      const indexes = (event.error.router_urls ?? []).map((url) => this.#routers.urls.indexOf(url));
+      this.#suggestedIndexes = indexes.filter((index) => index >= 0);
+      throw new TypeError(event.error.message);
+    }
     this.#failureCount = 0;
     this.#receipt ??= (event.response ?? event).id;
     this.#sequenceNumber = event.sequence_number ?? this.#sequenceNumber;
@@ -190,7 +195,7 @@ class Call {
       [this.#failureCount, this.#firstFailureAt] = [0, performance.now()];
     }
     this.#failureCount += 1;
-    this.#routerIndex = (this.#routerIndex + 1) % urls.length;
+    this.#routerIndex = this.#suggestedIndexes.shift() ?? (this.#routerIndex + 1) % urls.length;
     const isRoundComplete = this.#failureCount % urls.length === 0;
     if (this.#isFinished || (isRoundComplete && performance.now() - this.#firstFailureAt >= retryTimeoutMs)) throw error;
     if (isRoundComplete) await new Promise((resolve) => setTimeout(resolve, (BACKOFF_MS * (1 + Math.random())) / 2));

@@ -60,7 +60,7 @@ class Failover:
         read = _start_read(attempt)
         try:
             await asyncio.wait([read], timeout=hedge_after_seconds)
-            for url in [] if read.done() else self._list_other_urls():
+            for url in [] if read.done() else self._list_hedge_urls():
                 if read.done() or self._pool.hedge_budget < 1:
                     break
                 hedge = create_attempt(url)
@@ -105,6 +105,10 @@ class Failover:
         elif is_round_complete:
             backoff_seconds = min(_INITIAL_BACKOFF_SECONDS * self._round_count, _MAX_BACKOFF_SECONDS)
             await asyncio.sleep(backoff_seconds * random.uniform(0.5, 1))
+
+    def _list_hedge_urls(self) -> Sequence[str]:
+        """A single URL may be a load balancer's, where another connection reaches another router."""
+        return self._pool.urls if len(self._pool.urls) == 1 else self._list_other_urls()
 
     def _list_other_urls(self) -> list[str]:
         """Return the configured routers that have not failed in this round: the suggested ones, then the next ones."""

@@ -56,6 +56,8 @@ class OpenAiCall:
             self._fields.get("stream") or self._fields.get("background")
         )
         self._router_index = routers.preferred_index
+        self._suggested_indexes: Iterator[int] = iter(())
+        """Of the configured routers that the last error event named. Each is tried once."""
         self._failure_count = 0
         self._started_at = self._first_failure_at = time.monotonic()
         self._is_streaming = False
@@ -119,7 +121,7 @@ class OpenAiCall:
         if self._failure_count == 0 or (self._awaits_whole_answer and isinstance(error, httpx2.ReadTimeout)):
             self._failure_count, self._first_failure_at = 0, now
         self._failure_count += 1
-        self._router_index = (self._router_index + 1) % router_count
+        self._router_index = next(self._suggested_indexes, (self._router_index + 1) % router_count)
         is_round_complete = self._failure_count % router_count == 0
         if (
             self.is_finished
@@ -134,6 +136,8 @@ class OpenAiCall:
         event = {} if data == b"[DONE]" else json.loads(data)
         error = event.get("error")
         if error and error["code"] in _RESUMABLE_ERROR_CODES:
+            urls = self._routers.urls
+            self._suggested_indexes = (urls.index(url) for url in error.get("router_urls", ()) if url in urls)
             raise httpx2.ReadError(error["message"])
         self._failure_count = 0
         self._receipt = self._receipt or event.get("response", event).get("id")

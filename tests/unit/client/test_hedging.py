@@ -78,6 +78,15 @@ async def test_hedge_skips_a_failing_router_and_replaces_a_silent_one(
     assert (len(gateway.streams), len(refused_receipts) > 0) == (1, True)
 
 
+async def test_single_url_is_hedged_on_another_connection(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    texts = await start_reading(routers[:1], 0.5)
+    await break_connection(routers[0], "silence")
+    gateway.streams[0].append_tokens("b")
+    assert await anext(texts) == "b"
+
+
 async def test_winning_hedges_are_free_and_close_the_other_connection(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:

@@ -11,7 +11,8 @@ import pytest
 from nobleflow.client.openai import create_async_http_client, create_http_client
 from nobleflow.protocol.errors import RequestError
 from tests.javascript import run_script
-from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService, serve_api
 
 TEXTS = ["The", " 潮", "", " E", "N", 'O "sequence_number":9\n\n', " E"]
 UNUSED_BASE_URL = "http://127.0.0.1:1/v1"
@@ -123,6 +124,28 @@ async def test_final_errors_reach_the_caller(gateway: FakeStreamService, routers
             with pytest.raises(openai.APIConnectionError) as failure:
                 [chunk async for chunk in chunks]
             assert code in str(failure.value.__cause__)
+
+
+@pytest.mark.parametrize("reader", ["python", "sdk chat", "sdk responses"])
+async def test_stream_resumes_on_the_router_that_the_error_names(
+    gateway: FakeStreamService, routers: list[Api], reader: str
+) -> None:
+    async def read_text(urls: list[str]) -> str:
+        if reader != "python":
+            return "".join(record["text"] for record in await run_javascript_readers(urls, reader))
+        async with create_sdk(urls) as sdk:
+            chunks = await sdk.chat.completions.create(**REQUEST, stream=True)
+            return "".join([chunk.choices[0].delta.content or "" async for chunk in chunks])
+
+    gateway.set_answer("a", end_reason=None)
+    # This router does not know the stream, and its 404 would be final.
+    async with serve_api() as next_router:
+        text = asyncio.create_task(read_text([routers[0].url, next_router.url, routers[1].url]))
+        await wait_until(lambda: gateway.streams and gateway.streams[0].readers, 30)
+        gateway.streams[0].fail_readers([UNUSED_BASE_URL, routers[1].url])
+        gateway.streams[0].append_tokens("b")
+        gateway.streams[0].finish()
+        assert await text == "ab"
 
 
 async def test_callers_timeout_bounds_a_request_that_does_not_stream(routers: list[Api]) -> None:

@@ -1,5 +1,7 @@
 """Chat Completions: the chunks of a streamed answer, and the document of a whole one."""
 
+from collections.abc import Sequence
+
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
 from nobleflow.api.openai.errors import build_error_event
 from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
@@ -47,7 +49,8 @@ class ChatEncoder:
         return events + b"data: [DONE]\n\n"
 
     def encode_error(self, error: RequestError) -> bytes:
-        return _encode_error(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
+        message = f"{error.message}; resume receipt={self._info.receipt} on any router"
+        return _encode_error(error.code, message, error.router_urls)
 
     def _set_format(self) -> None:
         field = b"content" if self._splitter.phase is Phase.CONTENT else b"reasoning_content"
@@ -111,6 +114,6 @@ def _build_usage(end: StreamEnd) -> dict[str, int]:
     }
 
 
-def _encode_error(code: str, message: str) -> bytes:
+def _encode_error(code: str, message: str, router_urls: Sequence[str] = ()) -> bytes:
     """The SDKs raise for an event whose data has the key `error`."""
-    return b"data: %b\n\n" % encode_json(build_error_event(code, message))
+    return b"data: %b\n\n" % encode_json(build_error_event(code, message, router_urls))

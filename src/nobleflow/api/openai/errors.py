@@ -1,5 +1,7 @@
 """OpenAI's error shape, and the errors whose status, code or wording its clients match on."""
 
+from collections.abc import Sequence
+
 from aiohttp import web
 
 from nobleflow.api.responses import ERROR_STATUSES, build_error_document, build_json_response
@@ -28,9 +30,10 @@ class OpenAiError(Exception):
         return build_json_response(self.build_document(), self.status)
 
 
-def build_error_event(code: str, message: str) -> dict[str, dict[str, str | None]]:
+def build_error_event(code: str, message: str, router_urls: Sequence[str]) -> dict[str, dict[str, object]]:
     """Return the error of a stream that has started."""
-    return OpenAiError(400 if code == "invalid_prompt" else 500, code, message).build_document()
+    fields = OpenAiError(400 if code == "invalid_prompt" else 500, code, message).build_document()["error"]
+    return {"error": {**fields, "router_urls": router_urls} if router_urls else {**fields}}
 
 
 def convert_refusal(error: RequestError) -> OpenAiError:

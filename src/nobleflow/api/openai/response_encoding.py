@@ -1,5 +1,7 @@
 """Responses: the response object and its numbered events, both pure functions of the stream's journal."""
 
+from collections.abc import Sequence
+
 from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import build_error_event
@@ -71,7 +73,8 @@ class ResponseEncoder:
 
     def encode_error(self, error: RequestError) -> bytes:
         self._count_deltas(self._output.row.next_offset)
-        return self._encode_failure(error.code, f"{error.message}; resume receipt={self._info.receipt} on any router")
+        message = f"{error.message}; resume receipt={self._info.receipt} on any router"
+        return self._encode_failure(error.code, message, error.router_urls)
 
     def _set_format(self, next_offset: int) -> None:
         """The data plane writes one delta of the open item for each token from `next_offset` on."""
@@ -128,9 +131,9 @@ class ResponseEncoder:
             return b""
         return _format_event(event_type, self._sequence_number, fields)
 
-    def _encode_failure(self, code: str, message: str) -> bytes:
+    def _encode_failure(self, code: str, message: str, router_urls: Sequence[str] = ()) -> bytes:
         """Encode the event that makes the SDKs raise. It repeats the last number, which stays a valid cursor."""
-        document = build_error_event(code, message)
+        document = build_error_event(code, message, router_urls)
         cursor = max(self._sequence_number, self._starting_after)
         return _format_event("error", cursor, {**document["error"], "type": "error", **document})
 

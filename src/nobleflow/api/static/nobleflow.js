@@ -234,7 +234,7 @@ class Failover {
     await Promise.race([result, new Promise((resolve) => (timer = setTimeout(resolve, hedgeAfterMs)))]).finally(() =>
       clearTimeout(timer),
     );
-    for (const routerUrl of isPending ? this.#listOtherUrls() : []) {
+    for (const routerUrl of isPending ? this.#listHedgeUrls() : []) {
       if (!isPending || this.pool.hedgeBudget < 1) break;
       const hedge = createAttempt(routerUrl);
       const hedgeResult = read(hedge);
@@ -275,6 +275,11 @@ class Failover {
     } else if (isRoundComplete) {
       await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
     }
+  }
+
+  /** A single URL may be a load balancer's, where another connection reaches another router. */
+  #listHedgeUrls() {
+    return this.pool.urls.length === 1 ? this.pool.urls : this.#listOtherUrls();
   }
 
   /** Returns the configured routers that have not failed in this round: the suggested ones, then the others in turn. */
