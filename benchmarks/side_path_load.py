@@ -35,8 +35,6 @@ class LoadPlan:
     slot_count: int
     decode_tokens_per_second: float
     reader_count: int = 0
-    ca_file: Path | None = None
-    """Turns on TLS."""
 
 
 @dataclass
@@ -92,6 +90,7 @@ class _LoadProcess:
     worker_urls: list[str]
     secrets: Secrets
     api_key: str
+    ca_file: Path | None
 
     def serve_samples(self, pipe: Connection) -> None:
         configure_server_process()
@@ -99,7 +98,7 @@ class _LoadProcess:
 
     async def _run_load(self, pipe: Connection) -> None:
         plan, loop, random = self.plan, asyncio.get_running_loop(), Random()
-        ssl_context = create_client_context(plan.ca_file) if plan.ca_file else None
+        ssl_context = create_client_context(self.ca_file) if self.ca_file else None
         profile = GeneratorProfile(
             SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, plan.slot_count, 1e6, plan.decode_tokens_per_second, 8192
         )
@@ -152,10 +151,10 @@ class Load:
 @contextlib.asynccontextmanager
 async def run_load(cluster: LocalCluster, plan: LoadPlan) -> AsyncIterator[Load]:
     """Enter when every worker is connected and every reader has had a token."""
-    router_urls, worker_urls = cluster.router_urls, cluster.worker_urls
-    if plan.ca_file:
-        router_urls, worker_urls = ([url.replace("://", "s://") for url in urls] for urls in (router_urls, worker_urls))
-    load_process = _LoadProcess(plan, router_urls, worker_urls, cluster.secrets, cluster.api_key)
+    ca_file = cluster.directory.tls_directory / "ca.pem" if cluster.config.tls else None
+    load_process = _LoadProcess(
+        plan, cluster.router_urls, cluster.worker_urls, cluster.secrets, cluster.api_key, ca_file
+    )
     context = get_context("spawn")
     pipes = [context.Pipe() for _ in range(plan.process_count)]
     processes = [context.Process(target=load_process.serve_samples, args=(end,), daemon=True) for _, end in pipes]

@@ -1,12 +1,13 @@
 """Times the paths beside the hot one on a local cluster. docs/side-paths.md describes each.
 
-Usage: python -m benchmarks.side_paths [resume] [prompts] [reconnect] [empty-disk]
+Usage: python -m benchmarks.side_paths [resume] [prompts] [reconnect] [handshakes] [empty-disk]
 """
 
 import argparse
 import asyncio
 import contextlib
 import re
+import ssl
 import statistics
 import tempfile
 import time
@@ -15,6 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from random import Random
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -24,11 +26,10 @@ from benchmarks.side_path_load import Load, LoadPlan, run_load
 from nobleflow.client import AsyncClient
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
-from nobleflow.network.tls import create_client_context
-from tests.certificates import create_certificates
 
 REPEAT_COUNT = 5
 CONCURRENT_REQUEST_COUNT = 48
+STORM_CONNECTION_COUNT = 500
 LONG_TOKEN_COUNT = 32_000
 FIRST_RESPONSE_DELTA_NUMBER = 4
 OBSERVER_LOAD = LoadPlan(worker_count=100, slot_count=1, decode_tokens_per_second=100, reader_count=16)
@@ -37,17 +38,19 @@ OBSERVER_LOAD = LoadPlan(worker_count=100, slot_count=1, decode_tokens_per_secon
 
 @contextlib.asynccontextmanager
 async def start_cluster(
-    directory: Path, router_count: int, processes_per_router: int = 1, **router_options: object
+    directory: Path, router_count: int, processes_per_router: int = 1, tls: bool = False, **router_options: object
 ) -> AsyncIterator[tuple[LocalCluster, aiohttp.ClientSession]]:
     config = ClusterConfig(
         directory=directory,
         router_count=router_count,
         processes_per_router=processes_per_router,
+        tls=tls,
         router_options=router_options,
     )
     async with LocalCluster(config) as cluster:
         headers = {"Authorization": f"Bearer {cluster.api_key}"}
-        async with aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session:
+        connector = aiohttp.TCPConnector(limit=0, ssl=cluster.tls_context or True)
+        async with aiohttp.ClientSession(headers=headers, connector=connector) as session:
             yield cluster, session
         for router in cluster.routers:
             assert "router process failed" not in router.log_file.read_text(), router.read_log_tail()
@@ -180,12 +183,8 @@ async def measure_prompts(directory: Path, options: argparse.Namespace) -> None:
 
 async def measure_reconnect(directory: Path, options: argparse.Namespace) -> None:
     async def count_handoffs() -> float:
-        urls = [router.url.replace("://", "s://" if options.tls else "://") for router in cluster.routers]
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context)) as session:
-            return sum([await sum_metric(session, cluster, url, "stream_handoffs_total") for url in urls])
+        return sum([await sum_metric(session, cluster, url, "stream_handoffs_total") for url in cluster.router_urls])
 
-    certificates = create_certificates(directory / "tls")
-    ssl_context = create_client_context(certificates.ca_file)
     process_count = options.streams // 250
     plan = LoadPlan(
         process_count=process_count,
@@ -193,31 +192,63 @@ async def measure_reconnect(directory: Path, options: argparse.Namespace) -> Non
         slot_count=3,
         decode_tokens_per_second=46,
         reader_count=250,
-        ca_file=certificates.ca_file if options.tls else None,
     )
-    async with start_cluster(directory / "cluster", 4, options.processes_per_router) as (cluster, _):
-        if options.tls:
-            for router in cluster.routers:
-                router.command += [f"--public-tls-cert-file={certificates.cert_file}"]
-                router.command += [f"--public-tls-key-file={certificates.key_file}"]
+    async with (
+        start_cluster(directory, 4, options.processes_per_router, options.tls) as (cluster, session),
+        run_load(cluster, plan) as load,
+    ):
+        await asyncio.sleep(5)
+        print(f"reconnect, tls={options.tls}, stall in s; idle {max(load.take_sample().stall_seconds):.2f}")
+        for name, routers in (("one router", cluster.routers[:1]), ("all routers", cluster.routers)):
+            # A restart resets a router's counters.
+            earlier_handoff_count = await count_handoffs() if len(routers) == 1 else 0
+            await cluster.kill(routers)
+            for router in routers:
                 await cluster.restart(router)
-        async with run_load(cluster, plan) as load:
-            await asyncio.sleep(5)
-            print(f"reconnect, tls={options.tls}, stall in s; idle {max(load.take_sample().stall_seconds):.2f}")
-            for name, routers in (("one router", cluster.routers[:1]), ("all routers", cluster.routers)):
-                # A restart resets a router's counters.
-                earlier_handoff_count = await count_handoffs() if len(routers) == 1 else 0
-                await cluster.kill(routers)
-                for router in routers:
-                    await cluster.restart(router)
-                await asyncio.sleep(20)
-                sample = load.take_sample()
-                p50, p99, maximum = np.percentile(sample.stall_seconds, [50, 99, 100])
-                print(
-                    f"  {name}: {p50=:.2f} {p99=:.2f} max={maximum:.2f} attempts={sample.reconnect_count}"
-                    f" handoffs={await count_handoffs() - earlier_handoff_count:.0f}"
-                    f" workers={sample.connected_worker_count} errors={dict(Counter(sample.errors))}"
-                )
+            await asyncio.sleep(20)
+            sample = load.take_sample()
+            p50, p99, maximum = np.percentile(sample.stall_seconds, [50, 99, 100])
+            print(
+                f"  {name}: {p50=:.2f} {p99=:.2f} max={maximum:.2f} attempts={sample.reconnect_count}"
+                f" handoffs={await count_handoffs() - earlier_handoff_count:.0f}"
+                f" workers={sample.connected_worker_count} errors={dict(Counter(sample.errors))}"
+            )
+
+
+def build_client_hello(group_name: str) -> bytes:
+    context, outgoing = ssl.create_default_context(), ssl.MemoryBIO()
+    context.set_ecdh_curve(group_name)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="localhost").do_handshake()
+    return outgoing.read()
+
+
+async def measure_handshakes(directory: Path, options: argparse.Namespace) -> None:
+    """Clients repeat one ClientHello and close after the answer, so that their own CPU does not limit the rate."""
+
+    async def start_handshake(url: str, client_hello: bytes) -> None:
+        parts = urlsplit(url)
+        reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+        writer.write(client_hello)
+        assert await reader.readexactly(1) == client_hello[:1], "the answer must be a handshake record"
+        writer.transport.abort()
+
+    plan = LoadPlan(process_count=3, worker_count=125, slot_count=3, decode_tokens_per_second=46, reader_count=250)
+    async with start_cluster(directory, 3, tls=True) as (cluster, _), run_load(cluster, plan) as load:
+        await asyncio.sleep(3)
+        load.take_sample()
+        await asyncio.sleep(3)
+        print(f"handshakes, {STORM_CONNECTION_COUNT} at once on each port, ms; idle {format_observed_gap(load)}")
+        urls = (cluster.router_urls + cluster.worker_urls) * STORM_CONNECTION_COUNT
+        for group_name in ("X25519", "secp384r1"):
+            client_hello, cells = build_client_hello(group_name), []
+            for _ in range(3):
+                started_at = time.monotonic()
+                await asyncio.gather(*(start_handshake(url, client_hello) for url in urls))
+                seconds = time.monotonic() - started_at
+                await asyncio.sleep(2)
+                cells.append(f"{1000 * seconds:.0f} {format_observed_gap(load)}")
+            print(f"  {group_name}: {'; '.join(cells)}")
 
 
 async def measure_empty_disk(directory: Path, options: argparse.Namespace) -> None:
@@ -256,6 +287,7 @@ MEASUREMENTS = {
     "resume": measure_resume,
     "prompts": measure_prompts,
     "reconnect": measure_reconnect,
+    "handshakes": measure_handshakes,
     "empty-disk": measure_empty_disk,
 }
 

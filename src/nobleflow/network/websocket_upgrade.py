@@ -7,6 +7,7 @@ and passes on the word.
 import asyncio
 import logging
 import ssl
+from collections.abc import Callable
 from http import HTTPStatus
 
 from picows import WSAutoPingStrategy, WSListener, WSUpgradeRequest, WSUpgradeResponse
@@ -39,7 +40,12 @@ def check_upgrade_request(request: WSUpgradeRequest) -> WSUpgradeResponse | None
 
 
 async def connect_websocket(
-    url: str, listener: WSListener, headers: dict[str, str], ssl_context: ssl.SSLContext | None, max_frame_bytes: int
+    url: str,
+    listener: WSListener,
+    headers: dict[str, str],
+    ssl_context: ssl.SSLContext | None,
+    max_frame_bytes: int,
+    handle_tcp_connected: Callable[[], None],
 ) -> None:
     """Like `picows.ws_connect`, without redirects, which could send a credential to another host or without TLS."""
     parsed_url = parse_url(url)
@@ -60,9 +66,11 @@ async def connect_websocket(
         extra_headers=headers,
         read_buffer_init_size=4096,
     )
+    tcp_socket = await connect_socket(parsed_url.host, parsed_url.port)
+    handle_tcp_connected()
     await asyncio.get_running_loop().create_connection(
         lambda: _UpgradeResponseFilter(protocol),
-        sock=await connect_socket(parsed_url.host, parsed_url.port),
+        sock=tcp_socket,
         ssl=(ssl_context or True) if parsed_url.is_secure else None,
         server_hostname=parsed_url.host if parsed_url.is_secure else None,
     )

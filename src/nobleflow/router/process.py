@@ -12,7 +12,7 @@ from pathlib import Path
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
 from nobleflow.api.server import ApiServer, build_application
-from nobleflow.api.worker_endpoint import WorkerEndpoint
+from nobleflow.api.worker_endpoint import HANDSHAKE_TIMEOUT_SECONDS, WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.records import FormatVersionError
@@ -21,6 +21,7 @@ from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import move_reader
+from nobleflow.network.handshake_queue import HandshakeQueue
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.network.logs import BoundedQueueHandler
@@ -175,6 +176,9 @@ class RouterProcess:
             create_listener(self._config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
             for port in (self._config.port, self._config.worker_port)
         )
+        if tls_context:
+            client_socket = HandshakeQueue(client_socket, self._config.request_timeout_seconds)
+            worker_socket = HandshakeQueue(worker_socket, HANDSHAKE_TIMEOUT_SECONDS)
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
         await self._api_server.start(client_socket, tls_context)
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})

@@ -37,6 +37,9 @@ class Connection(Protocol):
 class ConnectionListener(Protocol):
     """Never called from inside `dial`, `send` or `close`."""
 
+    def handle_tcp_connected(self) -> None:
+        """The TLS handshake and the upgrade follow. A connection without those phases need not call it."""
+
     def handle_open(self) -> None: ...
 
     def handle_data(self, data: bytes) -> None: ...

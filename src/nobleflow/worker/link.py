@@ -60,12 +60,15 @@ class _Channel:
         self.url = url
         self.dialed_at = now
         self.received_at = now
-        self.is_open = False
+        self.is_tcp_connected = self.is_open = False
         self.timer: Timer | None = None
         self.connection = dialer.dial(url, self)
 
+    def handle_tcp_connected(self) -> None:
+        self.is_tcp_connected = True
+
     def handle_open(self) -> None:
-        self.is_open = True
+        self.is_tcp_connected = self.is_open = True
         self.link.send_hello()
 
     def handle_data(self, data: bytes) -> None:
@@ -115,6 +118,8 @@ class RouterLink:
         """The attempt whose Hello is unanswered."""
         self._dial_timer: Timer | None = None
         self._is_dialing = False
+        self._is_dial_due = False
+        """The next dial waits for the end of an attempt whose TCP connection is established."""
         self._is_move_required = False
         self._attempt_count = 0
         self._timeout_count = 0
@@ -189,7 +194,8 @@ class RouterLink:
         else:
             self._close_attempt(channel)
             self.send_hello()
-            if not self._attempts and self._attempt_count < IMMEDIATE_ATTEMPT_COUNT and self._listener.has_jobs():
+            is_retried_at_once = self._attempt_count < IMMEDIATE_ATTEMPT_COUNT and self._listener.has_jobs()
+            if self._is_dial_due or (is_retried_at_once and not self._attempts):
                 self._dial_router()
         if self._current is None:
             self._listener.handle_disconnected(f"{channel.url}: {reason}")
@@ -239,7 +245,7 @@ class RouterLink:
             self._schedule_dial()
 
     def _stop_dialing(self) -> None:
-        self._is_dialing = False
+        self._is_dialing = self._is_dial_due = False
         if self._dial_timer is not None:
             self._dial_timer.cancel()
             self._dial_timer = None
@@ -254,6 +260,10 @@ class RouterLink:
             self._candidate = None
 
     def _dial_router(self) -> None:
+        # A router that has accepted the connection is more likely busy than dead, and a second handshake adds load.
+        self._is_dial_due = any(attempt.is_tcp_connected for attempt in self._attempts)
+        if self._is_dial_due:
+            return
         attempt = _Channel(self, self._dialer, self._directory.take_url(), self._clock.monotonic())
         attempt.set_timer(self._timers.call_later(self._get_attempt_timeout(), lambda: self._expire_attempt(attempt)))
         self._attempts.append(attempt)

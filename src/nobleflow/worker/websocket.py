@@ -78,7 +78,7 @@ class WebSocketConnection(WSListener):
             parts = urlsplit(url)
             url = url if parts.path.strip("/") else parts._replace(path=WORKER_PATH).geturl()
             headers = {"Authorization": f"Bearer {credential}"}
-            await connect_websocket(url, self, headers, ssl_context, MAX_ROUTER_FRAME_BYTES)
+            await connect_websocket(url, self, headers, ssl_context, MAX_ROUTER_FRAME_BYTES, self._report_tcp_connected)
         except WSHandshakeError as error:
             response = error.response
             if response and response.headers.get("WWW-Authenticate") == AUTHENTICATION_CHALLENGE:
@@ -91,6 +91,10 @@ class WebSocketConnection(WSListener):
                 self._fail(str(error))
         except (OSError, WSError, ValueError) as error:
             self._fail(str(error) or type(error).__name__)
+
+    def _report_tcp_connected(self) -> None:
+        if self._listener is not None:
+            self._listener.handle_tcp_connected()
 
     def _fail(self, reason: str, is_permanent: bool = False) -> None:
         listener = self._listener

@@ -16,7 +16,7 @@ from nobleflow.protocol.worker import (
     Rejected,
     Welcome,
 )
-from nobleflow.worker.link import MAX_BACKOFF_SECONDS
+from nobleflow.worker.link import MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
 from tests.unit.worker.support import FakeWorker
 
 
@@ -104,6 +104,29 @@ def test_worker_with_jobs_tries_every_router_within_a_second_then_backs_off(work
     attempt_count = len(worker.connections)
     worker.time.advance(60)
     assert len(worker.connections) - attempt_count <= 60 / (0.7 * MAX_BACKOFF_SECONDS) + 1
+
+
+def test_no_dial_overlaps_an_established_tcp_connection_until_it_times_out(worker):
+    worker.connections[0].disconnect()
+    busy_router = worker.connections[1]
+    busy_router.listener.handle_tcp_connected()
+    worker.time.advance(MIN_ATTEMPT_TIMEOUT_SECONDS - 0.01)
+    assert worker.connections[1:] == [busy_router]
+    worker.time.advance(0.02)
+    assert busy_router.is_closed
+    assert worker.connections[2].url != busy_router.url
+
+
+def test_worker_holds_one_connection_while_every_router_is_busy(worker):
+    worker.connections[0].disconnect()
+    for _ in range(2000):
+        live_connections = [connection for connection in worker.connections if not connection.is_closed]
+        assert len(live_connections) <= 1
+        for connection in live_connections:
+            connection.listener.handle_tcp_connected()
+        worker.time.advance(0.01)
+    assert len({connection.url for connection in worker.connections[-4:]}) > 1
+    assert worker.connections[-1].dialed_at > worker.time.now - 10
 
 
 def test_router_that_closes_every_connection_is_not_dialed_in_a_loop():

@@ -39,6 +39,7 @@ async def dial_through_proxy(router: Endpoint, request_change: tuple, response_c
 
     failures, frames = [], []
     listener = SimpleNamespace(
+        handle_tcp_connected=lambda: None,
         handle_open=lambda: connection.send(encode_frame(HELLO)),
         handle_data=frames.append,
         handle_close=lambda *failure: failures.append(failure),

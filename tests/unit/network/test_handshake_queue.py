@@ -1,0 +1,104 @@
+import asyncio
+import contextlib
+import select
+import socket
+from collections import Counter
+
+import pytest
+
+from nobleflow.network.event_loop import run_event_loop
+from nobleflow.network.handshake_queue import MAX_HANDSHAKES_PER_POLL, HandshakeQueue
+from nobleflow.network.listener import create_listener
+
+
+async def run_polls(count=5):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+@contextlib.contextmanager
+def open_queue(connection_count, timeout_seconds=60):
+    with HandshakeQueue(create_listener("127.0.0.1", 0, 0), timeout_seconds) as queue, contextlib.ExitStack() as stack:
+        yield (
+            queue,
+            [stack.enter_context(socket.create_connection(queue.getsockname(), 10)) for _ in range(connection_count)],
+        )
+
+
+async def send_in_order(clients):
+    for client in clients:
+        client.send(b"\x16")
+        await run_polls()
+
+
+def take_batch(queue):
+    addresses = []
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            connection, address = queue.accept()
+            connection.close()
+            addresses.append(address)
+    return addresses
+
+
+def list_addresses(clients):
+    return [client.getsockname() for client in clients]
+
+
+def test_newest_connections_are_admitted_first():
+    async def check_order():
+        with open_queue(MAX_HANDSHAKES_PER_POLL + 2) as (queue, (late_client, oldest_client, *clients)):
+            await send_in_order([oldest_client, *clients])
+            assert take_batch(queue) == list_addresses(reversed(clients))
+            await send_in_order([late_client])
+            assert take_batch(queue) == list_addresses([late_client, oldest_client])
+
+    run_event_loop(check_order())
+
+
+def test_closed_and_silent_connections_do_not_count_toward_a_batch():
+    async def check_batch():
+        with open_queue(20) as (queue, (_, waiting_client, *closed_clients)):
+            await send_in_order([waiting_client, *closed_clients])
+            for client in closed_clients:
+                client.close()
+            assert take_batch(queue) == list_addresses([waiting_client])
+
+    run_event_loop(check_batch())
+
+
+def test_server_starts_a_burst_over_several_polls_and_then_stops_polling():
+    async def check_burst():
+        def create_protocol():
+            counts[poll_index] += 1
+            return asyncio.Protocol()
+
+        counts = Counter()
+        with open_queue(50) as (queue, clients):
+            await send_in_order(clients)
+            poll_index = 0
+            async with await asyncio.get_running_loop().create_server(create_protocol, sock=queue):
+                while counts.total() < len(clients):
+                    poll_index += 1
+                    await asyncio.sleep(0)
+                assert select.select([queue], [], [], 0)[0] == []
+                for client in clients:
+                    client.close()
+        assert max(counts.values()) == MAX_HANDSHAKES_PER_POLL
+
+    run_event_loop(check_burst())
+
+
+@pytest.mark.parametrize("is_timeout", [True, False])
+def test_silent_and_queued_connections_end_at_the_timeout_or_with_the_queue(is_timeout):
+    async def check_closure():
+        with open_queue(2, 0.05 if is_timeout else 60) as (queue, (silent_client, queued_client)):
+            await send_in_order([queued_client])
+            if not is_timeout:
+                queue.close()
+            assert await asyncio.to_thread(silent_client.recv, 1) == b""
+            with pytest.raises(ConnectionResetError):
+                await asyncio.to_thread(queued_client.recv, 1)
+            assert take_batch(queue) == [] if is_timeout else queue.fileno() == -1
+
+    run_event_loop(check_closure())
