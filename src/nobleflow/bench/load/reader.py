@@ -61,8 +61,9 @@ class Reader(ResponseListener):
             (response if has_recovered else self._response).finish("superseded")
 
     def handle_receipt(self, receipt: str) -> None:
-        self._context.counts["accepted"] += self._is_first and self._receipt is None
+        self._context.counts["accepted"] += self._is_first
         self._receipt = receipt
+        self._schedule_hedge(time.monotonic())
         if self.watched_offset == 0 and not self._is_slow:
             self._trigger_behaviour()
 
@@ -134,7 +135,9 @@ class Reader(ResponseListener):
         return response
 
     def _schedule_hedge(self, silent_since: float) -> None:
-        if (hedge_after_seconds := self._context.settings.workload.clients.hedge_after_s) is not None:
+        """Like the product's clients, this one hedges only an accepted stream."""
+        hedge_after_seconds = self._context.settings.workload.clients.hedge_after_s
+        if hedge_after_seconds is not None and self._receipt is not None:
             due_time = silent_since + hedge_after_seconds + self._reaction_seconds
             self._timer = self._context.timers.call_at(due_time, self._send_hedge_if_silent)
 
