@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from random import Random
 
+from nobleflow.protocol.worker import WORKER_PATH
+
 MAX_FORMER_URLS = 4
 
 
@@ -13,6 +15,8 @@ class RouterDirectory:
         if not configured_urls:
             raise ValueError("router_urls must hold at least one URL")
         self._configured_urls = list(dict.fromkeys(configured_urls))
+        self._spellings = {_strip_default_path(url): url for url in configured_urls}
+        """A router that is known by two URLs would be dialed again right after it failed."""
         self._uses_discovery = uses_discovery
         self._random = random
         requires_tls = any(url.lower().startswith("wss://") for url in configured_urls)
@@ -23,8 +27,8 @@ class RouterDirectory:
         self._untried_urls: list[str] = []
 
     def set_advertised_urls(self, urls: list[str]) -> None:
-        known_urls = self._urls + self._former_urls
-        self._urls = list(dict.fromkeys([*filter(self._is_allowed, urls), *self._configured_urls]))
+        known_urls, allowed_urls = self._urls + self._former_urls, filter(self._is_allowed, urls)
+        self._urls = list(dict.fromkeys([*map(self._respell_url, allowed_urls), *self._configured_urls]))
         self._former_urls = [url for url in known_urls if url not in self._urls][:MAX_FORMER_URLS]
 
     def start_round(self, *, preferred_url: str | None, last_url: str | None) -> None:
@@ -34,7 +38,7 @@ class RouterDirectory:
             self._untried_urls.remove(last_url)
             self._untried_urls.insert(0, last_url)
         if preferred_url is not None and self._is_allowed(preferred_url):
-            self._untried_urls.append(preferred_url)
+            self._untried_urls.append(self._respell_url(preferred_url))
 
     def take_url(self) -> str:
         if not self._untried_urls:
@@ -44,5 +48,12 @@ class RouterDirectory:
     def _shuffle_urls(self) -> None:
         self._untried_urls = self._former_urls + self._random.sample(self._urls, len(self._urls))
 
+    def _respell_url(self, url: str) -> str:
+        return self._spellings.get(_strip_default_path(url), url)
+
     def _is_allowed(self, url: str) -> bool:
         return url in self._configured_urls or (self._uses_discovery and url.startswith(self._allowed_schemes))
+
+
+def _strip_default_path(url: str) -> str:
+    return url.removesuffix(WORKER_PATH).rstrip("/")
