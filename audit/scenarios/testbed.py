@@ -222,7 +222,8 @@ class Testbed:
     ) -> Reading:
         reading, task = self.open_stream(api_key, body, **options)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(task, timeout_seconds)
+            async with asyncio.timeout(timeout_seconds):
+                await task
         return reading
 
     async def resume_stream(self, api_key: str, receipt: str, router_url: str = "") -> Reading:
