@@ -1,6 +1,7 @@
 """A user pays for what arrived, and a cut answer is an error."""
 
 import asyncio
+import contextlib
 import json
 import re
 import shutil
@@ -19,6 +20,7 @@ from audit.scenarios.testbed import (
     SIMULATED_MODEL,
     Testbed,
     build_body,
+    build_headers,
     describe_outcome,
     wait_until,
 )
@@ -38,6 +40,39 @@ async def check_timed_out_request_is_free(testbed: Testbed) -> None:
         ]
         charge = await testbed.wait_for_charge(wallet_id)
         testbed.expect(f"{path} charges one answer", charge == (130, 0), charge=charge, statuses=statuses)
+
+
+async def check_free_request_reveals_no_text(testbed: Testbed) -> None:
+    """A request that does not stream is free until its answer is sent, so a repeat must not read it for free."""
+    await testbed.start_agents(2)
+    for index, (path, fields) in enumerate([(CHAT_PATH, {}), (CHAT_PATH, {"stream": True}), ("/v1/streams", {})]):
+        wallet_id = f"user-{index}"
+        headers = build_headers(await testbed.create_wallet(wallet_id)) | {"Idempotency-Key": "same"}
+
+        async def read_for(url: str, body: JsonObject, timeout_seconds: float, headers: dict = headers) -> bytes:
+            content = b""
+            with contextlib.suppress(TimeoutError):
+                async with (
+                    asyncio.timeout(timeout_seconds),
+                    testbed.session.post(url, headers=headers, json=body) as response,
+                ):
+                    while data := await response.content.readany():
+                        content += data
+            return content
+
+        first_attempt = testbed.start_task(read_for(ROUTER_URLS[0] + CHAT_PATH, build_body(400), 4))
+        await asyncio.sleep(2)
+        content = await read_for(ROUTER_URLS[1] + path, build_body(400) | fields, 1)
+        await first_attempt
+        (row,) = (await testbed.manage(f"/receipts?wallet_id={wallet_id}", method="GET"))[1]["receipts"]
+        await testbed.session.post(f"{ROUTER_URLS[2]}/v1/streams/{row['receipt']}/cancel", headers=headers)
+        charged, _ = await testbed.wait_for_charge(wallet_id)
+        reading = await testbed.resume_stream(headers["Authorization"].split()[1], row["receipt"])
+        has_text = b"data: " in content
+        is_fair = has_text == (charged > 0) and reading.get_next_offset() == charged
+        testbed.expect(
+            f"a repeat at {path} {fields} pays for what it reads", is_fair, charged=charged, content=content[:90]
+        )
 
 
 async def check_router_kill_without_streaming(testbed: Testbed) -> None:
