@@ -10,6 +10,7 @@ from audit.records import JsonObject, Reading
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
     ROUTER_URLS,
+    WORKER_URLS,
     Testbed,
     build_body,
     build_headers,
@@ -107,7 +108,10 @@ async def check_funded_background_flood(testbed: Testbed) -> None:
     await testbed.start_agents(6)
     api_key = await testbed.create_wallet("heavy")
     body = build_body(15_000) | {"background": True}
-    await expect_light_wallet_served(testbed, start_flood(testbed, [api_key] * 120, body, 0.1))
+    outcomes = start_flood(testbed, [api_key] * 120, body, 0.1)
+    for url in WORKER_URLS:
+        await testbed.start_agents(1, router_url=url)  # Each changes which pool is the largest.
+    await expect_light_wallet_served(testbed, outcomes)
 
 
 async def check_two_funded_floods(testbed: Testbed) -> None:
