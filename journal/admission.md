@@ -74,6 +74,8 @@ Two additions were needed. A lighter wallet **waits** up to 2 s if one wallet do
 slots or more, the largest pool keeps **one slot for a newcomer**, because otherwise 32 long streams shut everyone out
 until one ends. That slot is the only exception to work conservation, and is no more than the 3% of handoff headroom,
 which rounds to nothing in small pools.
+The [independent check](independent-check.md#directed-scenarios) lost that slot whenever another pool became the largest,
+so a pool now keeps one unless a larger pool advertises one, and also for 1.5 s after a worker has joined it.
 
 In the simulator with 32 slots, turning off one part at a time:
 

@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from nobleflow.protocol.ledger import Deposit
+from nobleflow.protocol.worker import Move
 from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
@@ -150,6 +151,27 @@ def test_flooding_wallet_does_not_shut_out_another(answer_length, floods_one_rou
     assert flood.count_open_streams() == SLOT_COUNT - 1
 
     assert count_outcomes(send_in_sequence(cluster, 30)) == {"stop": 30}
+
+
+@pytest.mark.parametrize("router_index", range(3))
+@pytest.mark.parametrize("change", ["join", "move"])
+def test_slot_for_a_newcomer_survives_changes_of_the_pools(change, router_index):
+    cluster = create_cluster()
+    flood = RequestLoops(cluster, 60, pause_seconds=0.1, **ENDLESS)
+    cluster.advance_time(1)
+    router = cluster.routers[router_index]
+    if change == "join":
+        cluster.add_worker(router=router, slot_count=1, decode_tokens_per_second=5)
+    else:
+        sessions = [
+            session for process in cluster.list_processes() for session in process.core._registry.sessions.values()
+        ]
+        [session] = [session for session in sessions if session.worker.free_slot_count]
+        session.connection.send_frame(Move(router.url))
+    cluster.advance_time(4)
+
+    assert flood.count_open_streams() == SLOT_COUNT - (change == "move")
+    assert count_outcomes(send_in_sequence(cluster, 3)) == {"stop": 3}
 
 
 def test_wallet_below_its_share_keeps_many_streams_against_a_flood():

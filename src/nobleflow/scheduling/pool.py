@@ -16,6 +16,7 @@ from nobleflow.scheduling.worker_state import WorkerState
 _SLOW_STEP_FACTOR = 5
 _MAX_THRESHOLD_GROWTH = 1.02
 """For each ranking. In a tiny pool the median follows a worker that slows down, which would hide that worker."""
+_GOSSIP_SECONDS = 1.5
 _TYPICAL_WORK_SAMPLE_COUNT = 200
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
@@ -34,8 +35,11 @@ class WorkerPool:
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.shares = WalletShares()
         self.affinity = ConversationAffinity()
-        self.keeps_newcomer_slot = False
-        """One pool of the fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
+        self.fleet_keeps_newcomer_slot = False
+        """A large enough fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
+        self.has_larger_open_pool = False
+        """A larger pool advertises a slot, so that one keeps it."""
+        self.last_join_at = -inf
         self.demand_count = 0
         """Streams led by this process that have lost their worker and hold no slot yet."""
         self.starved_until = -inf
@@ -117,6 +121,11 @@ class WorkerPool:
             # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
             spare_count -= int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
         return min(spare_count, 0) if now < self.starved_until else spare_count
+
+    def keeps_newcomer_slot(self, now: float) -> bool:
+        """A worker that has just joined may have brought the slot that its previous pool still advertises."""
+        has_new_worker = now - self.last_join_at < _GOSSIP_SECONDS
+        return self.fleet_keeps_newcomer_slot and (has_new_worker or not self.has_larger_open_pool)
 
     def get_load(self, now: float) -> PoolLoad:
         self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < LOSS_WINDOW_SECONDS}

@@ -89,6 +89,7 @@ class WorkerRegistry:
         pool = self.pools[hello.model]
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection, now)
         pool.add_worker(session.worker)
+        pool.last_join_at = now
         if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
             session.suspend_offers(penalty.ends_at)
         self._send_welcome(session)

@@ -54,7 +54,7 @@ class SlotAllocator:
         elif request.priority == Priority.OPTIONAL and pool.count_spare_slots(now, Priority.OPTIONAL) <= 0:
             return OfferSlot(request.receipt, None)
         # The slot for a newcomer must be a free one, because the reader of an unread job may return.
-        kept_count = is_shared and pool.keeps_newcomer_slot and bool(pool.preemptible_jobs[Priority.UNREAD])
+        kept_count = is_shared and pool.keeps_newcomer_slot(now) and bool(pool.preemptible_jobs[Priority.UNREAD])
         has_free_slot = pool.free_slot_count > kept_count
         worker = None
         if has_free_slot:
@@ -110,10 +110,14 @@ class SlotAllocator:
         """Call it a few times a second."""
         for model, pool in self._pools.items():
             pool.shares.refresh_heaviest_wallet()
-            sizes = [(load.slot_count, id_) for id_, load in remote_pools.get_pools(model).loads.items()]
-            fleet_slot_count = pool.slot_count + sum(slot_count for slot_count, _ in sizes)
-            is_largest = all(size < (pool.slot_count, self._local_id) for size in sizes)
-            pool.keeps_newcomer_slot = is_largest and round(fleet_slot_count * self._config.headroom_share) > 0
+            loads = remote_pools.get_pools(model).loads
+            fleet_slot_count = pool.slot_count + sum(load.slot_count for load in loads.values())
+            pool.fleet_keeps_newcomer_slot = round(fleet_slot_count * self._config.headroom_share) > 0
+            pool.has_larger_open_pool = any(
+                load.free_slot_count and load.spare_slot_count
+                for process_id, load in loads.items()
+                if (load.slot_count, process_id) > (pool.slot_count, self._local_id)
+            )
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)
@@ -131,7 +135,7 @@ class SlotAllocator:
         spare_count = pool.count_spare_slots(now, priority)
         if not usage or spare_count <= 0:
             return spare_count
-        wallet_count = max(pool.shares.count_lighter_wallets(wallet_id, usage, now), pool.keeps_newcomer_slot)
+        wallet_count = max(pool.shares.count_lighter_wallets(wallet_id, usage, now), pool.keeps_newcomer_slot(now))
         if not wallet_count:
             return spare_count
         reserved_count = wallet_count * max(1, int(pool.slot_count * _RESERVED_SHARE_PER_WALLET))
