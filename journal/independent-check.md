@@ -74,6 +74,26 @@ None of them lost a token or changed a charge.
 | 6 | 9, 14; cba03fa | A [guardian](ledger-failover-processes.md) was killed and its servers survived. The node never recovered, and with seed 14 the whole ledger stayed down. | Fixed in 4c86d73; seven runs with that kill then recovered. |
 | 7 | 9, 4c86d73 | A router was cut off for 0.8 s while a request without a key waited for the ledger. The new leader had no subscription yet, concluded that the client had left, and cancelled its stream, at no charge. | Fixed in 367dfcf: the leader waits 5 s for a reader. |
 
+## Directed scenarios
+
+Random faults never showed the holes in admission, billing and worker validation that release 0.2.0 closes, because the
+load had only polite wallets and its faulty workers were a minority. `python -m audit scenarios` therefore gives each such
+input a new cluster with default settings, and uses other sizes and mechanisms than the project's tests.
+
+The port to worker protocol 2 passed its first run. The manual lacked only the vocabulary file's format, which was read
+from the source and is now documented. A vocabulary is at most 7 MiB, so an id now has a 16-bit checksum, and no epoch,
+because early tokens are generated before they have one. `doctor` still detects 35 of 35 changes.
+
+| | Commit | What happened | Afterwards |
+|---|---|---|---|
+| 8 | ad43c6a | The headroom was 3% of all declared slots. Thirty quarantined workers of 64 slots made it exceed a correct worker's 12, and 19 of 40 requests got 429 while that worker was idle. | It counts usable slots: 0 of 40. |
+| 9 | 3549e3b | Only the largest pool kept the newcomer's slot. Rebalancing moved one worker, a flood of 15,000-token streams took the slot, and another wallet got 429 on 60 of 60 requests. The first run of the same scenario had served all 60. | The [rule](admission.md#fairness) follows the free slot. |
+| 10 | f22c13d | After `stream.close()` without `max_tokens`, a wallet of 1,234 credits got 402 for a message sent 0 or 0.7 s later, and was served after 3 s. | Open: the reservation is held for the 2 s in which a closed request may resume. |
+
+Two lies cannot be refuted, and the scenarios stay outside them. A worker may claim that a prompt of 7,780 bytes fills a
+context of 8,192 tokens, and end with `length` after three: routers do not tokenize. And each epoch may begin with 256
+valid ids at once, so two such workers can finish a 400-token answer. Both are charged and paid like any poor answer.
+
 ## What failed in the check itself
 
 - The first explanation of finding 2 was real, but was not the one that the runs had hit. Only repeating seed 20 showed that.
@@ -82,3 +102,5 @@ None of them lost a token or changed a charge.
   after `/metrics` began to need a token.
 - A seventh lost one load process's list of receipts. With `PYTHONUNBUFFERED`, CPython drops the rest of an interrupted
   write to a pipe. The other process's record passed, apart from finding 2b.
+- The first scenario for finding 8 passed without the fix, because its workers' refusals caused no quarantine.
+- Python 3.11's `wait_for` loses a cancellation that coincides with its result, so two floods never stopped.
