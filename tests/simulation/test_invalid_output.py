@@ -3,8 +3,8 @@
 import pytest
 
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
-from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Report
-from tests.simulation.cluster.behaviors import FinishEarly
+from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
+from tests.simulation.cluster.behaviors import FinishEarly, Misreport
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 30
@@ -74,3 +74,13 @@ def test_worker_is_not_heard_after_its_violation_although_its_reader_returns():
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("no_replacement", token_count)
+
+
+def test_worker_that_reports_more_prompt_tokens_than_the_request_has_bytes_is_not_heard():
+    cluster = SimulatedCluster().start(1)
+    cluster.workers[0].behavior = [Misreport(Accepted, "prompt_token_count", 5000)]
+    client = cluster.open_stream(answer_length=5)
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("no_replacement", 0)

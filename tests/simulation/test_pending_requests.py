@@ -127,3 +127,17 @@ def test_long_prefill_counts_for_every_slot_of_its_worker():
     assert pool.shares.compute_usage(client.request.wallet_id) == 4
     cluster.run_until(lambda: client.token_ids)
     assert pool.shares.compute_usage(client.request.wallet_id) == 1
+
+
+def test_new_leader_releases_the_reservation_whose_answer_its_predecessor_never_got():
+    cluster = create_cluster(worker_router_index=1)
+    cluster.ledger.loss_probability = 1
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(cluster.ledger.count_open_reservations)
+    cluster.routers[0].kill()
+    client.disconnect()
+    cluster.ledger.loss_probability = 0
+
+    cluster.advance_time(3)
+
+    assert cluster.ledger.count_open_reservations() == 0

@@ -71,3 +71,26 @@ def test_journal_refuses_another_wallet_even_if_the_receipts_tag_matches(has_end
 
     assert isinstance(outcomes[0], RequestError) and outcomes[0].code == "not_found"
     assert client.end == ("stop", 40)
+
+
+def test_job_of_another_worker_that_claims_the_current_epoch_is_stopped():
+    cluster, client = start_stream()
+
+    assert send_report(cluster, client, "worker1", epoch=1, is_accepted=True) == [StopJob(client.receipt, "worker1", 1)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_that_is_deposed_between_two_flushes_discards_its_records(seed):
+    cluster = SimulatedCluster(seed=seed).start()
+    cluster.add_worker(router=cluster.routers[1], decode_tokens_per_second=100)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=200)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.min_flush_seconds = 0.05
+    cluster.network.blocked_links += [("router0", "router1"), ("router0", "router2")]
+    cluster.advance_time(1.5)
+    cluster.network.blocked_links.clear()
+
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+
+    assert [stream.end for stream in cluster.checker.check_final_state()] == [("length", 200)]
