@@ -1,6 +1,7 @@
 """Routes messages about a stream to its leader here, or answers them from this member's copy of an ended stream."""
 
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 
 import msgspec
 
@@ -10,7 +11,7 @@ from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, R
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
 from nobleflow.streams.segments import SegmentTable
-from nobleflow.streams.state import decode_archived_stream
+from nobleflow.streams.state import ArchivedStream, decode_archived_stream
 from nobleflow.streams.subscriptions import build_update
 from nobleflow.streams.token_log import TokenView
 
@@ -34,6 +35,7 @@ class StreamDispatcher:
         self._streams = table.context.streams
         # A long backlog is read in many parts. Items never change, and a failed read raises and is not cached.
         self._read_archive = lru_cache(_CACHED_STREAM_COUNT)(self._read_archive_item)
+        self._read_tokens = lru_cache(_CACHED_STREAM_COUNT)(self._read_archived_tokens)
 
     def can_answer(self, receipt: str) -> bool:
         if receipt in self._streams:
@@ -94,7 +96,7 @@ class StreamDispatcher:
     def _answer_from_copy(self, process_id: ProcessId, message: Subscribe | Query) -> None:
         send = self._context.outbox.send
         try:
-            summary, tokens = self._read_ended_stream(message.receipt)
+            summary, read_tokens = self._read_ended_stream(message.receipt)
         except _NoCopyError:
             if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
@@ -106,7 +108,7 @@ class StreamDispatcher:
         if summary.info.receipt != message.receipt or message.wallet_id not in (None, summary.info.wallet_id):
             send(process_id, _build_not_found(message))
         elif isinstance(message, Subscribe):
-            info = summary.info
+            info, tokens = summary.info, read_tokens()
             if vocabulary := self._context.vocabularies.find_vocabulary(
                 info.receipt, info.model, tokens.vocabulary_digest
             ):
@@ -120,7 +122,8 @@ class StreamDispatcher:
                 summary = msgspec.structs.replace(summary, generation_request=b"")
             send(process_id, QueryResult(message.request_id, summary))
 
-    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, TokenView]:
+    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, Callable[[], TokenView]]:
+        """Return the summary and a function that reads the tokens, which a query or a claim does not need."""
         segment_id, stream_index = parse_receipt(receipt)
         phase = self._table.journal.get_phase(segment_id)
         if phase == "deleted":
@@ -130,17 +133,20 @@ class StreamDispatcher:
         segment = self._table.segments.get(segment_id)
         state = segment.streams.get(stream_index) if segment else None
         if state is None:
-            return self._read_archive(segment_id, stream_index)
+            summary = self._read_archive(segment_id, stream_index).summary
+            return summary, partial(self._read_tokens, segment_id, stream_index)
         if state.end is None:
             raise _NoCopyError
-        return state.build_summary(includes_prompt=True), state.token_log.get_view()
+        return state.build_summary(includes_prompt=True), state.token_log.get_view
 
-    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> tuple[StreamSummary, TokenView]:
+    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> ArchivedStream:
         data = self._table.journal.read_archive_item(segment_id, stream_index)
         if data is None:
             raise _NoCopyError
-        stream = decode_archived_stream(data)
-        return stream.summary, stream.get_tokens()
+        return decode_archived_stream(data)
+
+    def _read_archived_tokens(self, segment_id: SegmentId, stream_index: int) -> TokenView:
+        return self._read_archive(segment_id, stream_index).get_tokens()
 
 
 def _get_request_id(message: Subscribe | Query) -> int:
