@@ -68,9 +68,13 @@ class _EventLoop(uvloop.Loop):
 
 def move_reader(transport: asyncio.BaseTransport, batch: ReaderBatch) -> None:
     """Leave the reads of `transport` to `batch`, until it closes or pauses. Requires `run_event_loop`."""
+    move_descriptor_reader(transport.get_extra_info("socket").fileno(), batch)
+
+
+def move_descriptor_reader(fd: int, batch: ReaderBatch) -> None:
     loop = asyncio.get_running_loop()
     assert isinstance(loop, _EventLoop)
-    loop.move_reader(transport.get_extra_info("socket").fileno(), batch)
+    loop.move_reader(fd, batch)
 
 
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:

@@ -14,7 +14,7 @@ class ReaderBatch:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._readers: dict[int, Callable[[], object]] = {}
-        self._is_deferred = True
+        self.is_deferred = True
         self.set_deferred(False)
 
     def add_reader(self, fd: int, reader: Callable[[], object]) -> None:
@@ -27,11 +27,14 @@ class ReaderBatch:
 
     def set_deferred(self, is_deferred: bool) -> None:
         """While the batch is not deferred, it reads as data arrives."""
-        if is_deferred and not self._is_deferred:
+        if is_deferred and not self.is_deferred:
             self._loop.remove_reader(self._epoll.fileno())
-        elif self._is_deferred and not is_deferred:
+        elif self.is_deferred and not is_deferred:
             self._loop.add_reader(self._epoll.fileno(), self.read_sockets)
-        self._is_deferred = is_deferred
+        self.is_deferred = is_deferred
+
+    def has_input(self) -> bool:
+        return bool(self._epoll.poll(0, 1))
 
     def read_sockets(self) -> None:
         get_reader = self._readers.get

@@ -14,6 +14,7 @@ from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
+from nobleflow.network.accept_batch import AcceptBatch
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.reader_batch import ReaderBatch
 from nobleflow.protocol.identifiers import ProcessId
@@ -60,6 +61,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
+        self.client_accepts = AcceptBatch()
         self.worker_sockets = ReaderBatch()
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred
@@ -107,6 +109,8 @@ class Driver:
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
         self.membership.check_timeouts()
+        # This is shortly before the flush that proposes the new requests.
+        self.client_accepts.accept_connections(is_busy=self.worker_sockets.is_deferred)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)

@@ -181,6 +181,8 @@ class RouterProcess:
             worker_socket = HandshakeQueue(worker_socket, HANDSHAKE_TIMEOUT_SECONDS)
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
         await self._api_server.start(client_socket, tls_context)
+        if not tls_context:  # A handshake's round trips would separate the requests again.
+            self._driver.client_accepts.add_listener(client_socket)
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
         await self._drain_requested.wait()
@@ -205,6 +207,7 @@ class RouterProcess:
     async def _drain(self, worker_server: asyncio.Server | None) -> bool:
         """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
         logger.info("drain started")
+        self._driver.client_accepts.disable()
         try:
             async with asyncio.timeout(self._config.drain_timeout_seconds):
                 await asyncio.sleep(self._config.drain_delay_seconds)
