@@ -14,6 +14,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
+| [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
 
