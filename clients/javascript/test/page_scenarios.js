@@ -67,7 +67,10 @@ async function withholdAcceptance(page) {
       return response;
     };
   });
-  return { waitForRouter: () => page.waitForFunction("window.isAccepted"), release: () => page.evaluate("releaseAcceptance()") };
+  return {
+    waitForRouter: () => page.waitForFunction(() => window.isAccepted),
+    release: () => page.evaluate(() => window.releaseAcceptance()),
+  };
 }
 
 async function assertRefusal(page, expectedMessage) {
