@@ -31,8 +31,10 @@ MIN_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_ATTEMPT_TIMEOUT_SECONDS = 10.0
 ATTEMPT_INTERVAL_SECONDS = 0.25
 IMMEDIATE_ATTEMPT_COUNT = 3
-URGENT_ATTEMPT_COUNT = 12
-"""A worker with jobs makes this many attempts without backoff, to cover a new leader's wait for re-attachment."""
+URGENT_ATTEMPT_COUNT = 40
+"""A worker with jobs makes this many attempts without backoff, to cover a restart of all routers."""
+URGENT_HANDSHAKE_COUNT = 12
+"""So many of them may cost a router a handshake. They cover a new leader's wait for re-attachment."""
 MAX_BACKOFF_SECONDS = 5.0
 MIN_STABLE_CONNECTION_SECONDS = 1.0
 """A connection that ends sooner does not reset the backoff."""
@@ -121,7 +123,7 @@ class RouterLink:
         self._is_dial_due = False
         """The next dial waits for the end of an attempt whose TCP connection is established."""
         self._is_move_required = False
-        self._attempt_count = 0
+        self._attempt_count = self._handshake_count = 0
         self._timeout_count = 0
         self._connection_number = 0
         self._connected_at = 0.0
@@ -202,6 +204,7 @@ class RouterLink:
 
     def _adopt_channel(self, channel: _Channel, welcome: Welcome) -> None:
         self._attempts.remove(channel)
+        self._handshake_count += 1
         self._stop_dialing()
         if self._current is not None:
             self._current.close(keeps_jobs=True)
@@ -238,7 +241,7 @@ class RouterLink:
         self._is_dialing = True
         self._directory.start_round(preferred_url=preferred_url, last_url=self._current.url if self._current else None)
         if self._clock.monotonic() - self._connected_at >= MIN_STABLE_CONNECTION_SECONDS:
-            self._attempt_count = 0
+            self._attempt_count = self._handshake_count = 0
         if self._attempt_count < IMMEDIATE_ATTEMPT_COUNT:
             self._dial_router()
         else:
@@ -255,6 +258,7 @@ class RouterLink:
 
     def _close_attempt(self, attempt: _Channel) -> None:
         self._attempts.remove(attempt)
+        self._handshake_count += attempt.is_tcp_connected
         attempt.close(keeps_jobs=attempt is self._candidate)
         if attempt is self._candidate:
             self._candidate = None
@@ -282,7 +286,9 @@ class RouterLink:
     def _schedule_dial(self) -> None:
         if self._listener.has_jobs():
             base_seconds = max(ATTEMPT_INTERVAL_SECONDS, min(1.25 * self._handshake_seconds, 0.75))
-            backoff_count = max(0, self._attempt_count - URGENT_ATTEMPT_COUNT)
+            backoff_count = max(
+                0, self._attempt_count - URGENT_ATTEMPT_COUNT, self._handshake_count - URGENT_HANDSHAKE_COUNT
+            )
         else:
             base_seconds, backoff_count = (
                 MIN_ATTEMPT_TIMEOUT_SECONDS,

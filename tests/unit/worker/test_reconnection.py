@@ -1,3 +1,4 @@
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -16,7 +17,7 @@ from nobleflow.protocol.worker import (
     Rejected,
     Welcome,
 )
-from nobleflow.worker.link import MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
+from nobleflow.worker.link import ATTEMPT_INTERVAL_SECONDS, MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
 from tests.unit.worker.support import FakeWorker
 
 
@@ -104,6 +105,18 @@ def test_worker_with_jobs_tries_every_router_within_a_second_then_backs_off(work
     attempt_count = len(worker.connections)
     worker.time.advance(60)
     assert len(worker.connections) - attempt_count <= 60 / (0.7 * MAX_BACKOFF_SECONDS) + 1
+
+
+@pytest.mark.parametrize("costs_handshake", [False, True])
+def test_worker_with_jobs_backs_off_later_from_refusals_than_from_failed_handshakes(worker, costs_handshake):
+    for _ in range(800):
+        if not (connection := worker.connections[-1]).is_closed:
+            if costs_handshake:
+                connection.listener.handle_tcp_connected()
+            connection.disconnect()
+        worker.time.advance(0.01)
+    longest_gap = max(later.dialed_at - earlier.dialed_at for earlier, later in pairwise(worker.connections[1:]))
+    assert longest_gap > 1 if costs_handshake else longest_gap <= 1.3 * ATTEMPT_INTERVAL_SECONDS
 
 
 def test_no_dial_overlaps_an_established_tcp_connection_until_it_times_out(worker):
