@@ -26,6 +26,7 @@ from benchmarks.side_path_load import Load, LoadPlan, run_load
 from nobleflow.client import AsyncClient
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.handshake_queue import STARTUP_SECONDS
 
 REPEAT_COUNT = 5
 CONCURRENT_REQUEST_COUNT = 48
@@ -226,16 +227,20 @@ def build_client_hello(group_name: str) -> bytes:
 async def measure_handshakes(directory: Path, options: argparse.Namespace) -> None:
     """Clients repeat one ClientHello and close after the answer, so that their own CPU does not limit the rate."""
 
-    async def start_handshake(url: str, client_hello: bytes) -> None:
+    async def start_handshake(url: str, client_hello: bytes) -> bool:
         parts = urlsplit(url)
         reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
         writer.write(client_hello)
-        assert await reader.readexactly(1) == client_hello[:1], "the answer must be a handshake record"
-        writer.transport.abort()
+        try:
+            return await reader.read(1) == client_hello[:1]
+        except ConnectionResetError:
+            return False
+        finally:
+            writer.transport.abort()
 
     plan = LoadPlan(process_count=3, worker_count=125, slot_count=3, decode_tokens_per_second=46, reader_count=250)
     async with start_cluster(directory, 3, tls=True) as (cluster, _), run_load(cluster, plan) as load:
-        await asyncio.sleep(3)
+        await asyncio.sleep(STARTUP_SECONDS)
         load.take_sample()
         await asyncio.sleep(3)
         print(f"handshakes, {STORM_CONNECTION_COUNT} at once on each port, ms; idle {format_observed_gap(load)}")
@@ -244,10 +249,10 @@ async def measure_handshakes(directory: Path, options: argparse.Namespace) -> No
             client_hello, cells = build_client_hello(group_name), []
             for _ in range(3):
                 started_at = time.monotonic()
-                await asyncio.gather(*(start_handshake(url, client_hello) for url in urls))
+                answers = await asyncio.gather(*(start_handshake(url, client_hello) for url in urls))
                 seconds = time.monotonic() - started_at
                 await asyncio.sleep(2)
-                cells.append(f"{1000 * seconds:.0f} {format_observed_gap(load)}")
+                cells.append(f"{sum(answers)} answered in {1000 * seconds:.0f} {format_observed_gap(load)}")
             print(f"  {group_name}: {'; '.join(cells)}")
 
 

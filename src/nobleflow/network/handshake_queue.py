@@ -1,14 +1,23 @@
-"""Admits TLS handshakes a few at a time, newest first. See journal/reconnect-storms.md."""
+"""Admits TLS handshakes for a bounded time per pass of the event loop, newest first. See journal/reconnect-storms.md."""
 
 import asyncio
 import contextlib
 import os
 import socket
+import time
 from typing import Any
 
-MAX_HANDSHAKES_PER_POLL = 4
-"""Each takes 0.5 to 5 ms, and a token needs several passes of the event loop."""
+from nobleflow.protocol.clock import Clock
 
+BATCH_SECONDS = 0.008
+"""The time for handshakes in each pass of the event loop. A token needs several passes."""
+STARTUP_BATCH_SECONDS = 0.06
+"""After a restart of all routers, nearly every stream is waiting for a handshake."""
+STARTUP_SECONDS = 15.0
+
+_INITIAL_HANDSHAKE_SECONDS = 0.002
+_MIN_HANDSHAKE_SECONDS = 0.0005
+"""Connections that fail at once must not make the next batch larger than real handshakes would."""
 _TCP_ESTABLISHED = 1
 
 
@@ -19,7 +28,7 @@ class HandshakeQueue(socket.socket):
     likely to time out during the handshake. One that its client has closed costs no handshake.
     """
 
-    def __init__(self, listener: socket.socket, timeout_seconds: float) -> None:
+    def __init__(self, listener: socket.socket, timeout_seconds: float, clock: Clock = time) -> None:
         """Take ownership of `listener`. A connection is closed if its handshake has not begun in `timeout_seconds`."""
         super().__init__(fileno=os.dup(listener.fileno()))
         self._listener = listener
@@ -28,6 +37,10 @@ class HandshakeQueue(socket.socket):
         self._timers: dict[socket.socket, asyncio.TimerHandle] = {}
         """Of the connections that are queued or have sent nothing."""
         self._queued_addresses: dict[socket.socket, Any] = {}
+        self._clock = clock
+        self._startup_end_time = clock.monotonic() + STARTUP_SECONDS
+        self._handshake_seconds = _INITIAL_HANDSHAKE_SECONDS
+        self._batch_start_time = 0.0
         self._batch_size = 0
         self._ready_event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         listener.setblocking(False)
@@ -39,13 +52,18 @@ class HandshakeQueue(socket.socket):
 
     def accept(self) -> tuple[socket.socket, Any]:
         """The event loop calls it until it raises, and again after the next poll if connections remain."""
-        while self._queued_addresses and self._batch_size < MAX_HANDSHAKES_PER_POLL:
+        batch_seconds = STARTUP_BATCH_SECONDS if self._clock.monotonic() < self._startup_end_time else BATCH_SECONDS
+        while self._queued_addresses and self._batch_size * self._handshake_seconds < batch_seconds:
             connection, address = self._queued_addresses.popitem()
             self._timers.pop(connection).cancel()
             if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED:
+                if not self._batch_size:
+                    self._loop.call_soon(self._start_measurement)
                 self._batch_size += 1
                 return connection, address
             connection.close()
+        if self._batch_size:
+            self._loop.call_soon(self._finish_measurement, self._batch_size)
         self._batch_size = 0
         if not self._queued_addresses:
             with contextlib.suppress(BlockingIOError):
@@ -62,6 +80,14 @@ class HandshakeQueue(socket.socket):
         os.close(self._ready_event)
         self._ready_event = -1
         super().close()
+
+    def _start_measurement(self) -> None:
+        """The server's task for each connection of the batch runs between this callback and `_finish_measurement`."""
+        self._batch_start_time = self._clock.monotonic()
+
+    def _finish_measurement(self, batch_size: int) -> None:
+        seconds = max((self._clock.monotonic() - self._batch_start_time) / batch_size, _MIN_HANDSHAKE_SECONDS)
+        self._handshake_seconds += (seconds - self._handshake_seconds) / 2
 
     def _accept_connections(self) -> None:
         while True:

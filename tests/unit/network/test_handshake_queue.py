@@ -7,8 +7,11 @@ from collections import Counter
 import pytest
 
 from nobleflow.network.event_loop import run_event_loop
-from nobleflow.network.handshake_queue import MAX_HANDSHAKES_PER_POLL, HandshakeQueue
+from nobleflow.network.handshake_queue import BATCH_SECONDS, STARTUP_BATCH_SECONDS, STARTUP_SECONDS, HandshakeQueue
 from nobleflow.network.listener import create_listener
+from tests.unit.worker.support import VirtualTime
+
+FIRST_BATCH_SIZE = 4
 
 
 async def run_polls(count=5):
@@ -17,8 +20,14 @@ async def run_polls(count=5):
 
 
 @contextlib.contextmanager
-def open_queue(connection_count, timeout_seconds=60):
-    with HandshakeQueue(create_listener("127.0.0.1", 0, 0), timeout_seconds) as queue, contextlib.ExitStack() as stack:
+def open_queue(connection_count, timeout_seconds=60, clock=None, age_seconds=STARTUP_SECONDS):
+    clock = clock or VirtualTime()
+    with (
+        HandshakeQueue(create_listener("127.0.0.1", 0, 0), timeout_seconds, clock) as queue,
+        contextlib.ExitStack() as stack,
+    ):
+        clock.now += age_seconds
+        queue.listen(connection_count)
         yield (
             queue,
             [stack.enter_context(socket.create_connection(queue.getsockname(), 10)) for _ in range(connection_count)],
@@ -47,7 +56,7 @@ def list_addresses(clients):
 
 def test_newest_connections_are_admitted_first():
     async def check_order():
-        with open_queue(MAX_HANDSHAKES_PER_POLL + 2) as (queue, (late_client, oldest_client, *clients)):
+        with open_queue(FIRST_BATCH_SIZE + 2) as (queue, (late_client, oldest_client, *clients)):
             await send_in_order([oldest_client, *clients])
             assert take_batch(queue) == list_addresses(reversed(clients))
             await send_in_order([late_client])
@@ -67,24 +76,30 @@ def test_closed_and_silent_connections_do_not_count_toward_a_batch():
     run_event_loop(check_batch())
 
 
-def test_server_starts_a_burst_over_several_polls_and_then_stops_polling():
+@pytest.mark.parametrize("handshake_seconds", [0.0015, 0.005, 0.1])
+@pytest.mark.parametrize(
+    ("age_seconds", "batch_seconds"), [(-1e3, STARTUP_BATCH_SECONDS), (STARTUP_SECONDS, BATCH_SECONDS)]
+)
+def test_batches_adapt_to_the_cost_of_a_handshake(handshake_seconds, age_seconds, batch_seconds):
     async def check_burst():
         def create_protocol():
             counts[poll_index] += 1
+            clock.now += handshake_seconds
             return asyncio.Protocol()
 
-        counts = Counter()
-        with open_queue(50) as (queue, clients):
+        counts, clock = Counter(), VirtualTime()
+        with open_queue(400, clock=clock, age_seconds=age_seconds) as (queue, clients):
             await send_in_order(clients)
             poll_index = 0
             async with await asyncio.get_running_loop().create_server(create_protocol, sock=queue):
                 while counts.total() < len(clients):
                     poll_index += 1
                     await asyncio.sleep(0)
-                assert select.select([queue], [], [], 0)[0] == []
+                is_readable = bool(select.select([queue], [], [], 0)[0])
                 for client in clients:
                     client.close()
-        assert max(counts.values()) == MAX_HANDSHAKES_PER_POLL
+        assert not is_readable
+        assert list(counts.values())[-2] == pytest.approx(batch_seconds / handshake_seconds, abs=1)
 
     run_event_loop(check_burst())
 
