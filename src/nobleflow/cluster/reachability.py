@@ -40,6 +40,9 @@ class Reachability:
         member_ids = self._outbox.find_members(receipt)
         return 2 * len(self._probe_members(member_ids)) > len(member_ids)
 
+    def has_unreachable_member(self, receipt: str) -> bool:
+        return bool(self._probe_members(self._outbox.find_members(receipt)))
+
     def list_serving_members(self, receipt: str) -> list[ProcessInfo]:
         """Return the stream's members on other routers that are on the same side of any partition as its quorum."""
         member_ids = self._outbox.find_members(receipt)

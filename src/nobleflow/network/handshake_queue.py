@@ -1,17 +1,18 @@
-"""Admits TLS handshakes for a bounded time per pass of the event loop, newest first. See journal/reconnect-storms.md."""
+"""Limits the time for TLS handshakes in each pass of the event loop. See journal/reconnect-storms.md."""
 
 import asyncio
 import contextlib
 import os
 import socket
 import time
+from collections.abc import Callable
 from typing import Any
 
 from nobleflow.protocol.clock import Clock
 
 BATCH_SECONDS = 0.008
 """The time for handshakes in each pass of the event loop. A token needs several passes."""
-STARTUP_BATCH_SECONDS = 0.06
+STARTUP_BATCH_SECONDS = 0.03
 """After a restart of all routers, nearly every stream is waiting for a handshake."""
 STARTUP_SECONDS = 15.0
 
@@ -28,8 +29,17 @@ class HandshakeQueue(socket.socket):
     likely to time out during the handshake. One that its client has closed costs no handshake.
     """
 
-    def __init__(self, listener: socket.socket, timeout_seconds: float, clock: Clock = time) -> None:
-        """Take ownership of `listener`. A connection is closed if its handshake has not begun in `timeout_seconds`."""
+    def __init__(
+        self,
+        listener: socket.socket,
+        timeout_seconds: float,
+        is_deferred: Callable[[], bool] = lambda: False,
+        clock: Clock = time,
+    ) -> None:
+        """Take ownership of `listener`. A connection is closed if its handshake has not begun in `timeout_seconds`.
+
+        While `is_deferred` holds, other work is more urgent, and batches do not grow for the startup.
+        """
         super().__init__(fileno=os.dup(listener.fileno()))
         self._listener = listener
         self._timeout_seconds = timeout_seconds
@@ -37,14 +47,20 @@ class HandshakeQueue(socket.socket):
         self._timers: dict[socket.socket, asyncio.TimerHandle] = {}
         """Of the connections that are queued or have sent nothing."""
         self._queued_addresses: dict[socket.socket, Any] = {}
+        self._is_deferred = is_deferred
         self._clock = clock
         self._startup_end_time = clock.monotonic() + STARTUP_SECONDS
         self._handshake_seconds = _INITIAL_HANDSHAKE_SECONDS
+        self._batch_seconds = BATCH_SECONDS
         self._batch_start_time = 0.0
         self._batch_size = 0
         self._ready_event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         listener.setblocking(False)
         self._loop.add_reader(listener.fileno(), self._accept_connections)
+
+    @property
+    def queued_count(self) -> int:
+        return len(self._queued_addresses)
 
     def fileno(self) -> int:
         """Return the descriptor that the server polls. It is readable while a connection is queued."""
@@ -52,8 +68,10 @@ class HandshakeQueue(socket.socket):
 
     def accept(self) -> tuple[socket.socket, Any]:
         """The event loop calls it until it raises, and again after the next poll if connections remain."""
-        batch_seconds = STARTUP_BATCH_SECONDS if self._clock.monotonic() < self._startup_end_time else BATCH_SECONDS
-        while self._queued_addresses and self._batch_size * self._handshake_seconds < batch_seconds:
+        if not self._batch_size:
+            is_urgent = self._clock.monotonic() < self._startup_end_time and not self._is_deferred()
+            self._batch_seconds = STARTUP_BATCH_SECONDS if is_urgent else BATCH_SECONDS
+        while self._queued_addresses and self._batch_size * self._handshake_seconds < self._batch_seconds:
             connection, address = self._queued_addresses.popitem()
             self._timers.pop(connection).cancel()
             if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED:

@@ -177,8 +177,13 @@ class RouterProcess:
             for port in (self._config.port, self._config.worker_port)
         )
         if tls_context:
-            client_socket = HandshakeQueue(client_socket, self._config.request_timeout_seconds)
-            worker_socket = HandshakeQueue(worker_socket, HANDSHAKE_TIMEOUT_SECONDS)
+            # A client gets no token before its stream has a leader and a worker.
+            worker_socket = worker_queue = HandshakeQueue(worker_socket, HANDSHAKE_TIMEOUT_SECONDS)
+            client_socket = HandshakeQueue(
+                client_socket,
+                self._config.request_timeout_seconds,
+                is_deferred=lambda: worker_queue.queued_count > 0 or self._awaits_takeover(),
+            )
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
         await self._api_server.start(client_socket, tls_context)
         if not tls_context:  # A handshake's round trips would separate the requests again.
@@ -191,6 +196,10 @@ class RouterProcess:
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
+
+    def _awaits_takeover(self) -> bool:
+        journal = self._core.journal
+        return any(journal.get_leader(segment_id) is None for segment_id in journal.list_open_segments())
 
     async def _serve_segments(self) -> int:
         logger.info("router process started to keep its segments", extra={"pid": os.getpid()})

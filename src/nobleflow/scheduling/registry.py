@@ -47,6 +47,8 @@ from nobleflow.scheduling.slot_allocator import SlotAllocator
 _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_AFTER_SEARCH_SECONDS = 0.8
 """Longer than an election, so a leader that stays unreachable from here is beyond a partition."""
+_MOVE_AFTER_REPLAY_SECONDS = 8.0
+"""The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
 _MOVE_INTERVAL_SECONDS = 1.0
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_ADVERTISED_ROUTERS = 16
@@ -288,6 +290,8 @@ class WorkerRegistry:
         session.jobs.send_report(job, now)
         if job.lease.source_id is not None:
             return
-        if self._reachability.is_cut_off(job.receipt) or search_seconds > _MOVE_AFTER_SEARCH_SECONDS:
+        is_partitioned = self._reachability.has_unreachable_member(job.receipt)
+        timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
+        if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             members = self._reachability.list_serving_members(job.receipt)
             self.move_worker(session, self._random.choice(members).worker_url if members else None, now)

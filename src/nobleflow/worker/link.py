@@ -162,6 +162,8 @@ class RouterLink:
             return
         self._candidate = next((attempt for attempt in self._attempts if attempt.is_open), None)
         if self._candidate is not None:
+            # The router has paid for the handshake, so the time in its queue does not count against Hello.
+            self._restart_attempt_timer(self._candidate)
             self._connection_number += 1
             self.is_superseded = self._is_move_required = True
             self._candidate.connection.send(encode_frame(self._listener.build_hello(self._connection_number)))
@@ -269,10 +271,13 @@ class RouterLink:
         if self._is_dial_due:
             return
         attempt = _Channel(self, self._dialer, self._directory.take_url(), self._clock.monotonic())
-        attempt.set_timer(self._timers.call_later(self._get_attempt_timeout(), lambda: self._expire_attempt(attempt)))
+        self._restart_attempt_timer(attempt)
         self._attempts.append(attempt)
         self._attempt_count += 1
         self._schedule_dial()
+
+    def _restart_attempt_timer(self, attempt: _Channel) -> None:
+        attempt.set_timer(self._timers.call_later(self._get_attempt_timeout(), lambda: self._expire_attempt(attempt)))
 
     def _expire_attempt(self, attempt: _Channel) -> None:
         self._timeout_count += 1

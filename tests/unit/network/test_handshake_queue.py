@@ -20,10 +20,10 @@ async def run_polls(count=5):
 
 
 @contextlib.contextmanager
-def open_queue(connection_count, timeout_seconds=60, clock=None, age_seconds=STARTUP_SECONDS):
+def open_queue(connection_count, timeout_seconds=60, clock=None, age_seconds=STARTUP_SECONDS, is_deferred=False):
     clock = clock or VirtualTime()
     with (
-        HandshakeQueue(create_listener("127.0.0.1", 0, 0), timeout_seconds, clock) as queue,
+        HandshakeQueue(create_listener("127.0.0.1", 0, 0), timeout_seconds, lambda: is_deferred, clock) as queue,
         contextlib.ExitStack() as stack,
     ):
         clock.now += age_seconds
@@ -78,9 +78,10 @@ def test_closed_and_silent_connections_do_not_count_toward_a_batch():
 
 @pytest.mark.parametrize("handshake_seconds", [0.0015, 0.005, 0.1])
 @pytest.mark.parametrize(
-    ("age_seconds", "batch_seconds"), [(-1e3, STARTUP_BATCH_SECONDS), (STARTUP_SECONDS, BATCH_SECONDS)]
+    ("age_seconds", "is_deferred", "batch_seconds"),
+    [(-1e3, False, STARTUP_BATCH_SECONDS), (-1e3, True, BATCH_SECONDS), (STARTUP_SECONDS, False, BATCH_SECONDS)],
 )
-def test_batches_adapt_to_the_cost_of_a_handshake(handshake_seconds, age_seconds, batch_seconds):
+def test_batches_adapt_to_the_cost_of_a_handshake(handshake_seconds, age_seconds, is_deferred, batch_seconds):
     async def check_burst():
         def create_protocol():
             counts[poll_index] += 1
@@ -88,7 +89,7 @@ def test_batches_adapt_to_the_cost_of_a_handshake(handshake_seconds, age_seconds
             return asyncio.Protocol()
 
         counts, clock = Counter(), VirtualTime()
-        with open_queue(400, clock=clock, age_seconds=age_seconds) as (queue, clients):
+        with open_queue(400, clock=clock, age_seconds=age_seconds, is_deferred=is_deferred) as (queue, clients):
             await send_in_order(clients)
             poll_index = 0
             async with await asyncio.get_running_loop().create_server(create_protocol, sock=queue):

@@ -119,6 +119,16 @@ def test_worker_with_jobs_backs_off_later_from_refusals_than_from_failed_handsha
     assert longest_gap > 1 if costs_handshake else longest_gap <= 1.3 * ATTEMPT_INTERVAL_SECONDS
 
 
+def test_hello_gets_a_full_timeout_after_a_slow_upgrade(worker):
+    worker.connections[0].disconnect()
+    busy_router = worker.connections[1]
+    for advance_handshake in (busy_router.open, busy_router.welcome):
+        worker.time.advance(0.9 * MIN_ATTEMPT_TIMEOUT_SECONDS)
+        assert not busy_router.is_closed
+        advance_handshake()
+    assert worker.agent.is_connected
+
+
 def test_no_dial_overlaps_an_established_tcp_connection_until_it_times_out(worker):
     worker.connections[0].disconnect()
     busy_router = worker.connections[1]
