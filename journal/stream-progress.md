@@ -74,3 +74,5 @@ tokens, and each restart of those moved their deadlines. Only the first start do
 
 300 seeds of generated worker behaviour had at least nine liveness failures before, and none after. Of 1,500 seeds one still failed: each
 reconnection cancelled a competitor that needed longer than the interval. A detached primary now leaves its competitors running.
+Longer runs found about one more in 4,000: a job that claimed a moderate prefill and overran it had no time remaining, so no
+competitor could halve that until the deadline. A late job is now expected to be as late again.

@@ -12,11 +12,12 @@ from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
 _SAMPLE_COUNT = 48
+"""It doubles while warm standbys fill the slots that count as free."""
 _LONG_PROMPT_FACTOR = 2.5
 """A prompt with this many times the typical work is also compared on all of the fastest workers."""
 _FAST_SHARE = 0.2
 _DISRUPTIVE_PREFILL_SECONDS = 4.0
-_EVICTION_SECONDS = 0.03
+_EVICTION_SECONDS = 0.1
 """Makes a handoff prefer an idle slot to that of a warm standby."""
 
 # A new stream minimizes the square of its time to first token plus these prices, in square seconds.
@@ -24,7 +25,8 @@ _SPEED_PRICE = 2.25
 """For all slots of a worker with the pool's median speed. It keeps fast workers free for long prompts."""
 _LOAD_PRICE = 0.6
 """For each job that the worker has."""
-_EVICTION_PRICE = 6.0
+_EVICTION_PRICE = 0.7
+"""Times the square of the evicted standby's prefill work over the typical one."""
 _RESERVE_PRICE = 10.0
 _MAX_RELATIVE_SPEED = 8.0
 
@@ -49,7 +51,7 @@ def _sample_workers(pool: WorkerPool, context_token_count: int, random: Random) 
     """The workers are sorted by speed, so a stride meets every speed in proportion."""
     is_long = compute_prefill_work(context_token_count) > _LONG_PROMPT_FACTOR * pool.typical_prefill_work
     fast_count = int(len(pool.workers) * _FAST_SHARE) if is_long else 0
-    stride = max(1, len(pool.workers) // _SAMPLE_COUNT)
+    stride = max(1, len(pool.workers) // (_SAMPLE_COUNT * (2 if pool.standby_count else 1)))
     return pool.workers[:fast_count] + pool.workers[fast_count + random.randrange(stride) :: stride]
 
 
@@ -120,7 +122,8 @@ def _select_first_worker(
             seconds += stream_count * (prefill_seconds - disruptive_seconds)
         price += _RESERVE_PRICE * worker.is_in_reserve
         if worker.standby_count and worker.idle_slot_count <= 0:
-            price += _EVICTION_PRICE
+            evicted_work = compute_prefill_work(worker.find_shortest_standby().context_token_count)
+            price += _EVICTION_PRICE * (evicted_work / pool.typical_prefill_work) ** 2
         cost = seconds * seconds + price_scale * price
         if cost < best_cost and worker.is_slow == is_slow and is_eligible(worker, request):
             best_worker, best_cost = worker, cost

@@ -31,7 +31,7 @@ class WorkerPool:
         """Fastest prefill first, as of the last ranking."""
         self.slot_count = 0
         self.free_slot_count = 0
-        self.used_slot_count = 0
+        self.used_slot_count = self.standby_count = 0
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.shares = WalletShares()
         self.affinity = ConversationAffinity()
@@ -91,6 +91,7 @@ class WorkerPool:
         worker.standby_origin_count += job.may_use_standby_slot
         if job.is_standby:
             worker.standby_count += 1
+            self.standby_count += 1
             return
         worker.stream_count += 1
         self.used_slot_count += 1
@@ -103,6 +104,7 @@ class WorkerPool:
         worker.standby_origin_count -= job.may_use_standby_slot
         if job.is_standby:
             worker.standby_count -= 1
+            self.standby_count -= 1
             return
         worker.stream_count -= 1
         self.used_slot_count -= 1

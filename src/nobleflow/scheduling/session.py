@@ -169,8 +169,7 @@ class WorkerSession:
         """Stop the warm standbys with the shortest contexts until the jobs fit the slots."""
         worker = self.worker
         while worker.standby_count and worker.idle_slot_count < 0:
-            standbys = (job for job in worker.jobs.values() if job.is_standby)
-            self.preempt_job(min(standbys, key=lambda job: job.context_token_count), now)
+            self.preempt_job(worker.find_shortest_standby(), now)
 
     def preempt_job(self, job: Job, now: float) -> None:
         self.jobs.send_report(job, now, "lost", "preempted")

@@ -115,6 +115,9 @@ class WorkerState:
         self._withdrawn_at = {key: time for key, time in self._withdrawn_at.items() if time >= processed_until}
         return receipt in self._withdrawn_at or len(self._withdrawn_at) >= MAX_JOBS
 
+    def find_shortest_standby(self) -> Job:
+        return min((job for job in self.jobs.values() if job.is_standby), key=lambda job: job.context_token_count)
+
     def count_usable_slots(self) -> int:
         """Those of warm standbys are included."""
         promoted_count = min(self.standby_origin_count - self.standby_count, self.standby_slot_count)
