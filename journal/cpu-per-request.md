@@ -2,7 +2,7 @@
 
 ## The problem
 With tokens batched, `evening-peak` still spent about 3.4 ms per request outside the token path: 6 of 21 µs per token.
-The target was 0.6 ms. **It was missed:** the changes below save about 0.5 ms.
+The target was 0.6 ms. **It was missed:** the changes below save about 0.4 ms.
 
 A process gets about 62 requests a second, so 1.2 per tick. Between two of them some 600 tokens pass and evict the
 request path from the caches: an HMAC took 90 µs, and a receipt 45. At this rate there is little to batch.
@@ -25,6 +25,9 @@ because a full collection falls into only some windows.
 | A claim reads an archived stream's summary, and not its tokens | 139 µs | 96 µs | 40 µs |
 | Signatures copy a keyed HMAC, in place of `hmac.digest` | 123 µs for two | 85 µs | 40 µs |
 | The error of a refused or disconnected request no longer forms a cycle with its frame | 50 to 150 objects collected in 25 s, and 357 in a full collection | 0 in both | No time; full collections stay rare |
+
+The rows sum to 0.5 ms. All six together, against the same tree without them, saved 0.61 and 0.74 µs per token in two
+pairs of runs with the routers' variants exchanged: 0.4 ms per request, or 3% of a router's CPU time.
 
 **Accepting per tick** costs a new connection 10 ms on average, of which half would have been spent waiting for the flush.
 With all three routers changed, one run each on one host: 21.4 µs per token against 21.6, a median time to first token
