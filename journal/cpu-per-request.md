@@ -35,6 +35,10 @@ of 1.053 s against 1.056, and added latency of 49 ms at p50 and 95 at p99 agains
 connections. It is off with TLS, while the process is idle or draining, and for the tick after one in which a poll did
 not empty the backlog.
 
+**Types in `cast` are quoted** in the data plane. The sampler showed `typing` at 0.23 µs per token: `cast(NDArray[Any], …)`
+builds the type on every call, 4 µs hot and about 20 cold, for each list of events. Quoting saved 0.2 µs per token in one
+pair of runs; a second pair, on a disturbed host, gave 1.0. This gain is on the token path, and is not in the sum above.
+
 ## Tried and rejected
 | Attempt | Result |
 |---|---|

@@ -79,7 +79,7 @@ def split_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> Itera
 
 
 def list_events(events: Sequence[Event]) -> list[tuple[int, int, int]]:
-    return cast(list[tuple[int, int, int]], cast(NDArray[Any], events).tolist())
+    return cast("list[tuple[int, int, int]]", cast("NDArray[Any]", events).tolist())
 
 
 @compile_allocating_helper

@@ -45,7 +45,7 @@ def compile_kernel(function: Function) -> Function:
     # Routers that start together on one machine compile once.
     with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        return cast(Function, numba.njit([signature], cache=True, boundscheck=True)(function))
+        return cast("Function", numba.njit([signature], cache=True, boundscheck=True)(function))
 
 
 def compile_helper(function: Function) -> Function:

@@ -51,7 +51,7 @@ def define_row(row_type: type[RowType]) -> type[RowType]:
 
 
 def view_rows(row_type: type[RowType], memory: bytearray | mmap.mmap) -> Sequence[RowType]:
-    return cast(Sequence[RowType], np.frombuffer(memory, row_type.dtype))
+    return cast("Sequence[RowType]", np.frombuffer(memory, row_type.dtype))
 
 
 @compile_helper
@@ -148,7 +148,7 @@ class Table(Generic[TableRowType, Owner]):
         return [owner for index in indexes.tolist() if (owner := self._owners[index]) is not None]
 
     def get_column(self, name: str) -> NDArray[Any]:
-        return cast(NDArray[Any], self.rows)[name]
+        return cast("NDArray[Any]", self.rows)[name]
 
 
 class Arena:

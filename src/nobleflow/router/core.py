@@ -359,7 +359,7 @@ class RouterCore:
             elif isinstance(message, Probe):
                 self._reachability.receive_probe(sender_id, message)
             else:
-                self.journal.receive_message(sender_id, cast(JournalMessage, message))
+                self.journal.receive_message(sender_id, cast("JournalMessage", message))
 
     def _deliver_local_messages(self) -> None:
         """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
@@ -373,4 +373,4 @@ class RouterCore:
     def _send_messages(self) -> None:
         self._deliver_local_messages()
         for process_id, messages in self._outbox.take_batches().items():
-            self._host.send_messages(process_id, cast(list[PeerMessage], messages))
+            self._host.send_messages(process_id, cast("list[PeerMessage]", messages))
