@@ -12,6 +12,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
+| [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
@@ -40,6 +41,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Client write path](client-write-path.md) | The cost of writing server-sent events |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
+| [Web page](web-page.md) | A conversation that survives reloads, and a Cancel that stops the charge |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |
 | [llama-server continuation](llama-server-continuation.md) | Continuing a real model from token ids |
 | [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
