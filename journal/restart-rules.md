@@ -3,7 +3,8 @@
 ## Problem
 Raft assumes that a disk keeps what it synced. A replaced disk or a restored backup does not, and the member cannot
 tell. A disk id misses the restored backup, and so does a boot counter on the disk. We treat every restart as a possible
-loss. The cost: one member down plus another restarting stalls a segment.
+loss. The cost: one member down plus another restarting stalls a segment, unless the first has been
+[replaced](member-replacement.md).
 
 An earlier prototype model-checked the rules (235 million states). Its first version let a recovering member vote in a
 unanimous election without a term exchange, and the checker found three ways to lose a committed entry. It also produced

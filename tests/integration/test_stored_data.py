@@ -123,3 +123,22 @@ async def test_damaged_router_id_is_checked_against_the_journal_and_repaired(pro
     await cluster.wait_until_ready([router])
     assert (router.data_directory / "router-id").read_text() == "router-0\n"
     await probe.verify_streams(stream)
+
+
+async def test_damaged_archive_is_repaired_before_its_router_is_ready(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1, router_options={"segment_duration_seconds": 1})
+    cluster, router = probe.cluster, probe.cluster.routers[0]
+    stream = probe.create_stream(20)
+    await stream.wait_for_end()
+    await probe.wait_for_segment_phase(stream, "closed")
+    directory = router.data_directory / "process-0/journal"
+    await wait_until(lambda: (directory / "catalog").exists() and len(list(directory.glob("*.log"))) == 1)
+    await cluster.kill([router])
+    [archive] = directory.glob("*.archive")
+    archive.write_bytes(archive.read_bytes().replace(stream.receipt.encode(), bytes(len(stream.receipt))))
+
+    await cluster.restart(router)
+    await cluster.wait_until_ready([router])
+    assert "journal data is torn or corrupt" in router.read_log()
+    await cluster.kill(cluster.routers[1:])
+    await probe.verify_replay(stream, [router])
