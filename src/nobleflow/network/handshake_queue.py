@@ -38,7 +38,7 @@ class HandshakeQueue(socket.socket):
     ) -> None:
         """Take ownership of `listener`. A connection is closed if its handshake has not begun in `timeout_seconds`.
 
-        While `is_deferred` holds, other work is more urgent, and batches do not grow for the startup.
+        While `is_deferred` holds during the startup, other work is more urgent, and a batch has one handshake.
         """
         super().__init__(fileno=os.dup(listener.fileno()))
         self._listener = listener
@@ -69,8 +69,7 @@ class HandshakeQueue(socket.socket):
     def accept(self) -> tuple[socket.socket, Any]:
         """The event loop calls it until it raises, and again after the next poll if connections remain."""
         if not self._batch_size:
-            is_urgent = self._clock.monotonic() < self._startup_end_time and not self._is_deferred()
-            self._batch_seconds = STARTUP_BATCH_SECONDS if is_urgent else BATCH_SECONDS
+            self._batch_seconds = self._choose_batch_seconds()
         while self._queued_addresses and self._batch_size * self._handshake_seconds < self._batch_seconds:
             connection, address = self._queued_addresses.popitem()
             self._timers.pop(connection).cancel()
@@ -98,6 +97,11 @@ class HandshakeQueue(socket.socket):
         os.close(self._ready_event)
         self._ready_event = -1
         super().close()
+
+    def _choose_batch_seconds(self) -> float:
+        if self._clock.monotonic() >= self._startup_end_time:
+            return BATCH_SECONDS
+        return _MIN_HANDSHAKE_SECONDS if self._is_deferred() else STARTUP_BATCH_SECONDS
 
     def _start_measurement(self) -> None:
         """The server's task for each connection of the batch runs between this callback and `_finish_measurement`."""

@@ -79,7 +79,7 @@ def test_closed_and_silent_connections_do_not_count_toward_a_batch():
 @pytest.mark.parametrize("handshake_seconds", [0.0015, 0.005, 0.1])
 @pytest.mark.parametrize(
     ("age_seconds", "is_deferred", "batch_seconds"),
-    [(-1e3, False, STARTUP_BATCH_SECONDS), (-1e3, True, BATCH_SECONDS), (STARTUP_SECONDS, False, BATCH_SECONDS)],
+    [(-1e3, False, STARTUP_BATCH_SECONDS), (-1e3, True, 0), (STARTUP_SECONDS, False, BATCH_SECONDS)],
 )
 def test_batches_adapt_to_the_cost_of_a_handshake(handshake_seconds, age_seconds, is_deferred, batch_seconds):
     async def check_burst():

@@ -37,9 +37,9 @@ async def dial_through_proxy(router: Endpoint, request_change: tuple, response_c
             copy_data(reader, router_writer, request_change), copy_data(router_reader, writer, response_change)
         )
 
-    failures, frames = [], []
+    failures, frames, tcp_events = [], [], []
     listener = SimpleNamespace(
-        handle_tcp_connected=lambda: None,
+        handle_tcp_connected=lambda: tcp_events.append("connected"),
         handle_open=lambda: connection.send(encode_frame(HELLO)),
         handle_data=frames.append,
         handle_close=lambda *failure: failures.append(failure),
@@ -49,6 +49,7 @@ async def dial_through_proxy(router: Endpoint, request_change: tuple, response_c
         connection = WebSocketDialer(sign_worker_credential(SECRETS, "w1")).dial(url, listener)
         with contextlib.closing(connection):
             await wait_until(lambda: failures or router.listeners)
+            assert tcp_events == ["connected"]
             if failures:
                 return failures[0]
             router.listeners["w1"].connection.send_frame(Stop("receipt"))
