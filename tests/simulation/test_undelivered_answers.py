@@ -3,6 +3,7 @@
 import pytest
 
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
 WHOLE_ANSWER = {"api": "chat", "is_streaming": False}
@@ -176,7 +177,8 @@ def test_request_that_got_503_in_a_ledger_outage_leaves_nothing_behind(is_backgr
 
 @pytest.mark.parametrize("api", ["chat", "responses"])
 @pytest.mark.parametrize("is_sdk", [False, True])
-def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk):
+@pytest.mark.parametrize("delay_seconds", [0, 1, CANCELLATION_DELAY_SECONDS + 0.4])
+def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk, delay_seconds):
     cluster = create_cluster()
     cluster.ledger.create_wallet("small", 1500)
     fields = {"wallet_id": "small", "api": api, "is_sdk": is_sdk, "max_tokens": None}
@@ -184,11 +186,26 @@ def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk):
     cluster.run_until(lambda: stopped.token_times)
 
     stopped.disconnect()
-    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 0.4)
+    cluster.advance_time(delay_seconds)
     following = cluster.open_stream(answer_length=5, **fields)
     cluster.run_until(lambda: following.is_finished)
 
     assert (cluster.query_stream(stopped.receipt).end.reason, following.end) == ("cancelled", ("stop", 5))
+
+
+@pytest.mark.parametrize(("max_tokens", "expected_seconds"), [(1000, MAX_RELEASE_WAIT_SECONDS), (1501, 0)])
+def test_openai_request_waits_for_reserved_credits_only_if_they_would_suffice(max_tokens, expected_seconds):
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("small", 1500)
+    running = cluster.open_stream(wallet_id="small", api="chat", max_tokens=None, answer_length=1000)
+    cluster.run_until(lambda: running.token_times)
+
+    sent_at = cluster.events.now
+    refused = cluster.open_stream(wallet_id="small", api="chat", max_tokens=max_tokens, answer_length=5)
+    cluster.run_until(lambda: refused.is_finished)
+
+    assert refused.error.code == "insufficient_balance"
+    assert expected_seconds <= cluster.events.now - sent_at < expected_seconds + 0.5
 
 
 @pytest.mark.parametrize("fields", [{"api": "native"}, {"api": "chat", "idempotency_key": "key"}])

@@ -24,7 +24,7 @@ from nobleflow.streams.reader import Reader
 from nobleflow.streams.records import Intent, Open, Reject
 from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import Segment
-from nobleflow.streams.wallet_precheck import WalletPrecheck
+from nobleflow.streams.wallet_precheck import WalletPrecheck, may_follow_cancellation
 
 MAX_KEY_LOOKUPS_PER_WALLET = 256
 """In flight from one process, for requests that are refused unless they repeat an accepted one."""
@@ -55,6 +55,7 @@ class _PendingRequest:
     reader: Reader
     segment: Segment
     intent: Intent
+    is_prechecked: bool
     step: _Step = _Step.HOLDING
     reserved_credits: int = 0
 
@@ -76,7 +77,7 @@ class Admission:
         self._allocator = allocator
         self._check_process = check_process
         self._attach_reader = attach_reader
-        self._precheck = WalletPrecheck(context.ledger)
+        self._precheck = WalletPrecheck(context.ledger, context.clock)
         self._lookup_counts: Counter[str] = Counter()
         self.pending_requests: dict[str, _PendingRequest] = {}
         holds.listener = self
@@ -85,10 +86,10 @@ class Admission:
         if request.wallet_id in self._precheck.refused_wallet_ids and self._check_process() is None:
             self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
         else:
-            self._hold_slot(request, reader)
+            self._hold_slot(request, reader, is_prechecked=False)
 
     def check_timeouts(self, now: float) -> None:
-        self._precheck.refused_wallet_ids.remove_expired(now)
+        self._precheck.check_timeouts(now)
         for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
             self._abort_request(pending)
 
@@ -105,9 +106,9 @@ class Admission:
             self._precheck.refused_wallet_ids.add(request.wallet_id, self._context.clock.monotonic())
             self._refuse_new_request(request, reader, RequestError(*_LEDGER_REFUSALS[refusal]))
         elif not reader.is_closed:
-            self._hold_slot(request, reader)
+            self._hold_slot(request, reader, is_prechecked=True)
 
-    def _hold_slot(self, request: NewStream, reader: Reader) -> None:
+    def _hold_slot(self, request: NewStream, reader: Reader, *, is_prechecked: bool) -> None:
         now = self._context.clock.monotonic()
         if error := self._check_process():
             self._refuse_new_request(request, reader, error)
@@ -115,7 +116,7 @@ class Admission:
             self._refuse_new_request(request, reader, _describe_denial(request.model))
         else:
             segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
-            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent)
+            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, is_prechecked)
             slot_request = RequestSlot(
                 intent.receipt,
                 request.model,
@@ -180,6 +181,13 @@ class Admission:
         pending.segment.append_record(Reject(pending.intent.stream_index))
         if result.status in _WALLET_REFUSALS:
             self._precheck.refused_wallet_ids.add(pending.request.wallet_id, now)
+            if (
+                result.status != "unauthorized"
+                and may_follow_cancellation(pending.request)
+                and not pending.is_prechecked
+            ):
+                self.admit_request(pending.request, pending.reader)
+                return
         self._answer_request(pending.reader, result)
 
     def _accept_request(self, pending: _PendingRequest, now: float) -> None:

@@ -2,45 +2,93 @@
 
 The remembered refusal is never the answer, because a deposit or a settlement may have followed it. It only makes the
 wallet's requests wait for one read of the wallet, which all requests that arrived before that read share.
+
+OpenAI's clients stop an answer by closing it, and may send the next request at once, to any router. So if only open
+reservations stand in the way of such a request, it waits for as long as a cancellation takes.
 """
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
+from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import GetWallets, LedgerPort, ReserveStatus, WalletInfo, WalletList
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.expiring_set import ExpiringSet
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 
 _REFUSAL_MEMORY_SECONDS = 30.0
+MAX_RELEASE_WAIT_SECONDS = CANCELLATION_DELAY_SECONDS + 0.75
+_RECHECK_INTERVAL_SECONDS = 0.2
+_MAX_WAITING_REQUESTS_PER_WALLET = 4
 
 PrecheckCallback = Callable[[ReserveStatus | None], None]
-_Check = tuple[NewStream, PrecheckCallback]
+
+
+class _Check(NamedTuple):
+    request: NewStream
+    callback: PrecheckCallback
+    deadline: float
 
 
 class WalletPrecheck:
-    def __init__(self, ledger: LedgerPort) -> None:
+    def __init__(self, ledger: LedgerPort, clock: Clock) -> None:
         self._ledger = ledger
+        self._clock = clock
         self.refused_wallet_ids: ExpiringSet[str] = ExpiringSet(_REFUSAL_MEMORY_SECONDS)
         self._queued_checks: dict[str, list[_Check]] = {}
         """For each wallet with a read in flight, the requests that arrived after it was sent."""
+        self._waiting_checks: dict[str, list[_Check]] = {}
+        self._next_recheck_at = 0.0
 
     def check_request(self, request: NewStream, callback: PrecheckCallback) -> None:
         """Call back with the refusal that a reservation would get, or None."""
-        queued_checks = self._queued_checks.get(request.wallet_id)
-        if queued_checks is None:
-            self._read_wallet(request.wallet_id, [(request, callback)])
-        else:
-            queued_checks.append((request, callback))
+        deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS
+        self._queue_checks(request.wallet_id, [_Check(request, callback, deadline)])
 
-    def _read_wallet(self, wallet_id: str, checks: list[_Check]) -> None:
-        self._queued_checks[wallet_id] = []
-        self._ledger.read_wallets(GetWallets([wallet_id]), partial(self._answer_checks, wallet_id, checks))
+    def check_timeouts(self, now: float) -> None:
+        self.refused_wallet_ids.remove_expired(now)
+        if self._waiting_checks and now >= self._next_recheck_at:
+            self._next_recheck_at = now + _RECHECK_INTERVAL_SECONDS
+            waiting_checks, self._waiting_checks = self._waiting_checks, {}
+            for wallet_id, checks in waiting_checks.items():
+                self._queue_checks(wallet_id, checks)
+
+    def _queue_checks(self, wallet_id: str, checks: list[_Check]) -> None:
+        if wallet_id in self._queued_checks:
+            self._queued_checks[wallet_id] += checks
+        else:
+            self._queued_checks[wallet_id] = []
+            self._ledger.read_wallets(GetWallets([wallet_id]), partial(self._answer_checks, wallet_id, checks))
 
     def _answer_checks(self, wallet_id: str, checks: list[_Check], result: WalletList) -> None:
         if queued_checks := self._queued_checks.pop(wallet_id):
-            self._read_wallet(wallet_id, queued_checks)
-        for request, callback in checks:
-            callback(_predict_refusal(request, result.wallets[0]))
+            self._queue_checks(wallet_id, queued_checks)
+        wallet = result.wallets[0]
+        for check in checks:
+            refusal = _predict_refusal(check.request, wallet)
+            if refusal and wallet and self._can_wait(check, wallet):
+                self._waiting_checks.setdefault(wallet_id, []).append(check)
+            else:
+                check.callback(refusal)
+
+    def _can_wait(self, check: _Check, wallet: WalletInfo) -> bool:
+        request = check.request
+        return (
+            may_follow_cancellation(request)
+            and wallet.balance >= _get_required_credits(request)
+            and self._clock.monotonic() < check.deadline
+            and len(self._waiting_checks.get(request.wallet_id, ())) < _MAX_WAITING_REQUESTS_PER_WALLET
+        )
+
+
+def may_follow_cancellation(request: NewStream) -> bool:
+    """An SDK's repeat does not count: it must reach its earlier stream before that one is cancelled."""
+    return request.cancels_on_close and (request.idempotency_key is None or request.replaces_idempotency_key)
+
+
+def _get_required_credits(request: NewStream) -> int:
+    return 1 if request.is_max_tokens_default else request.max_tokens
 
 
 def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveStatus | None:
@@ -48,6 +96,6 @@ def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveSt
         return "unauthorized"
     if wallet.concurrency_limit is not None and wallet.open_reservation_count >= wallet.concurrency_limit:
         return "concurrency_limit"
-    if wallet.available < (1 if request.is_max_tokens_default else request.max_tokens):
+    if wallet.available < _get_required_credits(request):
         return "insufficient_balance"
     return None
