@@ -141,3 +141,18 @@ def test_new_leader_releases_the_reservation_whose_answer_its_predecessor_never_
     cluster.advance_time(3)
 
     assert cluster.ledger.count_open_reservations() == 0
+
+
+def test_reader_that_left_before_the_first_assignment_waits_for_its_slot_and_is_not_interrupted():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(lambda: client.receipt, step_seconds=0.001)
+    client.disconnect()
+    cluster.advance_time(1)
+    borrower = cluster.open_stream(answer_length=300, max_tokens=300)
+    cluster.run_until(lambda: borrower.token_ids)
+    client.connect()
+
+    cluster.run_until(lambda: client.is_finished and borrower.is_finished)
+
+    assert (client.end, borrower.end) == (("stop", 10), ("length", 300))

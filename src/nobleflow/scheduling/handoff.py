@@ -49,6 +49,7 @@ class Handoff:
         "_candidates",
         "_context",
         "_counted_at",
+        "_has_released_first_slot",
         "_is_committing",
         "_needed_since",
         "_primary",
@@ -73,6 +74,8 @@ class Handoff:
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = False
+        self._has_released_first_slot = False
+        """The reader left before the first assignment, so the slot of the admission went back to its pool."""
         self._needed_since: float | None = None
         self._reviewed_offset = stream.next_offset
         self._slot_priority = Priority.HANDOFF
@@ -83,6 +86,7 @@ class Handoff:
 
     def set_needs_tokens(self, needs_tokens: bool, now: float) -> None:
         self._needed_since = now if needs_tokens else None
+        self._has_released_first_slot |= not needs_tokens and self._primary is None
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
         self.advance(now)
@@ -370,7 +374,7 @@ class Handoff:
         )
 
     def _is_preempted(self) -> bool:
-        return self._primary is not None and self._primary.refusal == "preempted"
+        return self._primary.refusal == "preempted" if self._primary else self._has_released_first_slot
 
     def _describe_cause(self, state: State) -> str:
         primary = self._primary
