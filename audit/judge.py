@@ -1,5 +1,6 @@
 """Checks records against the promises that no fault may break. The names of the checks are listed in README.md."""
 
+import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
@@ -31,6 +32,15 @@ class Verdict:
 
 def list_token_ids(reading: Reading) -> list[int]:
     return [token_id for event in reading.events for token_id in event.token_ids]
+
+
+def merge_resumed_epochs(assignments: list[JsonObject]) -> list[JsonObject]:
+    """Omit each epoch in which a preempted worker continued its own stream, because that worker was not replaced."""
+    return assignments[:1] + [
+        successor
+        for previous, successor in itertools.pairwise(assignments)
+        if (successor["cause"], successor["worker_id"]) != ("preempted", previous["worker_id"])
+    ]
 
 
 class SafetyJudge:
@@ -129,7 +139,7 @@ class SafetyJudge:
         self.require("forged_tokens", not forbidden_offsets, receipt, offsets=forbidden_offsets[:5])
         worker_ids = [assignment["worker_id"] for assignment in assignments]
         epochs = [assignment["epoch"] for assignment in assignments]
-        is_ordered = epochs == sorted(set(epochs)) and len(set(worker_ids)) == len(worker_ids)
+        is_ordered = epochs == sorted(set(epochs)) and len(set(worker_ids)) == len(merge_resumed_epochs(assignments))
         self.require("epochs", is_ordered, receipt, assignments=assignments)
 
         expected_ids: list[int] = []
@@ -156,7 +166,7 @@ class SafetyJudge:
             return
         token_count = len(list_token_ids(final.reading))
         self.require("charge", row["charged"] == token_count, receipt, row=row, token_count=token_count)
-        last = final.details["assignments"][-1] if final.details["assignments"] else None
+        last = merge_resumed_epochs(final.details["assignments"])[-1] if final.details["assignments"] else None
         amount = token_count - last["start_offset"] if last and "reason" in end else 0
         is_right = (row["paid_amount"] or 0) == amount and (not amount or row["paid_worker_id"] == last["worker_id"])
         self.require("payee", is_right, receipt, row=row, last=last, end=end)

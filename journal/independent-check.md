@@ -89,6 +89,18 @@ because early tokens are generated before they have one. `doctor` still detects 
 | 8 | ad43c6a | The headroom was 3% of all declared slots. Thirty quarantined workers of 64 slots made it exceed a correct worker's 12, and 19 of 40 requests got 429 while that worker was idle. | It counts usable slots: 0 of 40. |
 | 9 | 3549e3b | Only the largest pool kept the newcomer's slot. Rebalancing moved one worker, a flood of 15,000-token streams took the slot, and another wallet got 429 on 60 of 60 requests. The first run of the same scenario had served all 60. | The [rule](admission.md#fairness) follows the free slot. |
 | 10 | f22c13d | After `stream.close()` without `max_tokens`, a wallet of 1,234 credits got 402 for a message sent 0 or 0.7 s later, and was served after 3 s. | Open: the reservation is held for the 2 s in which a closed request may resume. |
+| 11 | dc05657 | Twelve workers declared 20 tokens/s of prefill and never wrote. Nine 1,500-token prompts moved to the correct worker only two at a time, although it had 12 slots, and the last waited 72 s. Declaring 1 token/s gave the same. | Open: `workers.DeclaresSlowPrefill` fails. |
+| 12 | dc05657, seed 103 | After a segment's outage of about 16 s, one stream passed through four correct workers in 12 ms, at one offset. No token or charge was wrong. | Open. Probably a new primary whose early tokens are overdue counts as late. |
+
+| Run | Commit | Result |
+|---|---|---|
+| All 57 scenarios | dc05657 | 55 passed; findings 10 and 11 |
+| `local`, seeds 101 (no node faults) and 102 (PostgreSQL) | ad43c6a | Passed, with 3,842 streams |
+| `local`, seeds 103 (SQLite, 4 routers of 2 processes) and 104 (PostgreSQL), 200 s each | dc05657 | 5,790 streams. The judge flagged 6 in which a preempted worker continued and was paid for both epochs, as the manual says. With that rule added, both records pass. |
+| `nobleflow bench` with a 35 s ledger outage, 6 routers, scale 0.007 | dc05657 | 0 of 3,194 streams interrupted |
+| By hand: LiteLLM, LangChain and Vercel's SDK, over several turns and with overflows | 3549e3b | Each worked, and the first two raised their own overflow exception. |
+| By hand: llama-server with SmolLM2-135M | 3549e3b | A prompt of 1,930 tokens fitted 2,048; reasoning equalled the server's; another wallet got no cache hit. First tokens of three turns took 6.5, 1.9 and 1.4 s, then 4.0, 1.4 and 1.3 s, against 4.3, 1.1 and 1.2 s directly. At a load average of 30, that shows reuse but cannot confirm 20%. |
+| By hand: installation from a git URL and a wheel; the ledger's secret | 3549e3b, 6d99f62 | 20 MB for the client and 46 MB for a worker, with bytecode. The demo passed on conda-forge's Python 3.13. A ledger file derived from the routers' secrets reached no node. |
 
 Two lies cannot be refuted, and the scenarios stay outside them. A worker may claim that a prompt of 7,780 bytes fills a
 context of 8,192 tokens, and end with `length` after three: routers do not tokenize. And each epoch may begin with 256
