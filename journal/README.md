@@ -16,6 +16,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
+| [Reconnect storms](reconnect-storms.md) | Admitting TLS handshakes, and the order of recovery after a restart of all routers |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
 
