@@ -151,8 +151,9 @@ class Process:
         loop = asyncio.get_running_loop()
         self.storage.start(loop, lambda completion: self.call(self.journal.handle_storage_completion, completion))
         path = self.directory / f"{self.member.process_id}.socket"
-        await asyncio.start_unix_server(self.read_frames, path, limit=1 << 22)
-        async with asyncio.TaskGroup() as tasks:
+        # uvloop closes a Unix server that is garbage-collected.
+        server = await asyncio.start_unix_server(self.read_frames, path, limit=1 << 22)
+        async with server, asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_ticks())
             for peer_id in set(PROCESS_IDS) - {self.member.process_id}:
                 tasks.create_task(self.maintain_link(peer_id))

@@ -288,9 +288,12 @@ def main() -> None:
     parser.add_argument("--receipts", type=int, default=20_000_000)
     parser.add_argument("--standbys", type=int, default=0, help="synchronous standbys")
     parser.add_argument("--audit-under-load", action="store_true", help="start an audit in each measured interval")
+    arguments = parser.parse_args()
+    if arguments.clients < LOAD_PROCESS_COUNT:
+        parser.error(f"clients={arguments.clients} must be at least {LOAD_PROCESS_COUNT}, one for each load process")
     sys.stdout.reconfigure(line_buffering=True)
     with contextlib.ExitStack() as stack:
-        run_event_loop(run_benchmark(parser.parse_args(), stack))
+        run_event_loop(run_benchmark(arguments, stack))
 
 
 if __name__ == "__main__":

@@ -27,12 +27,15 @@ from nobleflow.client import AsyncClient
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.handshake_queue import STARTUP_SECONDS
+from nobleflow.protocol.generation import SIMULATED_MODEL
 
 REPEAT_COUNT = 5
 CONCURRENT_REQUEST_COUNT = 48
 STORM_CONNECTION_COUNT = 500
 LONG_TOKEN_COUNT = 32_000
 FIRST_RESPONSE_DELTA_NUMBER = 4
+FAST_MODEL = msgspec.structs.replace(SIMULATED_MODEL, max_tokens_per_second=100_000)
+"""The workers that write the stored answers exceed the default `max_tokens_per_second`."""
 OBSERVER_LOAD = LoadPlan(worker_count=100, slot_count=1, decode_tokens_per_second=100, reader_count=16)
 """Streams with 10 ms between tokens and a worker each. Their longest gap shows how long a router was busy."""
 
@@ -46,7 +49,7 @@ async def start_cluster(
         router_count=router_count,
         processes_per_router=processes_per_router,
         tls=tls,
-        router_options=router_options,
+        router_options={"simulate": [], "models": msgspec.json.encode([FAST_MODEL]).decode(), **router_options},
     )
     async with LocalCluster(config) as cluster:
         headers = {"Authorization": f"Bearer {cluster.api_key}"}

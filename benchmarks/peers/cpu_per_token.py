@@ -24,7 +24,7 @@ from benchmarks.peers.processes import ProcessGroup
 from benchmarks.peers.systems import SYSTEMS, Setup
 from nobleflow.localcluster import Node
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
-from nobleflow.worker.simulated_text import VOCABULARY_SIZE
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
 ANSWER_TOKENS = 600
 PROMPT_TOKENS = 16
@@ -89,7 +89,7 @@ class ClientProcess:
                 result.token_counts_by_latency[get_latency_milliseconds(token_id, now)] += is_measured
                 offset += 1
 
-        prompt = self._random.choices(range(VOCABULARY_SIZE), k=PROMPT_TOKENS)
+        prompt = self._random.choices(range(WORD_TOKEN_COUNT), k=PROMPT_TOKENS)
         error = await stream_completion(self._port, self._api_key, prompt, token_count, seed, check_tokens)
         return error or ("correct" if is_correct and offset == token_count else "wrong")
 

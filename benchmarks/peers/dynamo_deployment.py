@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from benchmarks.peers.processes import TOOLS_DIRECTORY, ProcessGroup
 from nobleflow.localcluster import Node
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.worker.simulated_text import VOCABULARY_SIZE
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
 _PYTHON = TOOLS_DIRECTORY / "dynamo" / "bin" / "python"
 MIGRATION_LIMIT = 100
@@ -59,7 +59,7 @@ class DynamoDeployment:
 
     def _write_model(self) -> None:
         """Write a word-level tokenizer in which token N is `tN`. It is cheaper to run than that of a real model."""
-        vocabulary = {f"t{token_id}": token_id for token_id in range(VOCABULARY_SIZE)} | {"<eos>": VOCABULARY_SIZE}
+        vocabulary = {f"t{token_id}": token_id for token_id in range(WORD_TOKEN_COUNT)} | {"<eos>": WORD_TOKEN_COUNT}
         files = {
             "tokenizer.json": {
                 "version": "1.0",
@@ -74,7 +74,7 @@ class DynamoDeployment:
             "config.json": {
                 "architectures": ["LlamaForCausalLM"],
                 "model_type": "llama",
-                "eos_token_id": VOCABULARY_SIZE,
+                "eos_token_id": WORD_TOKEN_COUNT,
                 "max_position_embeddings": SIMULATED_MODEL.context_tokens,
                 "vocab_size": len(vocabulary),
             },

@@ -21,7 +21,7 @@ from benchmarks.peers.storm_records import FleetPlan, JobEvent, compute_digest
 from nobleflow.bench.schedule import RequestPlan, Schedule, WorkerFaultEvent, build_schedule
 from nobleflow.bench.workload import UNAFFECTED, Workload
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
-from nobleflow.worker.simulated_text import VOCABULARY_SIZE
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
 CLIENT_PROCESS_COUNT = 3
 STREAM_TIMEOUT_SECONDS = 240
@@ -64,7 +64,7 @@ async def run_dynamo_storm(
 ) -> StormResult:
     schedule = build_schedule(workload, scale=scale, router_ids=[], ledger_ids=[], id_prefix="storm")
     plans = [RequestPlan(*row) for row in schedule.requests.tolist()]
-    assert len(plans) <= VOCABULARY_SIZE, f"{scale=} is too large: a prompt's first token must hold the request index"
+    assert len(plans) <= WORD_TOKEN_COUNT, f"{scale=} is too large: a prompt's first token must hold the request index"
     fleet = FleetPlan(
         workers=schedule.workers,
         prefill_chunk_tokens=workload.fleet.prefill_chunk_tokens,
@@ -105,7 +105,7 @@ async def run_dynamo_storm(
 def run_client_process(plans: list[RequestPlan], port: int, start_time: float) -> list[Answer]:
     async def request_answer(plan: RequestPlan) -> Answer:
         await asyncio.sleep(start_time + plan.arrival_time + 1.5 * plan.rtt_seconds - time.monotonic())
-        prompt = np.random.default_rng(plan.request_index).integers(0, VOCABULARY_SIZE, plan.prompt_token_count)
+        prompt = np.random.default_rng(plan.request_index).integers(0, WORD_TOKEN_COUNT, plan.prompt_token_count)
         prompt[0] = plan.request_index
         answer = Answer(plan, prompt.tolist())
         seed = plan.prompt_token_count + plan.answer_token_count

@@ -4,11 +4,11 @@ import asyncio
 import time
 from collections.abc import AsyncIterator
 
-from nobleflow.worker.simulated_text import VOCABULARY_SIZE
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
 TOKEN_INTERVAL_SECONDS = 0.025
 _TIME_MODULUS = 1024
-_CHECK_MODULUS = VOCABULARY_SIZE // _TIME_MODULUS
+_CHECK_MODULUS = WORD_TOKEN_COUNT // _TIME_MODULUS
 
 
 async def generate_token_ids(seed: int, token_count: int) -> AsyncIterator[int]:

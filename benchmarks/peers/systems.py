@@ -7,10 +7,16 @@ import sys
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
+
+import msgspec
 
 from benchmarks.peers.dynamo_deployment import DynamoDeployment
 from benchmarks.peers.processes import TOOLS_DIRECTORY, ProcessGroup
 from nobleflow.localcluster import ClusterConfig, LedgerKind, LocalCluster, Node
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
+from nobleflow.protocol.vocabulary import VocabularyFile
 
 SLOTS_PER_STREAM = 1.25
 DISCOVERY_SECONDS = 4.0
@@ -59,13 +65,22 @@ class System:
     api_key: str = "unused"
 
 
+def export_models(vocabulary_file: Path) -> str:
+    """Write a vocabulary in which token N has the text ` tN`, and return the routers' `models` setting as JSON."""
+    tokens = [f" t{token_id}".encode() for token_id in range(WORD_TOKEN_COUNT)]
+    vocabulary_file.write_bytes(msgspec.json.encode(VocabularyFile(SIMULATED_MODEL.fingerprint, tokens)))
+    model = msgspec.structs.replace(SIMULATED_MODEL, vocabulary_file=str(vocabulary_file))
+    return msgspec.json.encode([model]).decode()
+
+
 @contextlib.asynccontextmanager
 async def run_nobleflow(processes: ProcessGroup, setup: Setup, **router_options: object) -> AsyncIterator[System]:
+    models = export_models(processes.directory / "vocabulary.json")
     config = ClusterConfig(
         directory=processes.directory / "cluster",
         router_count=len(setup.server_cpus),
         ledger=setup.ledger,
-        router_options=router_options,
+        router_options={"simulate": [], "models": models, **router_options},
         server_cpus=setup.server_cpus,
     )
     async with LocalCluster(config) as cluster:
