@@ -173,7 +173,8 @@ class JobProxy:
         self.deadline = now + _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
 
     def postpone_deadlines(self, now: float) -> None:
-        """The job had to wait for the leader until `now`."""
+        """The job had to wait for the leader until `now`, which does not make it late."""
+        self.predicted_at = max(self.predicted_at, now)
         self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
         self._accept_deadline = max(self._accept_deadline, now + _ACCEPT_SECONDS)
 
