@@ -154,10 +154,12 @@ class RouterProcess:
         background_tasks = [
             asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
             asyncio.create_task(self._garbage_collector.run_collections()),
-            asyncio.create_task(maintain_huge_pages()),
             asyncio.create_task(self._repeat_revocations()),
             asyncio.create_task(publish_earnings(self._ledger, self._worker_endpoint.attached_sockets)),
         ]
+        # Huge pages would make the unused part of every TLS connection's buffers resident.
+        if self._security.public_server_context is None:
+            background_tasks.append(asyncio.create_task(maintain_huge_pages()))
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
