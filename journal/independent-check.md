@@ -88,7 +88,7 @@ because early tokens are generated before they have one. `doctor` still detects 
 |---|---|---|---|
 | 8 | ad43c6a | The headroom was 3% of all declared slots. Thirty quarantined workers of 64 slots made it exceed a correct worker's 12, and 19 of 40 requests got 429 while that worker was idle. | It counts usable slots: 0 of 40. |
 | 9 | 3549e3b | Only the largest pool kept the newcomer's slot. Rebalancing moved one worker, a flood of 15,000-token streams took the slot, and another wallet got 429 on 60 of 60 requests. The first run of the same scenario had served all 60. | The [rule](admission.md#fairness) follows the free slot. |
-| 10 | f22c13d | After `stream.close()` without `max_tokens`, a wallet of 1,234 credits got 402 for a message sent 0 or 0.7 s later, and was served after 3 s. | Open: the reservation is held for the 2 s in which a closed request may resume. |
+| 10 | f22c13d | After `stream.close()` without `max_tokens`, a wallet of 1,234 credits got 402 for a message sent 0 or 0.7 s later, and was served after 3 s. | Fixed in 6497b41, and the scenario passed at f233f1c. |
 | 11 | dc05657 | Twelve workers declared 20 tokens/s of prefill and never wrote. Nine 1,500-token prompts moved to the correct worker only two at a time, although it had 12 slots, and the last waited 72 s. Declaring 1 token/s gave the same. | Open: `workers.DeclaresSlowPrefill` fails. |
 | 12 | dc05657, seed 103 | After a segment's outage of about 16 s, one stream passed through four correct workers in 12 ms, at one offset. No token or charge was wrong. | Open. Probably a new primary whose early tokens are overdue counts as late. |
 
