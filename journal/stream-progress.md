@@ -76,3 +76,6 @@ tokens, and each restart of those moved their deadlines. Only the first start do
 reconnection cancelled a competitor that needed longer than the interval. A detached primary now leaves its competitors running.
 Longer runs found about one more in 4,000: a job that claimed a moderate prefill and overran it had no time remaining, so no
 competitor could halve that until the deadline. A late job is now expected to be as late again.
+Another seed never asked the only correct worker's pool in 23 requests: pools were drawn by free slots, and two faulty workers
+declared 64 each against its one. A search now draws without replacement. Within a pool, the cheapest worker could likewise miss a
+competitor's time limit and hide one that met it, so a competitor is now chosen by its time to first token.

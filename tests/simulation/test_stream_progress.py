@@ -278,3 +278,25 @@ def test_worker_that_overruns_a_moderate_prediction_gets_a_competitor():
     client = run_stream(cluster)
 
     assert len(client.token_ids) == ANSWER_LENGTH and client.ended_at - started_at < 21
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("correct_router_index", [1, 2], ids=["shared_pool", "own_pool"])
+def test_competitor_starts_on_one_slot_beside_many_slow_slots(correct_router_index, seed):
+    """The slow workers outweigh the correct one in the choice of a pool, and cost less in the choice of a worker."""
+    cluster = SimulatedCluster(seed=seed).start()
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=20)
+    cluster.advance_time(1)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=ANSWER_LENGTH, prompt_length=1000)
+    started_at = cluster.events.now
+    cluster.advance_time(1)
+    for _ in range(3):
+        cluster.add_worker(router=cluster.routers[1], slot_count=64, prefill_tokens_per_second=20)
+    correct_worker = cluster.add_worker(router=cluster.routers[correct_router_index], slot_count=1)
+
+    cluster.run_until(lambda: correct_worker.agent.jobs, timeout_seconds=60, step_seconds=0.1)
+
+    assert cluster.events.now - started_at < 10
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=60)
+    assert len(client.token_ids) == ANSWER_LENGTH
+    assert cluster.get_assigned_worker(client) is correct_worker

@@ -34,7 +34,9 @@ _MAX_RELATIVE_SPEED = 8.0
 def select_worker(
     pool: WorkerPool, request: RequestSlot, config: SchedulingConfig, random: Random, now: float
 ) -> WorkerState | None:
-    if request.priority == Priority.HANDOFF and config.predictive_handoff:
+    # The worker with the least cost may exceed a competitor's max_first_token_seconds although another meets it.
+    is_competitor = request.priority == Priority.OPTIONAL and request.max_first_token_seconds is not None
+    if is_competitor or (request.priority == Priority.HANDOFF and config.predictive_handoff):
         return _select_replacement(_list_candidates(pool.workers, request), request.context_token_count, config, now)
     if not config.interference_limit:
         candidates = _list_candidates(pool.workers, request)

@@ -37,6 +37,8 @@ class _Search:
     sweep_index: int
     is_demand: bool
     """Whether admission keeps a slot free for this search."""
+    asked_process_ids: set[ProcessId]
+    """The advertised pools that got a request in this round. A changed query continues the round."""
     next_request_at: float = -inf
     awaits_advertised_offer: bool = False
 
@@ -64,8 +66,11 @@ class SlotSearch:
     def start_search(self, seeker: SlotSeeker, now: float, *, is_demand: bool) -> None:
         """Queue the stream. Streams that queue together are placed together, handoffs and long contexts first."""
         request = seeker.build_slot_request()
+        previous = self._searches.get(request.receipt)
+        asked_ids = previous.asked_process_ids if previous else set()
         self.cancel_search(request.receipt)
-        self._searches[request.receipt] = _Search(seeker, request, now, self._random.getrandbits(30), is_demand)
+        sweep_index = self._random.getrandbits(30)
+        self._searches[request.receipt] = _Search(seeker, request, now, sweep_index, is_demand, asked_ids)
         self._add_demand(request.model, int(is_demand))
         self._has_new_searches = True
         self._outbox.request_flush()
@@ -125,7 +130,7 @@ class SlotSearch:
         is_optional = search.request.priority == Priority.OPTIONAL
         search.awaits_advertised_offer = bool(advertised_ids) and not is_optional
         if advertised_ids:
-            [process_id] = self._random.choices(advertised_ids, [pools.slot_weights[id_] for id_ in advertised_ids])
+            process_id = self._select_pool(search, advertised_ids, pools.slot_weights)
             interval_seconds = _OFFER_TIMEOUT_SECONDS
         elif pools.loads:
             search.sweep_index += 1
@@ -135,6 +140,15 @@ class SlotSearch:
             return
         search.next_request_at = now + (_OPTIONAL_INTERVAL_SECONDS if is_optional else interval_seconds)
         self._outbox.send(process_id, search.request)
+
+    def _select_pool(self, search: _Search, process_ids: list[ProcessId], weights: dict[ProcessId, float]) -> ProcessId:
+        """Sample without replacement. Workers declare the slots in `weights`, so those decide only the order."""
+        if search.asked_process_ids.issuperset(process_ids):
+            search.asked_process_ids.clear()
+        unasked_ids = [id_ for id_ in process_ids if id_ not in search.asked_process_ids]
+        [process_id] = self._random.choices(unasked_ids, [weights[id_] for id_ in unasked_ids])
+        search.asked_process_ids.add(process_id)
+        return process_id
 
 
 def _rank_search(search: _Search) -> tuple[int, float, int]:
