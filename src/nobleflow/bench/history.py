@@ -212,6 +212,8 @@ class AssignmentView(Struct, gc=False):
     epoch: int
     worker_id: str
     start_offset: int
+    cause: str | None = None
+    """Why the previous epoch ended. None in a history that was recorded without it."""
 
 
 class StreamView(Struct, gc=False):

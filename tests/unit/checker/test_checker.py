@@ -96,7 +96,7 @@ class History:
         self.old_claim = ClaimRecord(RECEIPT, "old", 1, 31, "fenced", 0)
         self.new_claim = ClaimRecord(RECEIPT, "new", 2, 6, "paid", 6)
         self.receipt = ReceiptView("settled", 20, 10, "new", 6)
-        self.assignments = [AssignmentView(1, "old", 0), AssignmentView(2, "new", 4)]
+        self.assignments = [AssignmentView(1, "old", 0, "first"), AssignmentView(2, "new", 4, "lost")]
         self.read = StreamRead(
             receipt=RECEIPT,
             read_at=60,
@@ -133,6 +133,12 @@ class History:
         self.read.readback.spans = [build_span(0, ANSWER[:token_count])]
         self.read.readback.end = EndMarker("done", reason, token_count, time)
         self.settle(token_count, "new", token_count - 4)
+
+    def reassign_same_worker(self, cause):
+        """Let "new" hold both epochs, the second with `cause`, and pay it for all 10 tokens."""
+        self.old_job.worker_id = self.old_claim.worker_id = self.assignments[0].worker_id = "new"
+        self.assignments[1].cause = cause
+        self.settle(10, "new", 10)
 
     def end_as_invalid_prompt(self, *worker_ids):
         self.resume.end.reason = "invalid_prompt"
@@ -251,6 +257,11 @@ LEGAL_CHANGES = {
         sent_at=0.0, status=429, receipt=None, accepted_at=None, spans=[], end=None
     ),
     "unused standby": lambda h: h.records.append(build_job("old", 0, 3, ANSWER[:5], [])),
+    "preempted worker that is paid for both epochs": lambda h: h.reassign_same_worker("preempted"),
+    "preempted worker after the admin view expired": lambda h: (
+        h.reassign_same_worker("preempted"),
+        update(h.read, stream_status=410, stream_view=None),
+    ),
     "pending claim": lambda h: update(h.new_claim, status="pending", amount=0),
     "claim after retention": lambda h: update(h.old_claim, status="expired", answered_at=700),
     "admin view expired": lambda h: update(h.read, stream_status=410, stream_view=None),
@@ -380,6 +391,7 @@ ILLEGAL_CHANGES = [
     ("wrong_assignment", lambda h: h.assignments.pop()),
     ("wrong_payment", lambda h: update(h.receipt, paid_worker_id="old")),
     ("wrong_payment", lambda h: h.settle(10, "new", 10)),
+    ("wrong_payment", lambda h: h.reassign_same_worker("silent")),
     ("wrong_payment", lambda h: (h.interrupt(15), h.settle(10, "new", 6))),
     ("wrong_claim_result", lambda h: update(h.old_claim, status="paid", amount=4)),
     ("wrong_claim_result", lambda h: update(h.new_claim, status="fenced", amount=0)),

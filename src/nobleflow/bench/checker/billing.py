@@ -58,7 +58,11 @@ def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView
         return Settlement(end.token_count, None, 0)
     # A worker that was preempted and then chosen again was not replaced.
     first_own_epoch = last_epoch
-    while replaced_epochs and replaced_epochs[-1].worker_id == last_epoch.worker_id:
+    while (
+        replaced_epochs
+        and replaced_epochs[-1].worker_id == last_epoch.worker_id
+        and first_own_epoch.cause in ("preempted", None)
+    ):
         first_own_epoch = replaced_epochs.pop()
     if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
         return Settlement(end.token_count, None, 0)

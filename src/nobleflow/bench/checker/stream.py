@@ -28,6 +28,8 @@ class Epoch(NamedTuple):
     start_offset: int
     job: JobRecord | None
     """None if the worker never received the assignment."""
+    cause: str | None
+    """Why the previous epoch ended. None if the admin API's view of the stream was not recorded."""
 
 
 def count_tokens(fingerprints: bytes) -> int:
@@ -90,10 +92,11 @@ class StreamHistory:
         epochs = {}
         if self.read and self.read.stream_view:
             for view in self.read.stream_view.assignments:
-                epochs[view.epoch] = Epoch(view.epoch, view.worker_id, view.start_offset, None)
+                epochs[view.epoch] = Epoch(view.epoch, view.worker_id, view.start_offset, None, view.cause)
         for job in self.jobs:
             if number := get_job_epoch(job):
-                epochs[number] = Epoch(number, job.worker_id, count_tokens(job.prefix), job)
+                cause = epochs[number].cause if number in epochs else None
+                epochs[number] = Epoch(number, job.worker_id, count_tokens(job.prefix), job, cause)
         return [epochs[number] for number in sorted(epochs)]
 
     @cached_property
