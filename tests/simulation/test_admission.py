@@ -184,7 +184,7 @@ def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
 
     outcomes = count_outcomes(other.clients)
     # Each loop's fourth answer ends at about 12 s, so the count includes the streams that are still open.
-    assert outcomes["stop"] + other.count_open_streams() >= 48 and not outcomes["overloaded"]
+    assert outcomes["stop"] + other.count_open_streams() >= 50 and not outcomes["overloaded"]
 
 
 def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares():

@@ -109,6 +109,24 @@ def test_interruption_comes_between_10_and_15_seconds_after_the_loss(is_silent):
     assert not any(cluster.ledger.state.earnings.values())
 
 
+def test_search_time_before_the_commit_of_accept_does_not_count_toward_the_interruption():
+    cluster = create_cluster(worker_count=1)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    cluster.run_until(cluster.ledger.count_open_reservations, step_seconds=0.0005)
+    for router in cluster.routers:
+        router.write_seconds = 1.0
+    cluster.workers[0].drop()
+    lost_at = cluster.events.now
+    cluster.run_until(lambda: client.receipt)
+    for router in cluster.routers:
+        router.write_seconds = 0.002
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.accepted_at - lost_at > 0.3, "ACCEPT must commit later than the search's slack can compensate"
+    assert client.end == ("no_replacement", 0) and client.ended_at - client.accepted_at >= 10
+
+
 def test_worker_that_joins_another_router_late_prevents_the_interruption():
     cluster = create_cluster(worker_count=1, router_count=5)
     client, worker = start_stream(cluster)

@@ -2,7 +2,7 @@
 
 import struct
 
-from tests.simulation.cluster.stream_checks import check_stream, check_wallets, read_finished_streams
+from tests.simulation.cluster.stream_checks import check_clients, check_stream, check_wallets, read_finished_streams
 
 KEEPALIVE_SECONDS = 1.0
 
@@ -50,6 +50,7 @@ class PromiseChecker:
         for stream in streams:
             check_stream(self._cluster, stream)
         check_wallets(self._cluster, streams)
+        check_clients(self._cluster, streams)
         return streams
 
     def _count_stored_copies(self, token_id):

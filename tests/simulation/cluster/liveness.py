@@ -8,7 +8,6 @@ from tests.simulation.cluster.timing_checks import RECOVERY_SECONDS
 CHECK_INTERVAL_SECONDS = 0.25
 MAX_STALL_SECONDS = 15.0
 """For each faulty worker that a stream may try, and once more for the correct one."""
-REPLACEMENT_SECONDS = 10.0
 DISCOVERY_SECONDS = 6.0
 """The time in which a search must find a free slot in any pool, and get its worker's acceptance."""
 
@@ -51,9 +50,6 @@ class LivenessMonitor:
 
     def _check_interruption(self, client, calm_since):
         ended_at = client.ended_at
-        if client.response is client.responses[0] and not client.request.idempotency_key:
-            waited_seconds = ended_at - client.accepted_at
-            assert waited_seconds >= REPLACEMENT_SECONDS, f"{client.receipt}: interrupted after {waited_seconds} s"
         if max(calm_since, client.response.started_at) < ended_at - DISCOVERY_SECONDS:
             worker_ids = self._list_free_workers(client, ended_at - DISCOVERY_SECONDS)
             self._cluster.checker.free_worker_ids[client.receipt] = worker_ids

@@ -12,6 +12,8 @@ from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.responses import End, NativeResponse, ResponsesApiResponse
 
+REPLACEMENT_SECONDS = 10.0
+
 
 @dataclass
 class FinishedStream:
@@ -74,15 +76,29 @@ def check_wallets(cluster, streams):
         assert (wallet.balance, wallet.reserved) == (wallet.deposited - charges[wallet_id], 0), wallet
     keyed_requests = Counter(stream.request for stream in streams if stream.request.idempotency_key)
     assert all(count == 1 for count in keyed_requests.values()), "one idempotency key started several streams"
+
+
+def check_clients(cluster, streams):
     requests = {stream.receipt: stream.request for stream in streams}
+    cancelled_receipts = {stream.receipt for stream in streams if stream.end.reason == "cancelled"}
     for client in cluster.clients:
         for response in client.responses:
             assert requests.get(response.receipt, client.request) == client.request, f"{client.request} got another's"
         if client.error:
             # An SDK's repeat of a chat completion is a new request if closing the first one cancelled it.
             may_repeat = client.request.is_sdk and client.request.api == "chat" and not client.request.idempotency_key
-            assert client.receipt is None or may_repeat, f"{client.receipt}: {client.error}"
+            is_new_request = client.receipt is None or (may_repeat and client.receipt in cancelled_receipts)
+            assert is_new_request, f"{client.receipt}: {client.error}"
             assert client.error.code in ("overloaded", "insufficient_balance"), client.error
+        elif client.end and client.end.reason == "no_replacement":
+            _check_replacement_time(client)
+
+
+def _check_replacement_time(client):
+    """With an idempotency key or without streaming, `accepted_at` can be much later than the acceptance."""
+    if client.request.is_streaming and not client.request.idempotency_key:
+        waited_seconds = client.ended_at - client.accepted_at
+        assert waited_seconds >= REPLACEMENT_SECONDS, f"{client.receipt}: interrupted after {waited_seconds} s"
 
 
 def render_texts(token_ids):
@@ -161,7 +177,8 @@ def _check_responses(cluster, stream):
 def _is_free_answer(cluster, stream, response):
     """A whole answer is sent as its END is proposed. If that END is then lost, the stream's tokens are discarded."""
     is_lost = not response.is_event_stream and response.status == 200 and stream.end.reason not in ("stop", "length")
-    return is_lost and not stream.token_ids and cluster.fault_log.has_fault([ROUTERS], end_time=response.started_at + 1)
+    has_fault = cluster.fault_log.has_fault([ROUTERS], response.started_at - 1, response.started_at + 1)
+    return is_lost and not stream.token_ids and has_fault
 
 
 def _check_text(stream, text, expected_text, *, is_complete):
