@@ -29,8 +29,13 @@ silences, most of them resumes that got no answer in 5 s.
 | One client per pass while those are pending | 7.3 | 26.0 | 92 |
 | Not kept: the same with 80 ms | 8.6 | 21.9 | 16 |
 | Not kept: leases renewed every 1 s, with a timeout of 3 s | | 18.6 | 0 |
+| Not kept: oldest client first after a start, with 30 ms; with 80 ms | 7.1 with 80 ms | 18.0; 19.3 | 2; 9 |
+| The kept changes on a later commit; all runs valid | 8.3, 8.4 | 15.5 | 0 |
 
-The second figure of a cell, and the 9.5, are from runs without the collapse of huge pages.
+In the fourth and fifth rows, the second figure of a cell and the 9.5 are from runs without the collapse of huge pages.
+
+The options that were not kept are within the spread of the kept code, and deserve repeated runs. The queue costs
+little when one router is killed: at scale 0.0157 its streams' p99 stall was 1.15 s with it and 1.11 s without.
 
 **One dial in flight.** The load generator's sockets do not report the TCP connection, so its workers still overlap their
 dials. With a patch that reports it at once, which is right only without partitions:
