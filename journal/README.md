@@ -15,6 +15,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
+| [Data plane](data-plane.md) | A whole tick's tokens at once, and why that is not yet half of the CPU time |
+| [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
 | [Reconnect storms](reconnect-storms.md) | Admitting TLS handshakes, and the order of recovery after a restart of all routers |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
