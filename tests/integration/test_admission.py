@@ -38,7 +38,7 @@ async def send_request(probe: Probe, index: int, max_tokens: int, *, until: byte
 
 async def start_full_fleet(start_probe: ProbeFactory) -> Probe:
     probe = await start_probe(worker_count=WORKER_COUNT)
-    await asyncio.sleep(1)  # Gossip tells every router of every pool.
+    await asyncio.sleep(2)  # For 1.5 s after a worker joins, its pool keeps a further slot for newcomers.
     return probe
 
 

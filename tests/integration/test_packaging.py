@@ -51,7 +51,7 @@ async def test_each_extra_runs_its_commands_and_names_the_missing_extras(source,
     pip = [sys.executable, "-m", "pip", "--python", python]
     await copy_project(project)
     await run_program(sys.executable, "-m", "venv", "--without-pip", environment)
-    url = f"git+{project.as_uri()}"
+    url = f"git+file://localhost{project}"  # Older versions of pip require a host.
     if source == "wheel":
         await run_program(*pip, "wheel", "--no-deps", project, cwd=tmp_path)
         url = next(tmp_path.glob("nobleflow-*.whl")).as_uri()

@@ -27,10 +27,14 @@ _ARRAY_ITEM_TYPES = {Bytes: np.uint8, Words: np.uint32, Integers: np.int64}
 
 
 def _create_cache_directory() -> Path:
-    """Numba notices a change only in a kernel's own file, so the directory is named after the whole package."""
-    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    """Numba notices a change only in a kernel's own file, so the directory is named after the whole package.
+
+    The name includes the package's path, so that no router waits for the lock while another installation compiles.
+    """
+    package_directory = Path(__file__).parent
+    sources = b"".join(path.read_bytes() for path in sorted(package_directory.glob("*.py")))
     root = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
-    directory = root / "nobleflow" / hashlib.sha256(sources).hexdigest()[:16]
+    directory = root / "nobleflow" / hashlib.sha256(bytes(package_directory) + sources).hexdigest()[:16]
     directory.mkdir(parents=True, exist_ok=True)
     return directory
 
