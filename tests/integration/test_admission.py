@@ -9,6 +9,7 @@ import aiohttp
 import pytest
 
 from nobleflow.localcluster import RouterNode
+from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS
 from tests.integration.probe import Document, Probe, ProbeFactory
 from tests.support import wait_until
 
@@ -37,8 +38,20 @@ async def send_request(probe: Probe, index: int, max_tokens: int, *, until: byte
 
 
 async def start_full_fleet(start_probe: ProbeFactory) -> Probe:
+    """Return when no worker has moved lately, or will: a pool that one joins keeps a further slot for newcomers."""
     probe = await start_probe(worker_count=WORKER_COUNT)
-    await asyncio.sleep(2)  # For 1.5 s after a worker joins, its pool keeps a further slot for newcomers.
+
+    async def list_worker_counts() -> list[int]:
+        status = await probe.get_document("/admin/status", token=probe.cluster.admin_token)
+        return [router["worker_count"] for router in status["routers"]]
+
+    async def is_balanced() -> bool:
+        counts = await list_worker_counts()
+        await asyncio.sleep(2 * REBALANCE_INTERVAL_SECONDS)
+        is_unchanged = counts == await list_worker_counts()
+        return is_unchanged and sum(counts) == WORKER_COUNT and min(counts) == WORKER_COUNT // len(counts)
+
+    await wait_until(is_balanced, 120)
     return probe
 
 
