@@ -16,7 +16,9 @@ from nobleflow.api.responses import (
 )
 from nobleflow.api.sinks import EventStreamSink, EventWriter, query_stream
 from nobleflow.api.validation import (
+    NO_TOKEN_IDS,
     GenerationOptions,
+    JsonTokenIds,
     TokenLimit,
     build_new_stream,
     get_idempotency_key,
@@ -27,7 +29,7 @@ from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import FIRST_OFFSET, NUMBER, TOKEN_IDS, TOKEN_TEXTS
 from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.generation import ChatMessage, TokenId
+from nobleflow.protocol.generation import ChatMessage
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 
@@ -41,7 +43,7 @@ routes = web.RouteTableDef()
 
 class CreateStreamBody(GenerationOptions, kw_only=True):
     messages: list[ChatMessage] | None = None
-    prompt_token_ids: list[TokenId] | None = None
+    prompt_token_ids: JsonTokenIds = msgspec.field(default_factory=lambda: NO_TOKEN_IDS)  # A schema cannot hold it.
     max_tokens: TokenLimit | None = None
     background: bool = False
 
@@ -118,7 +120,7 @@ async def create_stream(request: web.Request) -> web.StreamResponse:
         is_background=body.background,
         idempotency_key=get_idempotency_key(request),
     )
-    # The handler's variables live as long as the stream, and a decoded prompt takes 36 bytes per token.
+    # The handler's variables live as long as the stream.
     del body
     sink = EventStreamSink(request, NewStreamEncoder(context.secrets, api_key))
     return await sink.send_response(partial(context.stream_service.create_stream, new_stream))

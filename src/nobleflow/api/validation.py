@@ -8,12 +8,13 @@ from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
-from msgspec import Meta, Struct
+from msgspec import Meta, Raw, Struct
 
 from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.dataplane.prompts import pack_token_ids
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
-from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig
+from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig, TokenId
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
@@ -27,6 +28,9 @@ TokenLimit = Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)]
 StopString = Annotated[str, Meta(min_length=1, max_length=128)]
 StopStrings = StopString | Annotated[list[StopString], Meta(max_length=4)]
 Penalty = Annotated[float, Meta(ge=-2, le=2)]
+JsonTokenIds = Annotated[Raw, Meta(extra_json_schema={**msgspec.json.schema(list[TokenId] | None), "default": None})]
+"""Not decoded: `pack_token_ids` validates it."""
+NO_TOKEN_IDS = Raw(b"null")
 
 _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
@@ -113,20 +117,21 @@ def build_new_stream(
     options: GenerationOptions,
     *,
     messages: list[ChatMessage] | None,
-    prompt_token_ids: list[int] | None = None,
+    prompt_token_ids: JsonTokenIds = NO_TOKEN_IDS,
     max_tokens: int | None,
     is_background: bool = False,
     idempotency_key: str | None,
     attributes: bytes = b"",
 ) -> NewStream:
     model = get_model(context, options.model)
-    min_prompt_tokens, prompt_token_estimate = _count_prompt_tokens(messages, prompt_token_ids)
+    packed_token_ids, token_id_count = _pack_prompt_token_ids(prompt_token_ids)
+    min_prompt_tokens, prompt_token_estimate = _count_prompt_tokens(messages, token_id_count)
     token_limit = _choose_max_tokens(model, min_prompt_tokens, max_tokens)
     stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
     generation_request = _encode_msgpack(
         GenerationRequest(
             messages=messages,
-            prompt_token_ids=prompt_token_ids,
+            prompt_token_ids=packed_token_ids,  # type: ignore[arg-type]  # It encodes as the list would.
             ignore_eos=options.ignore_eos,
             temperature=options.temperature,
             top_p=options.top_p,
@@ -200,11 +205,18 @@ def _find_parameter(validation_message: str) -> str | None:
     return match[1] if match else None
 
 
-def _count_prompt_tokens(messages: list[ChatMessage] | None, prompt_token_ids: list[int] | None) -> tuple[int, int]:
+def _pack_prompt_token_ids(prompt_token_ids: JsonTokenIds) -> tuple[Raw, int] | tuple[None, None]:
+    try:
+        return (None, None) if prompt_token_ids == NO_TOKEN_IDS else pack_token_ids(prompt_token_ids)
+    except ValueError as error:
+        raise RequestError("invalid", f"invalid prompt_token_ids: {error}", "prompt_token_ids") from None
+
+
+def _count_prompt_tokens(messages: list[ChatMessage] | None, token_id_count: int | None) -> tuple[int, int]:
     """Return a lower bound and an estimate. Only workers tokenize, so only the bound may refuse a prompt."""
-    if prompt_token_ids and messages is None:
-        return len(prompt_token_ids), len(prompt_token_ids)
-    if not messages or prompt_token_ids is not None:
+    if token_id_count and messages is None:
+        return token_id_count, token_id_count
+    if not messages or token_id_count is not None:
         raise RequestError("invalid", "exactly one of messages and prompt_token_ids must be given, and not be empty")
     if len(messages) > MAX_MESSAGE_COUNT:
         raise RequestError("too_large", f"message_count={len(messages)} exceeds {MAX_MESSAGE_COUNT}", "messages")

@@ -46,7 +46,7 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
 def compile_data_plane() -> None:
     """Compile the routers' data plane into $XDG_CACHE_HOME/nobleflow, so that their first start does not have to."""
     try:
-        importlib.import_module("nobleflow.router.core")
+        importlib.import_module("nobleflow.router.process")
     except OSError as error:
         raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {error}") from error
 

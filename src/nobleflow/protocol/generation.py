@@ -13,7 +13,8 @@ PREFILL_DOUBLING_TOKENS = 10_000
 
 FinishReason = Literal["stop", "length"]
 
-TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
+MAX_TOKEN_ID = (1 << 31) - 1
+TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
 
 
 class ChatMessage(Struct, gc=False):
