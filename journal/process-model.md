@@ -55,6 +55,19 @@ The timer alone gained little, because one cycle kept every ended stream, with i
 collection. `gc.DEBUG_SAVEALL` found it: in a lighter run, 658 ended streams made up over 90% of the garbage.
 
 A full collection is no shorter than before, only rarer. It stays under the 500 ms election timeout at this load, and
-processes choose their times at random. Never collecting would remove it, but cycles from failed connections would then
-accumulate without bound. Triggering on the growth of `sys.getallocatedblocks()` was written and dropped unmeasured: a prompt of
-2 MB is one block, so it bounds objects and not bytes.
+processes choose their times at random.
+
+### Full collections only on evidence
+
+With an interval that doubled from 15 s to 240 s, 90% of the worst stalls of unaffected streams still coincided with a
+full collection. A census at each one, during `game-release`, showed that **they found nothing**: 0 objects of garbage in
+nine collections, three of them in the storm. The pause is the visit itself: 1.3 to 2.2 µs for each live object, of which a
+process holds about 150 per stream. The 156,000 objects of start-up were frozen already.
+
+| Option | Verdict |
+|---|---|
+| Bounded increments | CPython 3.11 can collect only whole generations, and `gc.freeze` moves all objects or none. |
+| Fewer objects per stream | It shortens the pause in proportion, and does not remove it. |
+| Never collect | A cycle from a rare failure in a library would accumulate without bound. |
+| Collect when `sys.getallocatedblocks()` grows | A prompt of 2 MB is one block, so it bounds objects and not bytes. |
+| **Collect when resident memory exceeds 512 MB and has doubled, and every 3 to 6 hours** | Chosen. A collection that finds garbage sets the next interval from its rate, so a leaking process returns to periodic collections instead of doubling again. |
