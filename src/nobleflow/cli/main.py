@@ -1,5 +1,7 @@
 """The `nobleflow` command. Only the module of the requested command is imported, which keeps start-up quick."""
 
+import gc
+import os
 import sys
 
 from nobleflow.cli.extras import require_extra
@@ -28,6 +30,10 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
 def main() -> None:
     reopen_output_streams()
     command = sys.argv[1] if len(sys.argv) > 1 else ""
+    if command == "router":
+        # Its imports create almost no garbage, and NumPy would start a thread per CPU for routines that it never calls.
+        gc.set_threshold(1_000_000)
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     modules = {name: (extra, commands) for name, (extra, commands) in COMMAND_MODULES.items() if command in commands}
     try:
         for extra, _ in modules.values():

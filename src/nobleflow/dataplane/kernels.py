@@ -5,6 +5,7 @@ items with `get_item`: uncompiled, their arithmetic would overflow, and compiled
 """
 
 import fcntl
+import gc
 import hashlib
 import inspect
 import os
@@ -14,6 +15,8 @@ from typing import Any, TypeVar, cast, get_args
 
 import numba
 import numpy as np
+from numba.core.caching import FunctionCache
+from numba.core.runtime.nrt import rtsys
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
@@ -43,13 +46,32 @@ CACHE_DIRECTORY = _create_cache_directory()
 numba.config.CACHE_DIR = str(CACHE_DIRECTORY)  # type: ignore[attr-defined]
 
 
+class _KernelCache(FunctionCache):
+    """Loads machine code without Numba's compiler, whose imports would add a third to a router's start."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        rtsys.initialize(target_context)
+        with self._guard_against_spurious_io_errors():
+            return self._load_overload(sig, target_context)  # type: ignore[no-untyped-call]
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        super().save_overload(sig, data)  # type: ignore[no-untyped-call]
+        gc.collect()  # A server freezes its heap without a collection.
+
+
 def compile_kernel(function: Function) -> Function:
     """Compile `function` for its annotated parameter types now, or load it from the cache. No token ever waits."""
     signature = tuple(_get_numba_type(item.annotation) for item in inspect.signature(function).parameters.values())
+    kernel: Any = numba.njit(boundscheck=True)(function)
+    if kernel is function:
+        return function
+    kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
     # Routers that start together on one machine compile once.
     with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        return cast("Function", numba.njit([signature], cache=True, boundscheck=True)(function))
+        kernel.compile(signature)
+    kernel.disable_compile()
+    return cast("Function", kernel)
 
 
 def compile_helper(function: Function) -> Function:
@@ -68,7 +90,7 @@ def _get_numba_type(annotation: Any) -> Any:
     if annotation in (int, float, bool):
         return numba.typeof(annotation())  # type: ignore[no-untyped-call]
     dtype = _ARRAY_ITEM_TYPES.get(annotation) or get_args(annotation)[0].dtype
-    return numba.typeof(np.empty(0, dtype))  # type: ignore[no-untyped-call]
+    return numba.from_dtype(np.dtype(dtype))[::1]
 
 
 @compile_helper

@@ -93,6 +93,5 @@ def configure_server_process() -> None:
     libc = ctypes.CDLL(None)
     libc.mallopt(_M_MMAP_THRESHOLD, 4 << 20)
     libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
-    gc.collect()
     gc.freeze()
     gc.set_threshold(20_000, 5, 100)
