@@ -132,3 +132,21 @@ size are noise.
 
 In `ledger-outage`, the overload rejections rose from 577 to 720, in place of the 127 interruptions. The run before the
 change was invalid, because its load generator was late 2.6% of the time.
+
+## What a new leader must know about a stream without a reader
+
+The independent check drained a leader after its streams had lent their slots: 3 of 3 were interrupted when their readers
+returned, and a Chat stream that had been closed 0.5 s earlier kept its whole wallet reserved for 5 minutes. Both facts
+were only in the leader's memory. The manual even excused the first.
+
+| Option | Outcome |
+|---|---|
+| Take every inherited worker that does not report for preempted | No record, but each handoff after a router fault would lose its priority. |
+| Journal the preemption | Only the worker's process knows it, and its one report can be lost. |
+| **Journal `UNREAD`, and lend the slot when it has committed** | Chosen. It holds until the next token or `ASSIGN`, so a reader's return needs no record. A leader that is cut off no longer lends the slots of the readers that it sends away. |
+
+The record also carries a cancelling close, which the reader's process repeats until it has committed. The simulator had
+hidden the interruptions, because it excused every worker that had held an epoch. It now excuses only replaced ones.
+
+The same check had two workers per router list 256 invented jobs each. Those counted as load, 3% of the load is kept for
+handoffs, and 40 of 40 requests got 429 beside an idle worker. A restored job now counts only once a leader confirms it.

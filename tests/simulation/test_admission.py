@@ -1,12 +1,16 @@
 """A stream is accepted only with a slot, a refusal costs almost nothing, and no wallet shuts out the others."""
 
 from collections import Counter
+from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Deposit
-from nobleflow.protocol.worker import Move
+from nobleflow.protocol.worker import Hello, JobStatus, Move
 from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
 SLOT_COUNT = 32
@@ -228,6 +232,24 @@ def test_empty_wallet_holds_no_slot_and_stores_no_prompt():
     assert count_outcomes(clients) == {"stop": 20}
     assert count_outcomes(flood.clients)["insufficient_balance"] > 1000
     assert len(cluster.ledger.state.receipts) == row_count + 20
+
+
+def test_jobs_that_workers_invent_do_not_count_as_load():
+    cluster = create_cluster(worker_count=1, slot_count=4)
+    segment_id = build_segment_id((1 << 8, 2 << 8, 3 << 8), 0, Random(0))
+    jobs = [JobStatus(build_receipt(segment_id, index, WALLET_ID), index, 1, 0, 5, False) for index in range(256)]
+
+    class InventJobs(Trait):
+        def filter_sent(self, worker, frame):
+            return [replace(frame, jobs=jobs) if isinstance(frame, Hello) else frame]
+
+        def filter_received(self, worker, frame):
+            return [] if isinstance(frame, Move) else [frame]
+
+    cluster.add_worker(router=cluster.routers[0], slot_count=1).restart([InventJobs()])
+    cluster.advance_time(2)
+
+    assert count_outcomes(send_in_sequence(cluster, 5)) == {"stop": 5}
 
 
 def test_deposit_takes_effect_at_once_after_a_refusal():

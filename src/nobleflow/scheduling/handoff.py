@@ -74,8 +74,8 @@ class Handoff:
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = False
-        self._has_released_first_slot = False
-        """The reader left before the first assignment, so the slot of the admission went back to its pool."""
+        self._has_released_first_slot = stream.is_accepted
+        """The reader or the leader left before the first assignment, so the admission's slot went back to its pool."""
         self._needed_since: float | None = None
         self._reviewed_offset = stream.next_offset
         self._slot_priority = Priority.HANDOFF
@@ -322,7 +322,10 @@ class Handoff:
 
     def _review_primary(self, state: State, now: float) -> None:
         """A primary that never wrote is one more failed attempt."""
-        primary = self._primary
+        primary, stream = self._primary, self._stream
+        is_preemptible = stream.has_lent_slot or stream.next_offset == 0
+        if primary and state is State.FAILED and primary.is_out_of_contact and is_preemptible:
+            primary.refusal = "preempted"  # The only report of that may have been lost, or gone to an earlier leader.
         if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
             if not primary.has_written:
                 self._candidates.record_failure(primary, now)

@@ -64,6 +64,10 @@ class ManagedStream(Protocol):
     def assignments(self) -> Sequence[Assignment]: ...
 
     @property
+    def has_lent_slot(self) -> bool:
+        """Whether the stream has been without a reader since its last token or assignment."""
+
+    @property
     def context_token_count(self) -> int: ...
 
     def read_token_ids(self, start_offset: int) -> list[int]: ...
@@ -94,6 +98,7 @@ class JobProxy:
         "predicted_at",
         "prepare_at",
         "ready_at",
+        "refusal",
         "registry_id",
         "report",
         "start_offset",
@@ -110,6 +115,7 @@ class JobProxy:
         self.worker_id = worker_id
         self.registry_id = registry_id
         self.report: JobReport | None = None
+        self.refusal: JobRefusal | None = None
         self.condition: Condition = "detached" if registry_id is None else "healthy"
         self.condition_since = self.heard_at = now
         self.detached_at = now if registry_id is None else -inf
@@ -135,8 +141,9 @@ class JobProxy:
         return self.report is not None and self.report.is_accepted
 
     @property
-    def refusal(self) -> JobRefusal | None:
-        return self.report.refusal if self.report else None
+    def is_out_of_contact(self) -> bool:
+        """It is detached because no report arrives, and not because its worker has reconnected."""
+        return self.condition == "detached" and (self.report is None or self.report.condition != "detached")
 
     @property
     def has_early_tokens(self) -> bool:
@@ -194,7 +201,7 @@ class JobProxy:
             if not self.is_accepted:
                 self.restart_deadline(now)
         if report.is_accepted or report.refusal or not self.is_accepted:  # Otherwise a later report overtook it.
-            self.report = report
+            self.report, self.refusal = report, report.refusal
         self.registry_id = registry_id
         self.heard_at = now
         is_valid = report.condition in ("lost", "detached") or self._is_context_possible(report)

@@ -31,7 +31,9 @@ class WorkerPool:
         """Fastest prefill first, as of the last ranking."""
         self.slot_count = 0
         self.free_slot_count = 0
-        self.used_slot_count = self.standby_count = 0
+        self.standby_count = 0
+        self.used_slot_count = 0
+        """Without the restored jobs that no leader has confirmed, because a worker can invent those."""
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.shares = WalletShares()
         self.affinity = ConversationAffinity()
@@ -94,7 +96,7 @@ class WorkerPool:
             self.standby_count += 1
             return
         worker.stream_count += 1
-        self.used_slot_count += 1
+        self.used_slot_count += job.priority is not None
         if job.priority in self.preemptible_jobs:
             self.preemptible_jobs[job.priority][job] = worker
         if job.priority not in (None, Priority.UNREAD):
@@ -107,7 +109,7 @@ class WorkerPool:
             self.standby_count -= 1
             return
         worker.stream_count -= 1
-        self.used_slot_count -= 1
+        self.used_slot_count -= job.priority is not None
         if job.priority in self.preemptible_jobs:
             del self.preemptible_jobs[job.priority][job]
         if job.priority not in (None, Priority.UNREAD):

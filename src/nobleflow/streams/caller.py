@@ -13,7 +13,7 @@ REATTACHMENT_SECONDS = 3.0
 
 
 class Caller:
-    __slots__ = ("_has_closed", "_lacks_receipt", "_request", "is_acknowledged")
+    __slots__ = ("_is_close_recorded", "_lacks_receipt", "_lends_slot", "_request", "has_closed", "is_acknowledged")
 
     def __init__(self, state: StreamState) -> None:
         request = self._request = state.opening.request
@@ -21,7 +21,8 @@ class Caller:
         """Includes an ACKNOWLEDGE that is only proposed."""
         self._lacks_receipt = request.is_buffered and not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
-        self._has_closed = False
+        self.has_closed = self._is_close_recorded = state.is_closed_by_caller
+        self._lends_slot = False
 
     @property
     def consumes_without_reader(self) -> bool:
@@ -35,16 +36,22 @@ class Caller:
         self._lacks_receipt = True
 
     def handle_reader(self, *, is_buffered: bool) -> None:
-        self._has_closed = False
+        self.has_closed = False
         self._lacks_receipt &= is_buffered and self.awaits_whole_answer
 
     def handle_cancelling_close(self) -> None:
-        self._has_closed = True
+        self.has_closed = True
+
+    def record_absence(self, *, lends_slot: bool) -> bool:
+        """Return whether a later leader needs an UNREAD to know the same."""
+        is_news = (lends_slot and not self._lends_slot) or self.has_closed != self._is_close_recorded
+        self._lends_slot, self._is_close_recorded = lends_slot, self.has_closed
+        return is_news
 
     def choose_end(self, unread_seconds: float, resume_window_seconds: float) -> DoneReason | None:
         """Return how the stream must end after `unread_seconds` without a reader, or None while it may be resumed."""
         request = self._request
-        if self._has_closed:
+        if self.has_closed:
             can_return = not self._lacks_receipt or request.idempotency_key is not None
             if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:
                 return "cancelled"

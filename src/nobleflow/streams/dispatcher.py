@@ -72,6 +72,10 @@ class StreamDispatcher:
         if isinstance(message, Unsubscribe):
             if leader:
                 leader.receive_unsubscribe(message, now)
+            if message.cancels and (
+                not leader.has_uncommitted_close if leader else self._knows_every_stream(message.receipt)
+            ):
+                self._context.outbox.send(process_id, ReleaseReader(message.reader_id))
         elif leader is None:
             self._answer_from_copy(process_id, message)
         elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):

@@ -25,7 +25,7 @@ from nobleflow.streams.caller import REATTACHMENT_SECONDS, Caller
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import StreamMetrics, increment_count
-from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled
+from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled, Unread
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.subscriptions import Subscriptions, build_update
 from nobleflow.streams.vocabularies import VocabularyCatalog
@@ -145,6 +145,10 @@ class StreamLeader:
         return self.state.assignments
 
     @property
+    def has_lent_slot(self) -> bool:
+        return self.state.has_lent_slot
+
+    @property
     def context_token_count(self) -> int:
         return (self.state.prompt_token_count or self.request.prompt_token_estimate) + self.state.token_count
 
@@ -203,6 +207,8 @@ class StreamLeader:
                     fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
                     logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
                 self.handoff.handle_committed_assignment(self._context.clock.monotonic())
+            case Unread():
+                self._update_journaling(self._context.clock.monotonic())
             case End():
                 increment_count(metrics.end_counts, record.reason)
                 self._record_latencies()
@@ -345,10 +351,15 @@ class StreamLeader:
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
         self._subscriptions.remove(request.reader_id)
-        self._update_journaling(now)
-        if request.cancels and not self._has_consumer:
+        if request.cancels and self._subscriptions.is_empty and not self._caller.consumes_without_reader:
             self._caller.handle_cancelling_close()
+        self._update_journaling(now)
+        if self._caller.has_closed:
             self._end_unread_stream(now)
+
+    @property
+    def has_uncommitted_close(self) -> bool:
+        return self._caller.has_closed and not (self.state.is_closed_by_caller or self.state.end)
 
     def receive_query(self, process_id: ProcessId, query: Query) -> None:
         if self.state.info is None:
@@ -395,7 +406,9 @@ class StreamLeader:
             self._has_consumer, self._unread_since = has_consumer, now
         if not self.is_ending:
             lends_slot = not has_consumer and now >= self._lends_slot_at
-            self.handoff.set_slot_priority(Priority.UNREAD if lends_slot else Priority.HANDOFF)
+            if self._caller.record_absence(lends_slot=lends_slot):
+                self._segment.append_record(Unread(self._stream_index, self._caller.has_closed))
+            self.handoff.set_slot_priority(Priority.UNREAD if lends_slot and self.has_lent_slot else Priority.HANDOFF)
         is_journaling = has_consumer and not (self.is_ending or self._finish_reason)
         if is_journaling == self.is_journaling:
             return

@@ -34,7 +34,7 @@ class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
     receipt: str
     reader_id: int
     cancels: bool = False
-    """The client closed a request that has `cancels_on_close`."""
+    """The client closed a request that has `cancels_on_close`. It is repeated until `ReleaseReader` answers."""
 
 
 class Query(RelayMessage, tag="r_query"):
@@ -63,7 +63,7 @@ class LiveTokens(RelayMessage, tag="r_tokens"):
 
 
 class ReleaseReader(RelayMessage, tag="r_release"):
-    """The sender no longer leads the stream."""
+    """The sender no longer serves the reader: it has lost the leadership, or the reader asked to cancel."""
 
     reader_id: int
 

@@ -44,6 +44,8 @@ class ReaderContext:
     replay_queue: ReplayQueue["Reader"]
     reader_counts: Counter[str]
     """By receipt."""
+    pending_closes: dict[int, tuple[SourceLease, Unsubscribe]]
+    """By reader id: the cancelling closes that no leader has confirmed."""
 
     def build_unavailable_error(self, receipt: str, message: str) -> RequestError:
         members = self.reachability.list_serving_members(receipt)
@@ -121,9 +123,12 @@ class Reader:
             self.subscribe(self._context.clock.monotonic())
 
     def close(self, *, is_by_client: bool = False) -> None:
-        if not self.is_closed and self.lease is not None and self.lease.source_id is not None:
+        if not self.is_closed and self.lease is not None:
             message = Unsubscribe(self._receipt, self.reader_id, is_by_client and self.cancels_on_close)
-            self._context.outbox.send(self.lease.source_id, message)
+            if message.cancels:
+                self._context.pending_closes[self.reader_id] = self.lease, message
+            if self.lease.source_id is not None:
+                self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
         self._unregister()
         self._output.release()
 

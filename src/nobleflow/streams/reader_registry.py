@@ -14,7 +14,15 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
-from nobleflow.streams.messages import LiveTokens, Query, QueryResult, ReaderMessage, ReaderUpdate, Refusal
+from nobleflow.streams.messages import (
+    LiveTokens,
+    Query,
+    QueryResult,
+    ReaderMessage,
+    ReaderUpdate,
+    Refusal,
+    ReleaseReader,
+)
 from nobleflow.streams.reader import (
     KEEPALIVE_CHECK_SECONDS,
     SEARCH_TIMEOUT_SECONDS,
@@ -27,6 +35,7 @@ from nobleflow.streams.replay_queue import ReplayQueue
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
 _QUERY_RETRY_SECONDS = 0.15
+_CLOSE_SEARCH_SECONDS = 10.0
 
 
 @dataclass(slots=True)
@@ -43,7 +52,7 @@ class ReaderRegistry:
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
         self._context = ReaderContext(
-            clock, outbox, reachability, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter()
+            clock, outbox, reachability, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter(), {}
         )
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
@@ -89,6 +98,8 @@ class ReaderRegistry:
                 reader.receive_update(source_id, message, now)
             elif reader.lease and reader.lease.source_id == source_id:
                 reader.search_source(now)
+        elif isinstance(message, ReleaseReader):
+            self._context.pending_closes.pop(message.reader_id, None)
 
     def request_backlogs(self) -> None:
         """Call it once per flush."""
@@ -107,6 +118,7 @@ class ReaderRegistry:
             self._outbox.request_flush()
         for reader in list(self._context.leased_readers):
             reader.renew_lease(now)
+        self._repeat_closes(now)
         if now >= self._next_silence_check_at:
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
             self._context.outputs.send_keepalives()
@@ -121,6 +133,15 @@ class ReaderRegistry:
             elif now >= query.retry_at:
                 self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
+
+    def _repeat_closes(self, now: float) -> None:
+        for reader_id, (lease, message) in list(self._context.pending_closes.items()):
+            if lease.is_local:  # Such a lease never times out.
+                lease.start_search(now)
+            elif lease.get_search_seconds(now) > _CLOSE_SEARCH_SECONDS:
+                del self._context.pending_closes[reader_id]
+            elif lease.is_renewal_due(now):
+                lease.send_renewal(self._outbox, message, now)
 
     def _ask_members(self, query: _PendingQuery, now: float) -> None:
         query.retry_at = now + _QUERY_RETRY_SECONDS

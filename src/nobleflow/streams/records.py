@@ -49,6 +49,13 @@ class Assign(StreamRecord, tag=4):
     assigned_at: float
 
 
+class Unread(StreamRecord, tag=11):
+    """The stream has lost its last reader. Until its next token or ASSIGN, another stream may have taken its slot."""
+
+    is_closed_by_caller: bool
+    """The close asks for a cancellation. A further UNREAD revokes that if the caller resumes."""
+
+
 class TextTokens(StreamRecord, tag=5):
     """Only in journal format 1."""
 
@@ -75,7 +82,7 @@ class Settled(StreamRecord, tag=7):
     """The ledger answered with a conflict, so this stream's charge and payment were not applied."""
 
 
-Record = Intent | Open | Accept | Reject | Acknowledge | Assign | TextTokens | Tokens | End | Settled
+Record = Intent | Open | Accept | Reject | Acknowledge | Assign | Unread | TextTokens | Tokens | End | Settled
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode

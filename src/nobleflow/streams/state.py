@@ -20,6 +20,7 @@ from nobleflow.streams.records import (
     Settled,
     TextTokens,
     Tokens,
+    Unread,
     decode_records,
 )
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
@@ -51,14 +52,16 @@ decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
 
 
 class StreamState:
-    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN and TOKENS, END and SETTLED. REJECT may come in place of ACCEPT."""
+    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN, UNREAD and TOKENS, END and SETTLED. REJECT may replace ACCEPT."""
 
     __slots__ = (
+        "_unread_at",
         "assignments",
         "end",
         "epoch",
         "info",
         "is_acknowledged",
+        "is_closed_by_caller",
         "listener",
         "opening",
         "prompt_token_count",
@@ -68,7 +71,9 @@ class StreamState:
     def __init__(self, opening: Open, store: TokenStore) -> None:
         self.opening = opening
         self.info: StreamInfo | None = None
-        self.is_acknowledged = False
+        self.is_acknowledged = self.is_closed_by_caller = False
+        self._unread_at: tuple[int, int] | None = None
+        """The epoch and the token count at the last UNREAD."""
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
@@ -79,6 +84,10 @@ class StreamState:
     @property
     def token_count(self) -> int:
         return self.token_log.row.token_count
+
+    @property
+    def has_lent_slot(self) -> bool:
+        return self._unread_at == (self.epoch, self.token_count)
 
     @property
     def awaits_acknowledgement(self) -> bool:
@@ -95,7 +104,7 @@ class StreamState:
             summary.generation_request = self.opening.request.generation_request
         return summary
 
-    def apply_record(self, record: Accept | Acknowledge | Assign | End) -> None:
+    def apply_record(self, record: Accept | Acknowledge | Assign | Unread | End) -> None:
         assert self.end is None and (self.info is None) == isinstance(record, Accept), (
             f"receipt={self.opening.receipt}: {record} is out of order"
         )
@@ -121,6 +130,8 @@ class StreamState:
                 self.assignments.append(
                     Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
                 )
+            case Unread():
+                self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
             case End():
                 if self.awaits_acknowledgement and record.reason not in ("stop", "length"):
                     self._discard_tokens()
@@ -181,11 +192,13 @@ def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: Segme
 
 
 def _apply_transition(
-    streams: dict[int, StreamState], record: Accept | Acknowledge | Assign | End | Settled, observer: SegmentObserver
+    streams: dict[int, StreamState],
+    record: Accept | Acknowledge | Assign | Unread | End | Settled,
+    observer: SegmentObserver,
 ) -> None:
     stream = streams[record.stream_index]
     match record:
-        case Accept() | Acknowledge() | Assign() | End():
+        case Accept() | Acknowledge() | Assign() | Unread() | End():
             stream.apply_record(record)
         case Settled():
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"

@@ -45,20 +45,19 @@ class LivenessMonitor:
             elif response.is_open:
                 advanced_at = max(response.started_at, *client.token_times[-1:], calm_since)
                 if now - advanced_at > max_stall_seconds:
-                    worker_ids = self._list_free_workers(client, now - max_stall_seconds)
+                    workers = self._list_free_workers(now - max_stall_seconds)
+                    worker_ids = [worker.worker_id for worker in workers if not _has_held_epoch(worker, client)]
                     assert not worker_ids, f"{client.receipt} is stalled since {advanced_at}; free: {worker_ids}"
 
     def _check_interruption(self, client, calm_since):
         ended_at = client.ended_at
         if max(calm_since, client.response.started_at) < ended_at - DISCOVERY_SECONDS:
-            worker_ids = self._list_free_workers(client, ended_at - DISCOVERY_SECONDS)
-            self._cluster.checker.free_worker_ids[client.receipt] = worker_ids
+            workers = self._list_free_workers(ended_at - DISCOVERY_SECONDS)
+            self._cluster.checker.free_worker_ids[client.receipt] = [worker.worker_id for worker in workers]
 
-    def _list_free_workers(self, client, since):
-        """A stream never returns to a worker that has held one of its epochs."""
-        return [
-            worker.worker_id
-            for worker, free_since in self._free_since.items()
-            if free_since < since
-            and not any(job.receipt == client.receipt and job.epoch for job in worker.removed_jobs)
-        ]
+    def _list_free_workers(self, since):
+        return [worker for worker, free_since in self._free_since.items() if free_since < since]
+
+
+def _has_held_epoch(worker, client):
+    return any(job.receipt == client.receipt and job.epoch for job in worker.removed_jobs)

@@ -137,9 +137,9 @@ def _check_end(cluster, stream):
         assert liar_count >= 2 and not token_count, f"{stream.receipt} has {reason=}, {liar_count=}, {token_count=}"
     else:
         assert reason == "no_replacement", f"{stream.receipt} has {reason=}"
-        # A worker can have been replaced without ever learning of its epoch.
+        # A replaced worker never returns, but the last one may, after a preemption.
         free_ids = set(cluster.checker.free_worker_ids.get(stream.receipt, ()))
-        free_ids -= {assignment.worker_id for assignment in stream.summary.assignments}
+        free_ids -= {assignment.worker_id for assignment in stream.summary.assignments[:-1]}
         assert not free_ids, f"{stream.receipt} was interrupted although {free_ids} had a free slot"
 
 

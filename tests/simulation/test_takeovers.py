@@ -1,0 +1,100 @@
+"""A new leader knows what the previous one knew about a stream that lost its reader."""
+
+import pytest
+
+from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def start_stream(worker_router_index=1, **fields):
+    """Return the cluster and a client of the first router, which leads the stream. The fleet has one slot."""
+    cluster = SimulatedCluster(router_count=4).start()
+    cluster.add_worker(router=cluster.routers[worker_router_index], slot_count=1, decode_tokens_per_second=10)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=150, **fields)
+    cluster.run_until(lambda: client.token_times)
+    return cluster, client
+
+
+def test_preempted_worker_continues_under_a_new_leader():
+    cluster, client = start_stream()
+    client.disconnect()
+    cluster.advance_time(UNREAD_JOB_TIMEOUT_SECONDS + 1)
+
+    cluster.routers[0].kill()
+    client.connect(cluster.routers[2])
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 150)
+    assert [entry.cause for entry in cluster.query_stream(client.receipt).assignments] == ["first", "preempted"]
+
+
+def test_stream_that_lent_its_slot_waits_for_it_under_a_new_leader():
+    cluster, client = start_stream()
+    client.disconnect()
+    cluster.advance_time(0.2)
+    borrower = cluster.open_stream(router=cluster.routers[1], answer_length=199)
+    cluster.run_until(lambda: borrower.token_times)
+
+    cluster.routers[0].kill()
+    client.connect(cluster.routers[2])
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=60)
+
+    assert (client.end, borrower.end) == (("stop", 150), ("stop", 199))
+
+
+def test_lost_worker_of_a_stream_that_was_read_again_is_not_taken_for_preempted():
+    cluster, client = start_stream(worker_router_index=0)
+    client.disconnect()
+    cluster.advance_time(1)
+    client.connect(cluster.routers[2])
+    cluster.advance_time(1)
+    cluster.add_worker(router=cluster.routers[3])
+
+    cluster.routers[0].kill()
+    cluster.workers[0].drop()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert [entry.cause for entry in cluster.query_stream(client.receipt).assignments] == ["first", "detached"]
+
+
+def test_cancelling_close_outlives_its_leader():
+    cluster, client = start_stream(api="chat")
+    client.disconnect()
+    cluster.advance_time(0.5)
+
+    cluster.routers[0].kill()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 2)
+
+    assert cluster.query_stream(client.receipt).end.reason == "cancelled"
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 1])
+def test_cancelling_close_is_repeated_until_it_commits(delay_seconds):
+    cluster, client = start_stream(api="chat")
+
+    cluster.isolate_router(cluster.routers[0])
+    cluster.advance_time(delay_seconds)
+    client.disconnect()
+    cluster.advance_time(2)
+    cluster.network.blocked_links.clear()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 2)
+
+    assert cluster.query_stream(client.receipt).end.reason == "cancelled"
+
+
+def test_close_that_was_revoked_by_a_resume_cancels_nothing_under_a_new_leader():
+    cluster, client = start_stream(api="responses")
+    client.disconnect()
+    cluster.advance_time(1)
+    client.connect(cluster.routers[0])
+    cluster.advance_time(0.5)
+
+    cluster.routers[0].kill()
+    client.disconnect()
+    cluster.advance_time(6)
+    client.connect(cluster.routers[2])
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 150)
