@@ -11,7 +11,7 @@ from packaging.version import Version
 REPOSITORY = Path(__file__).parents[2]
 
 
-@pytest.mark.parametrize("name", ["aiofastnet", "aiohttp", "patroni", "uvloop"])
+@pytest.mark.parametrize("name", ["aiofastnet", "patroni", "uvloop"])
 def test_only_the_locked_release_and_its_later_patches_are_admitted(name: str) -> None:
     project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
     groups = [project["dependencies"], *project["optional-dependencies"].values()]

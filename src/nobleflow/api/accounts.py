@@ -1,30 +1,29 @@
 """A wallet's view of the ledger: its balance and its receipts."""
 
-from aiohttp import web
-
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt, build_not_found_error
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.responses import build_json_response
+from nobleflow.api.routing import Request, RouteList
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import GetReceipts, GetWallets
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 
-@routes.get("/v1/wallet")
-async def get_wallet(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/wallet")
+async def get_wallet(request: Request) -> Response:
     wallet_id = authorize_api_key(request).wallet_id
-    [wallet] = (await call_ledger(request.app[CONTEXT_KEY], GetWallets([wallet_id]))).wallets
+    [wallet] = (await call_ledger(request.context, GetWallets([wallet_id]))).wallets
     if wallet is None:
         raise RequestError("unauthorized", f"{wallet_id=} does not exist")
     return build_json_response({"balance": wallet.balance, "reserved": wallet.reserved, "available": wallet.available})
 
 
-@routes.get("/v1/receipts/{receipt}")
-async def get_receipt(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/receipts/{receipt}")
+async def get_receipt(request: Request) -> Response:
     receipt, wallet_id = authorize_receipt(request)
-    [info] = (await call_ledger(request.app[CONTEXT_KEY], GetReceipts([receipt]))).receipts
+    [info] = (await call_ledger(request.context, GetReceipts([receipt]))).receipts
     if info is None or info.wallet_id != wallet_id:
         raise build_not_found_error(receipt)
     return build_json_response(

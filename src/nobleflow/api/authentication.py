@@ -1,8 +1,6 @@
 """Who may do what: API keys, resume tokens and the operators' tokens."""
 
-from aiohttp import web
-
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.routing import Request
 from nobleflow.protocol.credentials import (
     ApiKey,
     verify_admin_token,
@@ -15,8 +13,8 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
 
 
-def authorize_api_key(request: web.Request) -> ApiKey:
-    context = request.app[CONTEXT_KEY]
+def authorize_api_key(request: Request) -> ApiKey:
+    context = request.context
     api_key = verify_api_key(context.secrets, _get_bearer_token(request))
     if api_key is None:
         raise RequestError("unauthorized", "the API key is not valid")
@@ -25,25 +23,25 @@ def authorize_api_key(request: web.Request) -> ApiKey:
     return api_key
 
 
-def authorize_admin(request: web.Request) -> None:
-    if not verify_admin_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
+def authorize_admin(request: Request) -> None:
+    if not verify_admin_token(request.context.secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the admin token is not valid")
 
 
-def authorize_management(request: web.Request) -> None:
-    if not verify_management_token(request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)):
+def authorize_management(request: Request) -> None:
+    if not verify_management_token(request.context.secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the token must be that of `nobleflow secrets management-token`")
 
 
-def authorize_metrics(request: web.Request) -> None:
-    secrets, token = request.app[CONTEXT_KEY].secrets, _get_bearer_token(request)
+def authorize_metrics(request: Request) -> None:
+    secrets, token = request.context.secrets, _get_bearer_token(request)
     if not (verify_metrics_token(secrets, token) or verify_admin_token(secrets, token)):
         raise RequestError(
             "unauthorized", "the token must be an admin token or that of `nobleflow secrets metrics-token`"
         )
 
 
-def authorize_receipt(request: web.Request) -> tuple[str, str]:
+def authorize_receipt(request: Request) -> tuple[str, str]:
     """Return the receipt in the path and the wallet of the API key, which owns it."""
     wallet_id = authorize_api_key(request).wallet_id
     receipt = get_receipt_parameter(request)
@@ -52,12 +50,12 @@ def authorize_receipt(request: web.Request) -> tuple[str, str]:
     return receipt, wallet_id
 
 
-def authorize_stream(request: web.Request) -> tuple[str, str | None]:
+def authorize_stream(request: Request) -> tuple[str, str | None]:
     """Like `authorize_receipt`, but also accept `?resume_token=`, for which the wallet is None."""
-    resume_token = request.query.get("resume_token")
+    resume_token = request.head.query.get("resume_token")
     if resume_token is None:
         return authorize_receipt(request)
-    context, receipt = request.app[CONTEXT_KEY], request.match_info["receipt"]
+    context, receipt = request.context, request.path_parameters["receipt"]
     grant = verify_resume_token(context.secrets, receipt, resume_token)
     if grant is None:
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
@@ -66,8 +64,8 @@ def authorize_stream(request: web.Request) -> tuple[str, str | None]:
     return receipt, None
 
 
-def get_receipt_parameter(request: web.Request) -> str:
-    receipt = request.match_info["receipt"]
+def get_receipt_parameter(request: Request) -> str:
+    receipt = request.path_parameters["receipt"]
     try:
         decode_receipt(receipt)
     except ValueError as error:
@@ -79,8 +77,8 @@ def build_not_found_error(receipt: str) -> RequestError:
     return RequestError("not_found", f"{receipt=} does not exist")
 
 
-def _get_bearer_token(request: web.Request) -> str:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+def _get_bearer_token(request: Request) -> str:
+    scheme, _, token = request.head.headers.get("authorization", "").partition(" ")
     if scheme.lower() != "bearer" or not token:
         raise RequestError("unauthorized", "the header 'Authorization: Bearer <token>' is missing")
     return token.strip()

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from aiohttp import web
-
 from nobleflow.api.body_limiter import BodyLimiter
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.ledger.client import LedgerClient
@@ -37,6 +35,3 @@ class ApiContext:
     def __post_init__(self) -> None:
         self.body_limiter = BodyLimiter(self.max_request_bytes)
         self.revocations = RevocationList(self.secrets)
-
-
-CONTEXT_KEY = web.AppKey("context", ApiContext)

@@ -2,18 +2,18 @@
 
 import re
 
-from aiohttp import web
-
-from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.api.context import ApiContext
+from nobleflow.api.http.messages import Response
+from nobleflow.api.routing import Request
 
 _ORIGIN_PATTERN = re.compile(r"[!-~]{1,255}")
 _HEADER_LIST_PATTERN = re.compile(r"[A-Za-z0-9_, -]*")
 
 
-def build_cors_headers(request: web.Request) -> dict[str, str]:
+def build_cors_headers(request: Request) -> dict[str, str]:
     """Return the headers that let the request's origin read the response; none if the origin is not allowed."""
-    origin = request.headers.get("Origin")
-    if origin is None or not _is_allowed_origin(request.app[CONTEXT_KEY], origin):
+    origin = request.head.headers.get("origin")
+    if origin is None or not _is_allowed_origin(request.context, origin):
         return {}
     return {
         "Access-Control-Allow-Origin": origin,
@@ -22,19 +22,19 @@ def build_cors_headers(request: web.Request) -> dict[str, str]:
     }
 
 
-def is_preflight(request: web.Request) -> bool:
-    return request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers
+def is_preflight(request: Request) -> bool:
+    return request.head.method == "OPTIONS" and "access-control-request-method" in request.head.headers
 
 
-def build_preflight_response(request: web.Request) -> web.Response:
+def build_preflight_response(request: Request) -> Response:
     """Allow any header. The browser still refuses unless `build_cors_headers` names the origin."""
-    requested_headers = request.headers.get("Access-Control-Request-Headers", "")
+    requested_headers = request.head.headers.get("access-control-request-headers", "")
     headers = {
         "Access-Control-Allow-Methods": "GET, POST",
         "Access-Control-Allow-Headers": requested_headers if _HEADER_LIST_PATTERN.fullmatch(requested_headers) else "",
         "Access-Control-Max-Age": "600",
     }
-    return web.Response(status=204, headers=headers)
+    return Response(204, headers)
 
 
 def _is_allowed_origin(context: ApiContext, origin: str) -> bool:

@@ -3,10 +3,11 @@
 from functools import partial
 
 import msgspec
-from aiohttp import web
 
 from nobleflow.api.authentication import authorize_admin, authorize_api_key, authorize_stream, get_receipt_parameter
-from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.api.context import ApiContext
+from nobleflow.api.http.messages import Response
+from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import (
     INTERRUPTION_MESSAGES,
     build_error_document,
@@ -14,7 +15,8 @@ from nobleflow.api.responses import (
     describe_refusal,
     encode_json,
 )
-from nobleflow.api.sinks import EventStreamSink, EventWriter, query_stream
+from nobleflow.api.routing import Request, RouteList
+from nobleflow.api.sinks import EventSourceSink, EventStreamSink, EventWriter, query_stream
 from nobleflow.api.validation import (
     NO_TOKEN_IDS,
     GenerationOptions,
@@ -23,7 +25,6 @@ from nobleflow.api.validation import (
     build_new_stream,
     get_idempotency_key,
     parse_offset,
-    read_json_body,
 )
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import FIRST_OFFSET, NUMBER, TOKEN_IDS, TOKEN_TEXTS
@@ -38,7 +39,7 @@ _RETRY_FIELD = b"retry: 250\n"
 _TOKENS_EVENT = b'event: tokens\nid: %b\ndata: {"offset":%b,"token_ids":[%b],"texts":[%b]}\n\n'
 _TOKEN_FORMAT = TokenFormat(template=_TOKENS_EVENT % (NUMBER, FIRST_OFFSET, TOKEN_IDS, TOKEN_TEXTS))
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 
 class CreateStreamBody(GenerationOptions, kw_only=True):
@@ -105,9 +106,9 @@ class EventSourceEncoder(NativeEncoder):
         return b"%b%b\n" % (super().encode_error(error)[:-1], self._reconnection_fields)
 
 
-@routes.post("/v1/streams")
-async def create_stream(request: web.Request) -> web.StreamResponse:
-    context = request.app[CONTEXT_KEY]
+@routes.add("POST", "/v1/streams")
+async def create_stream(request: Request) -> None:
+    context = request.context
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _BODY_DECODER)
     new_stream = build_new_stream(
@@ -120,48 +121,43 @@ async def create_stream(request: web.Request) -> web.StreamResponse:
         is_background=body.background,
         idempotency_key=get_idempotency_key(request),
     )
-    # The handler's variables live as long as the stream.
-    del body
     sink = EventStreamSink(request, NewStreamEncoder(context.secrets, api_key))
-    return await sink.send_response(partial(context.stream_service.create_stream, new_stream))
+    sink.attach_reader(partial(context.stream_service.create_stream, new_stream))
 
 
-@routes.get("/v1/streams/{receipt}", allow_head=False)
-async def resume_stream(request: web.Request) -> web.StreamResponse:
+@routes.add("GET", "/v1/streams/{receipt}", allows_head=False)
+async def resume_stream(request: Request) -> Response | None:
     receipt, wallet_id = authorize_stream(request)
-    if last_event_id := request.headers.get("Last-Event-ID"):
+    if last_event_id := request.head.headers.get("last-event-id"):
         if last_event_id == _END_EVENT_ID:
-            return web.Response(status=204)
+            return Response(204)
         last_offset = parse_offset("Last-Event-ID", last_event_id)
     else:
-        last_offset = parse_offset("after", request.query.get("after", "-1"))
-    has_resume_token = wallet_id is None
-    sink = EventStreamSink(request, EventSourceEncoder(last_offset) if has_resume_token else NativeEncoder())
-    try:
-        stream_service = request.app[CONTEXT_KEY].stream_service
-        return await sink.send_response(partial(stream_service.read_stream, receipt, wallet_id, last_offset + 1))
-    except RequestError as error:
-        if has_resume_token and error.code in ("unavailable", "overloaded", "concurrency_limit"):
-            return sink.send_error_response(RequestError("unavailable", error.message, router_urls=error.router_urls))
-        raise
+        last_offset = parse_offset("after", request.head.query.get("after", "-1"))
+    if wallet_id is None:
+        sink: EventStreamSink = EventSourceSink(request, EventSourceEncoder(last_offset))
+    else:
+        sink = EventStreamSink(request, NativeEncoder())
+    sink.attach_reader(partial(request.context.stream_service.read_stream, receipt, wallet_id, last_offset + 1))
+    return None
 
 
-@routes.post("/v1/streams/{receipt}/cancel")
-async def cancel_stream(request: web.Request) -> web.Response:
+@routes.add("POST", "/v1/streams/{receipt}/cancel")
+async def cancel_stream(request: Request) -> Response:
     summary, _ = await query_stream(request, *authorize_stream(request), cancels=True)
     assert summary.end is not None, f"receipt={summary.info.receipt}: the answer to a cancellation has no end"
     return build_json_response({"receipt": summary.info.receipt, **_describe_end(summary.end)})
 
 
-@routes.get("/v1/streams/{receipt}/assignments")
-async def get_assignments(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/streams/{receipt}/assignments")
+async def get_assignments(request: Request) -> Response:
     summary, _ = await query_stream(request, *authorize_stream(request))
     return build_json_response(_describe_stream(summary))
 
 
-@routes.get("/admin/streams/{receipt}")
-async def inspect_stream(request: web.Request) -> web.Response:
-    context = request.app[CONTEXT_KEY]
+@routes.add("GET", "/admin/streams/{receipt}")
+async def inspect_stream(request: Request) -> Response:
+    context = request.context
     authorize_admin(request)
     receipt = get_receipt_parameter(request)
     summary, leader_id = await query_stream(request, receipt, None)

@@ -9,16 +9,17 @@ from http import HTTPStatus
 from typing import Any
 
 import msgspec
-from aiohttp import web
 
+from nobleflow.api.http.messages import Response
 from nobleflow.api.management.endpoint import Endpoint
 from nobleflow.api.management.routes import ENDPOINTS
 from nobleflow.api.native import CreateStreamBody
 from nobleflow.api.openai.requests import ChatCompletionBody, ResponseBody
 from nobleflow.api.responses import build_json_response
+from nobleflow.api.routing import Request, RouteList
 from nobleflow.client import models
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 _CREATION_ERRORS = (400, 401, 402, 404, 408, 409, 410, 413, 429, 503)
 _READ_ERRORS = (401, 404, 410, 429, 503)
@@ -131,8 +132,8 @@ _OPERATIONS = (
 )  # fmt: skip
 
 
-@routes.get("/openapi.json")
-async def get_openapi_document(request: web.Request) -> web.Response:
+@routes.add("GET", "/openapi.json")
+async def get_openapi_document(request: Request) -> Response:
     return build_json_response(build_openapi_document())
 
 

@@ -1,8 +1,8 @@
 """JSON responses and the one error shape of the API."""
 
 import msgspec
-from aiohttp import web
 
+from nobleflow.api.http.messages import Response
 from nobleflow.protocol.errors import ErrorCode, RequestError
 
 encode_json = msgspec.json.Encoder().encode
@@ -37,13 +37,10 @@ _STATUS_HEADERS = {
 }
 
 
-def build_json_response(document: object, status: int = 200) -> web.Response:
+def build_json_response(document: object, status: int = 200) -> Response:
     headers = {"Content-Type": "application/json", "Cache-Control": "no-store", **_STATUS_HEADERS.get(status, {})}
-    response = web.Response(body=encode_json(document), status=status, headers=headers)
-    if status == 503:
-        # A retry on this connection would reach this router again, even through a load balancer.
-        response.force_close()
-    return response
+    # After a 503, a retry on this connection would reach this router again, even through a load balancer.
+    return Response(status, headers, encode_json(document), keeps_connection=status != 503)
 
 
 def build_error_document(code: str, message: str) -> dict[str, dict[str, str]]:
@@ -56,5 +53,5 @@ def describe_refusal(error: RequestError) -> dict[str, dict[str, object]]:
     return {"error": {**build_error_document(error.code, error.message)["error"], **routers}}
 
 
-def build_error_response(status: int, code: str, message: str) -> web.Response:
+def build_error_response(status: int, code: str, message: str) -> Response:
     return build_json_response(build_error_document(code, message), status)

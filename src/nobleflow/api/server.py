@@ -1,103 +1,106 @@
-"""The client port of a router process: the application, its listener and its connection limits."""
+"""The client port of a router process: its routes, its listener and its connection limits."""
 
 import asyncio
 import socket
 import ssl
-
-from aiohttp import web
-from aiohttp.typedefs import Handler
+from collections.abc import Iterable
+from itertools import chain
 
 from nobleflow.api import accounts, native, openapi, service_status, web_page
-from nobleflow.api.connection import ClientConnection, get_connection
-from nobleflow.api.context import CONTEXT_KEY, ApiContext
-from nobleflow.api.cors import build_cors_headers, build_preflight_response, is_preflight
-from nobleflow.api.liveness import CHECK_INTERVAL_SECONDS, compute_recheck_delay, configure_listener
+from nobleflow.api.context import ApiContext
+from nobleflow.api.cors import build_preflight_response, is_preflight
+from nobleflow.api.http.connection import ClientConnection
+from nobleflow.api.http.liveness import CHECK_INTERVAL_SECONDS, configure_listener
+from nobleflow.api.http.messages import HttpError, RequestHead, Response
 from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
-from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
-from nobleflow.api.responses import ERROR_STATUSES, build_error_response, build_json_response, describe_refusal
-from nobleflow.protocol.errors import RequestError
+from nobleflow.api.replies import build_path_error, convert_exception, send_response
+from nobleflow.api.routing import Handler, Request, Route, RouteTable
+
+ROUTES = [
+    route
+    for module in (native, openai_routes, accounts, management_routes, openapi, service_status, web_page)
+    for route in module.routes
+]
 
 _LISTEN_BACKLOG = 4096
 
 
-def build_application(context: ApiContext) -> web.Application:
-    """Return the application, to which more routes can be added. A handler refuses by raising RequestError."""
-    application = web.Application(middlewares=[_handle_request], client_max_size=context.max_request_bytes)
-    application[CONTEXT_KEY] = context
-    application.on_response_prepare.append(_add_common_headers)
-    for module in (native, accounts, management_routes, openai_routes, openapi, service_status, web_page):
-        application.add_routes(module.routes)
-    return application
-
-
 class ApiServer:
-    def __init__(self, application: web.Application) -> None:
-        self._context = application[CONTEXT_KEY]
-        self._runner = web.AppRunner(application, shutdown_timeout=1.0, handler_cancellation=True)
-        self._connections: set[ClientConnection] = set()
+    """Implements ConnectionOwner."""
+
+    def __init__(self, context: ApiContext, extra_routes: Iterable[Route] = ()) -> None:
+        self._context = context
+        self._routes = RouteTable(chain(ROUTES, extra_routes))
+        self.connections: dict[ClientConnection, None] = {}
+        self.request_timeout_seconds = context.request_timeout_seconds
+        self.idle_timeout_seconds = context.idle_timeout_seconds
 
     @property
     def connection_count(self) -> int:
-        return len(self._connections)
+        return len(self.connections)
 
     def has_unfinished_response(self) -> bool:
-        return any(
-            connection.is_busy or (connection.transport is not None and connection.transport.get_write_buffer_size())
-            for connection in self._connections
-        )
+        return any(connection.has_unfinished_response for connection in self.connections)
 
     async def start(self, listener: socket.socket, ssl_context: ssl.SSLContext | None = None) -> None:
         """Serve on `listener`, a bound TCP socket."""
-        await self._runner.setup()
         configure_listener(listener)
         self._listener = await asyncio.get_running_loop().create_server(
             self._create_connection,
             sock=listener,
             backlog=_LISTEN_BACKLOG,
             ssl=ssl_context,
-            ssl_handshake_timeout=self._context.request_timeout_seconds if ssl_context else None,
+            ssl_handshake_timeout=self.request_timeout_seconds if ssl_context else None,
         )
         self._check_connections()
 
     def stop_accepting(self) -> None:
         """Close the listener and the idle connections. The others close after their current response."""
         self._listener.close()
-        for connection in list(self._connections):
+        for connection in list(self.connections):
             connection.start_drain()
 
     async def stop(self) -> None:
-        """Close all connections. Unfinished event streams are reset, so that no client takes them for complete."""
+        """Close all connections. Those with a response in progress are reset, so that no client takes it for whole."""
         self._listener.close()
         self._check_timer.cancel()
-        for connection in list(self._connections):
-            if connection.observer is not None:
+        for connection in list(self.connections):
+            if connection.has_unfinished_response:
                 connection.reset()
-        await self._runner.cleanup()
+            else:
+                connection.transport.close()
+        await asyncio.sleep(0)  # Transports close their sockets in the next pass of the event loop.
+
+    async def serve_request(self, connection: ClientConnection, head: RequestHead) -> None:
+        handlers, path_parameters = self._routes.find_handlers(head.path)
+        request = Request(self._context, connection, head, path_parameters)
+        try:
+            if handler := handlers.get(head.method):
+                response = await handler(request)
+            else:
+                response = _answer_without_handler(request, handlers)
+        except Exception as error:
+            if connection.transport.is_closing() and isinstance(error, ConnectionError):
+                return
+            response = convert_exception(head.path, error)
+        if response is not None:
+            send_response(request, response)
+
+    def build_error_response(self, error: HttpError) -> Response:
+        return convert_exception("", error)
 
     def _create_connection(self) -> asyncio.Protocol:
-        if len(self._connections) >= self._context.max_connections:
+        if len(self.connections) >= self._context.max_connections:
             return _RefusedConnection()
-        assert self._runner.server is not None
-        return ClientConnection(
-            self._runner.server, self._connections, idle_timeout_seconds=self._context.idle_timeout_seconds
-        )
+        return ClientConnection(self)
 
     def _check_connections(self) -> None:
         loop = asyncio.get_running_loop()
         self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_connections)
         now = loop.time()
-        earliest_open_time = now - self._context.request_timeout_seconds
-        for connection in [connection for connection in self._connections if connection.next_check_at <= now]:
-            if connection.transport is None or connection.transport.is_closing():
-                continue
-            if not connection.has_request and connection.opened_at < earliest_open_time:
-                connection.reset()
-            elif connection.observer is not None:
-                if (delay_seconds := compute_recheck_delay(connection.socket)) is None:
-                    connection.reset()
-                else:
-                    connection.next_check_at = now + delay_seconds
+        for connection in [connection for connection in self.connections if connection.next_check_at <= now]:
+            connection.check_timeout(now)
 
 
 class _RefusedConnection(asyncio.Protocol):
@@ -107,49 +110,13 @@ class _RefusedConnection(asyncio.Protocol):
         transport.close()
 
 
-@web.middleware
-async def _handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-    connection = get_connection(request)
-    connection.has_request = connection.is_busy = True
-    try:
-        response = await _call_handler(request, handler)
-    finally:
-        connection.is_busy = False
-    if connection.is_draining:
-        response.force_close()
-    return response
-
-
-async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+def _answer_without_handler(request: Request, handlers: dict[str, Handler]) -> Response:
+    method, path = request.head.method, request.head.path
     if is_preflight(request):
         return build_preflight_response(request)
-    try:
-        return await handler(request)
-    except OpenAiError as error:
-        return error.build_response()
-    except RequestError as error:
-        if request.path.startswith(OPENAI_PATH_PREFIXES):
-            return convert_refusal(error).build_response()
-        return build_json_response(describe_refusal(error), ERROR_STATUSES[error.code])
-    except web.HTTPNotFound:
-        return _build_http_error(request, 404, "not_found", f"path={request.path[:200]!r} does not exist")
-    except web.HTTPMethodNotAllowed as error:
-        allowed_methods = error.headers["Allow"]
-        response = _build_http_error(request, 405, "invalid", f"method={request.method!r} must be {allowed_methods}")
-        response.headers["Allow"] = allowed_methods
-        return response
-    except web.HTTPClientError as error:
-        return _build_http_error(request, error.status, "invalid", error.text or error.reason)
-    except ConnectionError:
-        return build_error_response(400, "invalid", "the client closed the connection before the response")
-
-
-def _build_http_error(request: web.Request, status: int, code: str, message: str) -> web.Response:
-    if request.path.startswith(OPENAI_PATH_PREFIXES):
-        return OpenAiError(status, code, message).build_response()
-    return build_error_response(status, code, message)
-
-
-async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers["X-Content-Type-Options"] = "nosniff"
-    response.headers.update(build_cors_headers(request))
+    if not handlers:
+        return build_path_error(path, 404, f"path={path[:200]!r} does not exist")
+    allowed_methods = ",".join(sorted(handlers))
+    response = build_path_error(path, 405, f"{method=} must be {allowed_methods}")
+    response.headers["Allow"] = allowed_methods
+    return response

@@ -1,19 +1,18 @@
 """What a client may know about the cluster: where else to connect, and why a request could be refused."""
 
-from aiohttp import web
-
 from nobleflow.api.authentication import authorize_api_key
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.http.messages import Response
 from nobleflow.api.responses import build_json_response
+from nobleflow.api.routing import Request, RouteList
 from nobleflow.client.models import ServiceStatus
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 
-@routes.get("/v1/service")
-async def get_service_status(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/service")
+async def get_service_status(request: Request) -> Response:
     authorize_api_key(request)
-    context = request.app[CONTEXT_KEY]
+    context = request.context
     urls = {peer.info.client_url for peer in context.membership.list_peers() if peer.is_alive}
     status = ServiceStatus(
         other_router_urls=sorted(urls - {context.process.client_url}),

@@ -1,16 +1,13 @@
-"""The bridge from the stream service's callbacks to an HTTP handler, which sleeps until the response is complete."""
+"""The bridge from the stream service's callbacks to a client's connection."""
 
 import asyncio
 from collections.abc import Callable
 from functools import partial
-from typing import Protocol
+from typing import Protocol, cast
 
-from aiohttp import HttpVersion11, web
-from aiohttp.abc import AbstractStreamWriter
-
-from nobleflow.api.connection import get_connection
-from nobleflow.api.context import CONTEXT_KEY
-from nobleflow.api.cors import build_cors_headers
+from nobleflow.api.http.messages import Response
+from nobleflow.api.replies import add_common_headers, convert_exception, send_response
+from nobleflow.api.routing import Request
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
@@ -18,11 +15,12 @@ from nobleflow.streams.interface import ReaderControl, StreamSink
 
 ReaderOpener = Callable[[StreamSink], ReaderControl]
 
-_EVENT_STREAM_HEADERS = (
-    "Content-Type: text/event-stream; charset=utf-8\r\n"
+_EVENT_STREAM_HEADERS = {
+    "Content-Type": "text/event-stream; charset=utf-8",
     # Compression middleware buffers a response unless it is marked no-transform.
-    "Cache-Control: no-store, no-transform\r\nX-Accel-Buffering: no\r\n"
-)
+    "Cache-Control": "no-store, no-transform",
+    "X-Accel-Buffering": "no",
+}
 _LAST_CHUNK = b"0\r\n\r\n"
 
 EventWriter = Callable[[bytes], None]
@@ -44,32 +42,65 @@ class EventEncoder(Protocol):
     def encode_error(self, error: RequestError) -> bytes: ...
 
 
-class RequestSink:
-    """A sink that lives as long as one request. By itself it only waits for the stream's end."""
+class _ConnectionSink:
+    """Passes a connection's flow control and its loss on to the reader."""
 
-    __slots__ = ("_completion", "_connection", "_error", "_reader", "_request")
+    __slots__ = ("_reader", "_request")
 
-    def __init__(self, request: web.Request) -> None:
+    def __init__(self, request: Request) -> None:
         self._request = request
-        self._connection = get_connection(request)
         self._reader: ReaderControl | None = None
+
+    def attach_reader(self, open_reader: ReaderOpener) -> None:
+        """Raise ConnectionError if the client has left."""
+        connection = self._request.connection
+        if connection.transport.is_closing():
+            raise ConnectionResetError("the client disconnected before its stream was opened")
+        connection.observer = self
+        self._reader = open_reader(cast("StreamSink", self))
+        if connection.observer is not self:  # The stream was refused at once.
+            self._detach_reader()
+        elif connection.is_writing_paused:  # An earlier response still fills the buffer.
+            self.pause_writing()
+
+    def pause_writing(self) -> None:
+        if self._reader is not None:
+            self._reader.pause()
+
+    def resume_writing(self) -> None:
+        if self._reader is not None:
+            self._reader.resume()
+
+    def handle_disconnect(self, *, is_by_client: bool) -> None:
+        if self._reader is not None:
+            self._reader.close(is_by_client=is_by_client)
+        self._detach_reader()
+
+    def _detach_reader(self) -> None:
+        if self._request.connection.observer is self:
+            self._request.connection.observer = None
+        # Dropping the reader breaks the reference cycle, so a finished request needs no garbage collection.
+        reader, self._reader = self._reader, None
+        if reader is not None:
+            reader.close()
+
+
+class RequestSink(_ConnectionSink):
+    """A sink for which a handler waits. By itself it only waits for the stream's end."""
+
+    __slots__ = ("_completion", "_error")
+
+    is_resumable = False
+
+    def __init__(self, request: Request) -> None:
+        super().__init__(request)
         self._completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._error: Exception | None = None
 
-    @property
-    def is_resumable(self) -> bool:
-        return False
-
     async def run_reader(self, open_reader: ReaderOpener) -> None:
         """Read until the sink completes. Raise the service's RequestError, or ConnectionError if the client left."""
-        if not self._connection.connected:
-            raise ConnectionResetError("the client disconnected before its stream was opened")
-        self._connection.observer = self
         try:
-            self._reader = open_reader(self)
-            # An earlier response on this connection may still fill its buffer.
-            if self._connection.writing_paused:
-                self.pause_writing()
+            self.attach_reader(open_reader)
             await self._completion
             if self._error:
                 raise self._error
@@ -87,25 +118,12 @@ class RequestSink:
     def fail(self, error: RequestError) -> None:
         self._complete(error)
 
-    def pause_writing(self) -> None:
-        if self._reader is not None:
-            self._reader.pause()
-
-    def resume_writing(self) -> None:
-        if self._reader is not None:
-            self._reader.resume()
-
     def handle_disconnect(self, *, is_by_client: bool) -> None:
-        if self._reader is not None:
-            self._reader.close(is_by_client=is_by_client)
+        super().handle_disconnect(is_by_client=is_by_client)
         self._complete(ConnectionResetError("the client disconnected"))
 
     def _complete(self, error: Exception | None = None) -> None:
-        self._connection.observer = None
-        # Dropping the reader breaks the reference cycle, so a finished request needs no garbage collection.
-        reader, self._reader = self._reader, None
-        if reader is not None:
-            reader.close()
+        self._detach_reader()
         if not self._completion.done():
             self._error = error
             self._completion.set_result(None)
@@ -121,91 +139,62 @@ class AcceptanceSink(RequestSink):
         self._complete()
 
 
-class EventStreamSink(RequestSink):
-    """Writes server-sent events directly to the transport, as the data plane does with the events of tokens."""
+class EventStreamSink(_ConnectionSink):
+    """Sends the whole response, without a task. It writes to the transport, as the data plane does for tokens."""
 
-    __slots__ = ("_encoder", "_is_chunked", "_is_finished", "_is_started", "_keeps_connection", "_write")
+    __slots__ = ("_encoder", "_is_chunked", "_is_started", "is_resumable")
 
-    def __init__(self, request: web.Request, encoder: EventEncoder) -> None:
+    def __init__(self, request: Request, encoder: EventEncoder) -> None:
         super().__init__(request)
-        if request.transport is None:
-            raise ConnectionResetError("the client disconnected before its stream was opened")
         self._encoder = encoder
-        self._write = request.transport.write
-        self._is_chunked = request.version >= HttpVersion11
-        self._keeps_connection = self._is_chunked and request.keep_alive
+        self._is_chunked = request.head.is_http_1_1
         self._is_started = False
-        self._is_finished = False
-
-    @property
-    def is_resumable(self) -> bool:
-        return self._encoder.is_resumable
-
-    async def send_response(self, open_reader: ReaderOpener) -> web.StreamResponse:
-        """Send the whole response. A refusal before the first byte is raised, and becomes an HTTP status."""
-        try:
-            await self.run_reader(open_reader)
-        finally:
-            if self._is_started and not self._is_finished:
-                self._connection.reset()
-        return _WrittenResponse(keeps_connection=self._keeps_connection)
-
-    def send_error_response(self, error: RequestError) -> web.StreamResponse:
-        """Answer 200 with only an error event, for clients that give up on any other status."""
-        self._write(self._build_head({}))
-        self._finish(self._encoder.encode_error(error), keeps_connection=False)
-        return _WrittenResponse(keeps_connection=False)
+        self.is_resumable = encoder.is_resumable
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
-        self._is_started = True
-        if not self._is_chunked:
-            self._connection.start_close_delimited_body()
-        events = self._encoder.encode_start(info) or self._encoder.keepalive
-        output.connect(
-            self._write, _frame_events(self._encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked
-        )
+        encoder, write = self._encoder, self._request.connection.transport.write
+        events = encoder.encode_start(info) or encoder.keepalive
+        output.connect(write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
         # A bound method would make a reference cycle with the encoder.
-        self._encoder.configure_output(output, partial(_write_events, self._write, self._is_chunked))
-        self._write(self._build_head({"X-Request-Id": info.receipt}) + _frame_events(events, self._is_chunked))
+        encoder.configure_output(output, partial(_write_events, write, self._is_chunked))
+        headers = {**_EVENT_STREAM_HEADERS, "X-Request-Id": info.receipt}
+        self._start_response(Response(200, headers, _frame_events(events, self._is_chunked)))
 
     def end(self, end: StreamEnd) -> None:
-        self._finish(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=self._keeps_connection)
+        self._finish_response(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=True)
 
     def fail(self, error: RequestError) -> None:
         if self._is_started:
             # Closing the connection lets a load balancer send the client's next attempt to another router.
-            self._finish(self._encoder.encode_error(error), keeps_connection=False)
+            self._finish_response(self._encoder.encode_error(error), keeps_connection=False)
         else:
-            self._complete(error)
+            self._detach_reader()
+            send_response(self._request, convert_exception(self._request.head.path, error))
 
-    def _finish(self, events: bytes, *, keeps_connection: bool) -> None:
-        self._is_finished = True
-        self._keeps_connection = keeps_connection
-        self._complete()
-        self._write(_frame_events(events, self._is_chunked) + (_LAST_CHUNK if self._is_chunked else b""))
+    def handle_disconnect(self, *, is_by_client: bool) -> None:
+        super().handle_disconnect(is_by_client=is_by_client)
+        self._request.connection.reset()
 
-    def _build_head(self, headers: dict[str, str]) -> bytes:
-        if self._is_chunked:
-            headers["Transfer-Encoding"] = "chunked"
-        if not self._keeps_connection:
-            headers["Connection"] = "close"
-        headers.update(build_cors_headers(self._request))
-        header_lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-        return f"HTTP/1.{self._is_chunked:d} 200 OK\r\n{_EVENT_STREAM_HEADERS}{header_lines}\r\n".encode()
+    def _start_response(self, response: Response) -> None:
+        self._is_started = True
+        self._request.connection.start_response(add_common_headers(self._request, response))
+
+    def _finish_response(self, events: bytes, *, keeps_connection: bool) -> None:
+        self._detach_reader()
+        last_data = _frame_events(events, self._is_chunked) + (_LAST_CHUNK if self._is_chunked else b"")
+        self._request.connection.finish_response(last_data, keeps_connection=keeps_connection)
 
 
-class _WrittenResponse(web.StreamResponse):
-    """Tells aiohttp that the response is already on the transport, and whether the connection stays open."""
+class EventSourceSink(EventStreamSink):
+    """Answers a retryable refusal with 200 and an error event, because EventSource gives up on any other status."""
 
-    def __init__(self, *, keeps_connection: bool) -> None:
-        super().__init__()
-        self._keep_alive = keeps_connection
+    __slots__ = ()
 
-    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
-        return None
-
-    async def write_eof(self, data: bytes = b"") -> None:
-        pass
+    def fail(self, error: RequestError) -> None:
+        if not self._is_started and error.code in ("unavailable", "overloaded", "concurrency_limit"):
+            self._start_response(Response(200, dict(_EVENT_STREAM_HEADERS), keeps_connection=False))
+            error = RequestError("unavailable", error.message, router_urls=error.router_urls)
+        super().fail(error)
 
 
 def _write_events(write: Callable[[bytes], object], is_chunked: bool, events: bytes) -> None:
@@ -228,13 +217,13 @@ def _escape_unicode_line_breaks(events: bytes) -> bytes:
     )
 
 
-def build_reader_opener(request: web.Request, receipt: str, wallet_id: str) -> ReaderOpener:
+def build_reader_opener(request: Request, receipt: str, wallet_id: str) -> ReaderOpener:
     """Return the call that reads an existing stream from offset 0."""
-    return partial(request.app[CONTEXT_KEY].stream_service.read_stream, receipt, wallet_id, 0)
+    return partial(request.context.stream_service.read_stream, receipt, wallet_id, 0)
 
 
 async def query_stream(
-    request: web.Request, receipt: str, wallet_id: str | None, *, cancels: bool = False, includes_prompt: bool = False
+    request: Request, receipt: str, wallet_id: str | None, *, cancels: bool = False, includes_prompt: bool = False
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()
@@ -243,7 +232,7 @@ async def query_stream(
         if not answer.done():
             answer.set_result((result, process_id))
 
-    request.app[CONTEXT_KEY].stream_service.query_stream(
+    request.context.stream_service.query_stream(
         receipt, wallet_id, receive_answer, cancels=cancels, includes_prompt=includes_prompt
     )
     result, process_id = await answer

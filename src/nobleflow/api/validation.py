@@ -1,16 +1,14 @@
 """Parsing and validation of requests, shared by all encodings. Nothing is reserved before it has passed."""
 
-import asyncio
-import codecs
 import hashlib
 import re
-from typing import Annotated, Protocol, TypeVar
+from typing import Annotated
 
 import msgspec
-from aiohttp import web
 from msgspec import Meta, Raw, Struct
 
-from nobleflow.api.context import CONTEXT_KEY, ApiContext
+from nobleflow.api.context import ApiContext
+from nobleflow.api.routing import Request
 from nobleflow.dataplane.prompts import pack_token_ids
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
@@ -18,11 +16,7 @@ from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, Genera
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
-BodyT_co = TypeVar("BodyT_co", covariant=True)
-
 MAX_MESSAGE_COUNT = 4096
-MAX_BODY_CHUNKS = 2048
-"""Each chunk of the chunked transfer encoding costs several Python calls, whatever its size."""
 
 TokenLimit = Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)]
 StopString = Annotated[str, Meta(min_length=1, max_length=128)]
@@ -36,14 +30,8 @@ _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
 _IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
-_ERROR_PATH_PATTERN = re.compile(r" - at `\$\.([\w.\[\]]{1,80})`$", re.ASCII)
-_ERROR_FIELD_PATTERN = re.compile(r"field `(\w{1,80})`$", re.ASCII)
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode
-
-
-class BodyDecoder(Protocol[BodyT_co]):
-    def decode(self, body: bytes, /) -> BodyT_co: ...
 
 
 class UnknownModelError(RequestError):
@@ -72,23 +60,6 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     stop: StopStrings | None = None
 
 
-async def read_json_body(request: web.Request, wallet_id: str, decoder: BodyDecoder[BodyT_co]) -> BodyT_co:
-    context = request.app[CONTEXT_KEY]
-    body_bytes = context.max_request_bytes if request.content_length is None else request.content_length
-    if body_bytes > context.max_request_bytes:
-        raise _build_body_size_error(context)
-    with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
-        body = await _read_body(request)
-        if body.startswith(codecs.BOM_UTF8):
-            raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
-        try:
-            return await context.body_limiter.decode_body(wallet_id, decoder.decode, body)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
-        except RecursionError:
-            raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
-
-
 def parse_offset(name: str, value: str) -> int:
     """Parse a cursor. -1 means that nothing has been received."""
     if not _OFFSET_PATTERN.fullmatch(value):
@@ -96,8 +67,8 @@ def parse_offset(name: str, value: str) -> int:
     return int(value)
 
 
-def get_idempotency_key(request: web.Request) -> str | None:
-    key = request.headers.get("Idempotency-Key")
+def get_idempotency_key(request: Request) -> str | None:
+    key = request.head.headers.get("idempotency-key")
     if key is not None and not _IDEMPOTENCY_KEY_PATTERN.fullmatch(key):
         raise RequestError("invalid", "Idempotency-Key must be 1 to 255 printable ASCII characters")
     return key
@@ -163,46 +134,6 @@ def build_new_stream(
         request_hash=request_hash,
         attributes=attributes,
     )
-
-
-async def _read_body(request: web.Request) -> bytes:
-    context = request.app[CONTEXT_KEY]
-    if request.headers.get("Content-Encoding", "identity") != "identity":
-        raise RequestError("invalid", "the body must not have a Content-Encoding")
-    try:
-        # `request.read` would keep the body for as long as the stream lasts.
-        read_body = request.content.read() if request.content_length is not None else _read_chunks(request)
-        if request.content.is_eof():
-            return await read_body
-        async with asyncio.timeout(context.request_timeout_seconds):
-            return await read_body
-    except TimeoutError:
-        message = f"the body did not arrive within request_timeout_seconds={context.request_timeout_seconds}"
-        raise web.HTTPRequestTimeout(text=message) from None
-    except web.RequestPayloadError:
-        raise RequestError("invalid", "the chunked encoding of the body is malformed") from None
-
-
-async def _read_chunks(request: web.Request) -> bytes:
-    context = request.app[CONTEXT_KEY]
-    body, chunk_count = bytearray(), 0
-    async for data, is_end_of_chunk in request.content.iter_chunks():
-        body += data
-        chunk_count += is_end_of_chunk
-        if len(body) > context.max_request_bytes:
-            raise _build_body_size_error(context)
-        if chunk_count > MAX_BODY_CHUNKS:
-            raise RequestError("too_large", f"the body has more than {MAX_BODY_CHUNKS} chunks; send a Content-Length")
-    return bytes(body)
-
-
-def _build_body_size_error(context: ApiContext) -> RequestError:
-    return RequestError("too_large", f"the body exceeds max_request_bytes={context.max_request_bytes}")
-
-
-def _find_parameter(validation_message: str) -> str | None:
-    match = _ERROR_PATH_PATTERN.search(validation_message) or _ERROR_FIELD_PATTERN.search(validation_message)
-    return match[1] if match else None
 
 
 def _pack_prompt_token_ids(prompt_token_ids: JsonTokenIds) -> tuple[Raw, int] | tuple[None, None]:

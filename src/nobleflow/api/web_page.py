@@ -2,11 +2,11 @@
 
 import importlib.resources
 
-from aiohttp import web
-
+from nobleflow.api.http.messages import Response
+from nobleflow.api.routing import Request, RouteList
 from nobleflow.protocol.errors import RequestError
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 _CONTENT_TYPES = {
     "html": "text/html",
@@ -30,11 +30,11 @@ _FILES = {
 }
 
 
-@routes.get("/")
-@routes.get("/static/{name}")
-async def get_file(request: web.Request) -> web.Response:
-    name = request.match_info.get("name", "index.html")
+@routes.add("GET", "/")
+@routes.add("GET", "/static/{name}")
+async def get_file(request: Request) -> Response:
+    name = request.path_parameters.get("name", "index.html")
     if name not in _FILES:
         raise RequestError("not_found", f"file={name[:80]!r} does not exist")
     content_type = _CONTENT_TYPES[name.rpartition(".")[2]]
-    return web.Response(body=_FILES[name], content_type=content_type, charset="utf-8", headers=_HEADERS)
+    return Response(200, {"Content-Type": f"{content_type}; charset=utf-8", **_HEADERS}, _FILES[name])

@@ -6,7 +6,7 @@ from nobleflow.network.errors import ConfigError
 
 _CLI_MODULES = ("typer",)
 _WORKER_MODULES = (*_CLI_MODULES, "picows")
-_ROUTER_MODULES = (*_WORKER_MODULES, "asyncpg", "numba", "prometheus_client", "psutil", "uvloop")
+_ROUTER_MODULES = (*_WORKER_MODULES, "asyncpg", "httptools", "numba", "prometheus_client", "psutil", "uvloop")
 
 # The modules whose presence shows that an extra of pyproject.toml is installed.
 EXTRA_MODULES = {

@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from aiohttp import web
-
 from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
+from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
 from nobleflow.api.responses import build_json_response
+from nobleflow.api.routing import Request, Route
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.errors import RequestError
@@ -59,36 +59,36 @@ class AdminApi:
         self._local_statuses: asyncio.Task[dict[int, ProcessStatus | None]] | None = None
         self._local_statuses_time = 0.0
 
-    def list_routes(self) -> list[web.RouteDef]:
+    def list_routes(self) -> list[Route]:
         return [
-            web.get("/healthz", self._check_health),
-            web.get("/readyz", self._check_readiness),
-            web.get("/metrics", self._export_metrics),
-            web.get("/admin/status", self._get_cluster_status),
-            web.get("/admin/workers", self._list_workers),
-            web.post("/admin/routers/{router_id}/drain", self._drain_router),
-            web.delete("/admin/routers/{router_id}", self._retire_router),
-            web.get("/admin/segments/{segment}", self._inspect_segment),
-            web.post("/admin/segments/{segment}/force-close", self._force_close_segment),
+            Route("GET", "/healthz", self._check_health),
+            Route("GET", "/readyz", self._check_readiness),
+            Route("GET", "/metrics", self._export_metrics),
+            Route("GET", "/admin/status", self._get_cluster_status),
+            Route("GET", "/admin/workers", self._list_workers),
+            Route("POST", "/admin/routers/{router_id}/drain", self._drain_router),
+            Route("DELETE", "/admin/routers/{router_id}", self._retire_router),
+            Route("GET", "/admin/segments/{segment}", self._inspect_segment),
+            Route("POST", "/admin/segments/{segment}/force-close", self._force_close_segment),
         ]
 
-    async def _check_health(self, request: web.Request) -> web.Response:
+    async def _check_health(self, request: Request) -> Response:
         statuses = (await self._get_local_statuses()).values()
         # The processes of a draining router exit one by one, which must not trigger a restart.
         is_draining = any(status and DRAIN_CHECK in status.failed_checks for status in statuses)
         return _build_check_response([PROCESSES_CHECK] if None in statuses and not is_draining else [])
 
-    async def _check_readiness(self, request: web.Request) -> web.Response:
+    async def _check_readiness(self, request: Request) -> Response:
         statuses = (await self._get_local_statuses()).values()
         checks = {check for status in statuses for check in (status.failed_checks if status else [PROCESSES_CHECK])}
         return _build_check_response(sorted(checks))
 
-    async def _export_metrics(self, request: web.Request) -> web.Response:
+    async def _export_metrics(self, request: Request) -> Response:
         authorize_metrics(request)
         body = format_metrics(await self._get_local_statuses())
-        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
+        return Response(200, {"Content-Type": CONTENT_TYPE}, body)
 
-    async def _get_cluster_status(self, request: web.Request) -> web.Response:
+    async def _get_cluster_status(self, request: Request) -> Response:
         authorize_admin(request)
         peers = self._membership.list_peers()
         processes = [self._context.process, *(peer.info for peer in peers if not peer.is_retired)]
@@ -96,18 +96,18 @@ class AdminApi:
         reports = list(zip(processes, statuses, strict=True))
         return build_json_response(build_cluster_status(self._context.process.router_id, reports))
 
-    async def _list_workers(self, request: web.Request) -> web.Response:
+    async def _list_workers(self, request: Request) -> Response:
         authorize_admin(request)
-        after = request.query.get("after")
+        after = request.head.query.get("after")
         accounts = (await call_ledger(self._context, ListWorkerAccounts(after, WORKER_PAGE_SIZE))).accounts
         query = ListWorkers(after or "", WORKER_PAGE_SIZE)
         process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
         answers = await self._caller.call_processes(process_ids, query)
         return build_json_response(build_worker_page(query, accounts, answers, self._penalties.penalties))
 
-    async def _drain_router(self, request: web.Request) -> web.Response:
+    async def _drain_router(self, request: Request) -> Response:
         authorize_admin(request)
-        router_id = request.match_info["router_id"]
+        router_id = request.path_parameters["router_id"]
         process_ids = [info.process_id for info in self._list_processes(only_alive=True) if info.router_id == router_id]
         if not process_ids:
             raise RequestError("not_found", f"{router_id=} is not a live router")
@@ -115,9 +115,9 @@ class AdminApi:
             raise RequestError("unavailable", f"{router_id=} did not answer")
         return build_json_response(DrainResult(router_id, "draining"), status=202)
 
-    async def _retire_router(self, request: web.Request) -> web.Response:
+    async def _retire_router(self, request: Request) -> Response:
         authorize_admin(request)
-        router_id = request.match_info["router_id"]
+        router_id = request.path_parameters["router_id"]
         process_ids = [
             info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
         ]
@@ -128,9 +128,9 @@ class AdminApi:
         self._membership.retire_router(router_id)
         return build_json_response(DrainResult(router_id, "down"))
 
-    async def _inspect_segment(self, request: web.Request) -> web.Response:
+    async def _inspect_segment(self, request: Request) -> Response:
         authorize_admin(request)
-        segment_id = _parse_segment_id(request.match_info["segment"])
+        segment_id = _parse_segment_id(request.path_parameters["segment"])
         router_ids = {info.process_id: info.router_id for info in self._list_processes(only_alive=False)}
         members = [
             SegmentMember(
@@ -143,9 +143,9 @@ class AdminApi:
         ]
         return build_json_response(SegmentReport(segment_id.hex(), members))
 
-    async def _force_close_segment(self, request: web.Request) -> web.Response:
+    async def _force_close_segment(self, request: Request) -> Response:
         authorize_admin(request)
-        segment_id = _parse_segment_id(request.match_info["segment"])
+        segment_id = _parse_segment_id(request.path_parameters["segment"])
         answers = await self._collect_copies(segment_id)
         copies = {member_id: copy for member_id, copy in answers.items() if copy}
         if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
@@ -200,7 +200,7 @@ class AdminApi:
         return {member_id: copies.get(member_id) for member_id in member_ids}
 
 
-def _build_check_response(failed_checks: list[str]) -> web.Response:
+def _build_check_response(failed_checks: list[str]) -> Response:
     document = {"status": "failed" if failed_checks else "ok", "failed_checks": failed_checks}
     return build_json_response(document, status=503 if failed_checks else 200)
 

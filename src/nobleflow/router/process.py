@@ -11,7 +11,7 @@ from pathlib import Path
 
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
-from nobleflow.api.server import ApiServer, build_application
+from nobleflow.api.server import ApiServer
 from nobleflow.api.worker_endpoint import HANDSHAKE_TIMEOUT_SECONDS, WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.file_storage import FileStorage
@@ -134,17 +134,14 @@ class RouterProcess:
             batch_reads=partial(move_reader, batch=self._driver.worker_sockets),
             max_connections=config.max_worker_connections,
         )
-        application = build_application(self._api_context)
-        application.add_routes(
-            AdminApi(
-                self._api_context,
-                self._driver.membership,
-                self._driver.caller,
-                self._core.penalties,
-                self._list_process_indexes,
-            ).list_routes()
+        admin_api = AdminApi(
+            self._api_context,
+            self._driver.membership,
+            self._driver.caller,
+            self._core.penalties,
+            self._list_process_indexes,
         )
-        self._api_server = ApiServer(application)
+        self._api_server = ApiServer(self._api_context, admin_api.list_routes())
 
     async def serve(self) -> int:
         config, loop = self._config, asyncio.get_running_loop()

@@ -6,7 +6,7 @@ from math import inf
 from random import Random
 
 from nobleflow.api.context import ApiContext
-from nobleflow.api.server import ApiServer, build_application
+from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.identifiers import build_process_id
@@ -116,7 +116,7 @@ class RouterProcess:
             secrets=SECRETS,
             models=cluster.config.models,
         )
-        self.loop.create_task(ApiServer(build_application(api_context)).start(SimulatedSocket(cluster.events)))
+        self.loop.create_task(ApiServer(api_context).start(SimulatedSocket(cluster.events)))
         cluster.network.processes[process_id] = self
         self.machine.call_later(random.uniform(0, TIMER_INTERVAL_SECONDS), self._check_timeouts)
 

@@ -14,7 +14,7 @@ from typing import Any
 import aiohttp
 
 from nobleflow.api.context import ApiContext
-from nobleflow.api.server import ApiServer, build_application
+from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.dataplane.batches import build_text_batch
 from nobleflow.dataplane.readers import ReaderTable, TokenOutput
@@ -268,7 +268,7 @@ async def serve_api(
         models=[MODEL],
         **options,
     )
-    server = ApiServer(build_application(context))
+    server = ApiServer(context)
     listener = socket.create_server(("127.0.0.1", 0))
     await server.start(listener, ssl_context)
     try:

@@ -10,7 +10,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from nobleflow.api.connection import WRITE_BUFFER_BYTES
+from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES
 from nobleflow.client import AsyncClient, ClusterUnreachableError
 from nobleflow.network.tls import create_client_context, create_server_context
 from tests.certificates import create_certificates

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from nobleflow.api.liveness import compute_recheck_delay
+from nobleflow.api.http.liveness import compute_recheck_delay
 
 
 @pytest.mark.parametrize(

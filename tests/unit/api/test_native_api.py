@@ -8,7 +8,7 @@ import pytest
 from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES
 from nobleflow.api.openapi import build_openapi_document
 from nobleflow.api.responses import ERROR_STATUSES
-from nobleflow.api.server import build_application
+from nobleflow.api.server import ROUTES
 from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import GenerationRequest
@@ -321,11 +321,8 @@ async def test_only_configured_origins_may_read_responses(cors_origins: tuple, o
 
 async def test_openapi_document_describes_exactly_the_routes(api: Api) -> None:
     document = await (await api.send_request("GET", "/openapi.json", token=None)).json()
-    served_routes = {
-        (route.method.lower(), route.resource.canonical)
-        for route in build_application(api.context).router.routes()
-        if route.method != "HEAD" and route.resource.canonical.startswith(("/v1", "/admin", "/management"))
-    }
+    prefixes = ("/v1", "/admin", "/management")
+    served_routes = {(route.method.lower(), route.path) for route in ROUTES if route.path.startswith(prefixes)}
     assert {(method, path) for path, operations in document["paths"].items() for method in operations} == served_routes
     schemas = document["components"]["schemas"]
     assert schemas["CreateStreamBody"]["required"] == ["model"]

@@ -8,18 +8,19 @@ import time
 import weakref
 from pathlib import Path
 
-import aiohttp
 import pytest
 
 from nobleflow.api.body_limiter import MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
-from nobleflow.api.connection import MAX_HEAD_BYTES
-from nobleflow.api.validation import MAX_BODY_CHUNKS
+from nobleflow.api.http import chunk_parser
+from nobleflow.api.http.chunk_parser import MAX_BODY_CHUNKS
+from nobleflow.api.http.connection import MAX_HEAD_BYTES
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.errors import RequestError
 from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, OTHER_API_KEY, REQUEST, Api, serve_api
 
+SERVER_MODULES = ("nobleflow.api", "httptools")
 LARGE_BODY = bytes(SMALL_BODY_BYTES + 1)
 
 
@@ -42,20 +43,20 @@ async def test_number_of_chunks_is_limited(api: Api, chunk_count: int, status: i
 @pytest.mark.parametrize(
     ("api_key", "header", "status"),
     [(API_KEY, b"Accept: */*", 413), ("wrong", b"Accept: */*", 401), ("wrong", b"Expect: \xff", 417)],
-    ids=["too_many", "wrong_key", "before_middleware"],
+    ids=["too_many", "wrong_key", "unknown_expectation"],
 )
 async def test_remaining_chunks_of_a_refused_request_are_not_parsed(
     api: Api, monkeypatch: pytest.MonkeyPatch, api_key: str, header: bytes, status: int
 ) -> None:
     parsed_chunks: list[None] = []
-    end_chunk = aiohttp.StreamReader.end_http_chunk_receiving
+    count_chunk = chunk_parser._Chunks.on_chunk_header
     monkeypatch.setattr(
-        aiohttp.StreamReader, "end_http_chunk_receiving", lambda reader: parsed_chunks.append(end_chunk(reader))
+        chunk_parser._Chunks, "on_chunk_header", lambda chunks: parsed_chunks.append(None) or count_chunk(chunks)
     )
     head = await send_chunks(api, api_key, 50_000, header)
     assert head.startswith(b"HTTP/1.1 %d" % status) and b"Connection: close" in head
     await wait_until(lambda: api.server.connection_count == 0)
-    assert 0 < len(parsed_chunks) < 2 * MAX_BODY_CHUNKS
+    assert len(parsed_chunks) == (MAX_BODY_CHUNKS + 2 if status == 413 else 0)
 
 
 async def test_oversized_incomplete_head_is_reset() -> None:
@@ -69,7 +70,7 @@ async def test_oversized_incomplete_head_is_reset() -> None:
 
 
 async def test_large_bodies_share_one_tls_connection(tmp_path: Path) -> None:
-    """The small read buffer pauses reading while decrypted data is pending."""
+    """Reading pauses while decrypted data is pending."""
     ca_file, cert_file, key_file = create_certificates(tmp_path)
     async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
         api.stream_service.set_answer("a")
@@ -153,3 +154,43 @@ async def test_refusal_is_freed_without_a_garbage_collection(api: Api) -> None:
         assert error_reference() is None
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("has_tls", [False, True], ids=["plaintext", "tls"])
+async def test_closed_connections_leave_no_reference_cycle(tmp_path: Path, has_tls: bool) -> None:
+    """Routers run a full garbage collection only every few hours."""
+    ca_file, cert_file, key_file = create_certificates(tmp_path)
+    body = json.dumps(REQUEST).encode()
+    head = b"POST %b HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer " + API_KEY.encode() + b"\r\n%b\r\n\r\n"
+    length, chunked = b"Content-Length: %d" % len(body), b"Transfer-Encoding: chunked"
+    requests = [
+        head % (b"/v1/streams", length) + body,
+        head % (b"/v1/chat/completions", length) + body,
+        head % (b"/v1/streams", length) + body[:-1],
+        head % (b"/v1/streams", length) + body[::-1],
+        head % (b"/v1/streams", chunked) + b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body),
+        head % (b"/v1/streams", chunked) + b"x",
+        head % (b"/v1/streams", chunked) + b"1\r\nx\r\n" * 2 * MAX_BODY_CHUNKS,
+        head % (b"/v1/streams", b"Name: " + b"x" * 10_000),
+        b"GET / HTTP/1.1\r\nHo",
+    ]
+    client_context = create_client_context(ca_file) if has_tls else None
+    async with serve_api(ssl_context=create_server_context(cert_file, key_file) if has_tls else None) as api:
+        gc.collect()
+        gc.disable()
+        try:
+            for data in requests:
+                _, writer = await asyncio.open_connection("127.0.0.1", api.port, ssl=client_context)
+                await wait_until(lambda: api.server.connection_count == 1)
+                writer.write(data)
+                await asyncio.sleep(0.05)
+                writer.close()
+                await wait_until(lambda: api.server.connection_count == 0)
+            await asyncio.sleep(0)
+            gc.set_debug(gc.DEBUG_SAVEALL)
+            gc.collect()
+            assert [item for item in gc.garbage if str(type(item).__module__).startswith(SERVER_MODULES)] == []
+        finally:
+            gc.set_debug(0)
+            gc.garbage.clear()
+            gc.enable()

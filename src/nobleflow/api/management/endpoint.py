@@ -5,12 +5,12 @@ from collections.abc import Awaitable, Callable
 from typing import Any, get_type_hints
 
 import msgspec
-from aiohttp import web
 
 from nobleflow.api.authentication import authorize_management
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.http.messages import Response
+from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
-from nobleflow.api.validation import read_json_body
+from nobleflow.api.routing import Request
 from nobleflow.protocol.errors import RequestError
 
 PATH_PREFIX = "/management/v1"
@@ -35,13 +35,13 @@ class Endpoint:
         self.body_type = self.parameter_types.pop("body", None)
         self._handler = handler
 
-    async def handle_request(self, request: web.Request) -> web.Response:
+    async def handle_request(self, request: Request) -> Response:
         authorize_management(request)
-        texts = {**request.query, **request.match_info}
+        texts = {**request.head.query, **request.path_parameters}
         arguments = {name: self._parse_parameter(name, text) for name, text in texts.items()}
         if self.body_type:
             arguments["body"] = await read_json_body(request, _BODY_QUOTA_ID, msgspec.json.Decoder(self.body_type))
-        return build_json_response(await self._handler(request.app[CONTEXT_KEY], **arguments))
+        return build_json_response(await self._handler(request.context, **arguments))
 
     def _parse_parameter(self, name: str, text: str) -> object:
         if name not in self.parameter_types:

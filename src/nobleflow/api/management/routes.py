@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from aiohttp import web
 from msgspec.structs import astuple
 
 from nobleflow.api.authentication import build_not_found_error
@@ -11,6 +10,7 @@ from nobleflow.api.ledger_calls import LEDGER_TIMEOUT_SECONDS, call_ledger
 from nobleflow.api.management import documents
 from nobleflow.api.management.documents import ItemCount, ManagedReceipt, ManagedWallet
 from nobleflow.api.management.endpoint import Endpoint, Handler
+from nobleflow.api.routing import Route
 from nobleflow.protocol import ledger
 from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
 from nobleflow.protocol.errors import RequestError
@@ -19,13 +19,13 @@ from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKin
 _SEARCH_TIMEOUT_SECONDS = 20.0
 
 ENDPOINTS: list[Endpoint] = []
-routes: list[web.RouteDef] = []
+routes: list[Route] = []
 
 
 def _add_endpoint(method: str, path: str) -> Callable[[Handler], Handler]:
     def register_handler(handler: Handler) -> Handler:
         ENDPOINTS.append(endpoint := Endpoint(method, path, handler))
-        routes.append(web.route(method.upper(), endpoint.path, endpoint.handle_request))
+        routes.append(Route(method.upper(), endpoint.path, endpoint.handle_request))
         return handler
 
     return register_handler

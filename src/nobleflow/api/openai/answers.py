@@ -1,10 +1,8 @@
 """What both encodings share: the whole text of a non-streaming request, and the errors of an unfinished answer."""
 
-from aiohttp import web
-
-from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.errors import OpenAiError, convert_refusal
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
+from nobleflow.api.routing import Request
 from nobleflow.api.sinks import RequestSink, build_reader_opener
 from nobleflow.api.validation import ContextLengthError, get_model
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
@@ -34,7 +32,7 @@ class AnswerSink(RequestSink):
         return self._text
 
 
-async def read_answer(request: web.Request, info: StreamInfo) -> str:
+async def read_answer(request: Request, info: StreamInfo) -> str:
     """Return the text of a stream that has ended."""
     answer = AnswerSink(request)
     await answer.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
@@ -51,9 +49,9 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
     return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
 
 
-def build_early_end_error(request: web.Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
+def build_early_end_error(request: Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
     """Return an error that the SDKs do not retry, because the cause is not a router's."""
-    context_tokens = get_model(request.app[CONTEXT_KEY], info.model).context_tokens
+    context_tokens = get_model(request.context, info.model).context_tokens
     if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens:
         message = f"the prompt has {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"
         return convert_refusal(ContextLengthError("too_large", message, context_tokens))

@@ -3,14 +3,13 @@
 import contextlib
 
 import msgspec
-from aiohttp import web
 
-from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import read_answer
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.openai.reasoning import split_answer
 from nobleflow.api.openai.requests import InputItem, ResponseBody
+from nobleflow.api.routing import Request
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
@@ -24,15 +23,15 @@ _RETENTION_NOTE = "An answer is kept for a limited time, 10 minutes by default."
 _decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
 
 
-async def build_messages(request: web.Request, wallet_id: str, body: ResponseBody) -> list[ChatMessage]:
+async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -> list[ChatMessage]:
     """What a reference stands for counts toward the limits on bodies, as if the client had sent it."""
-    context = request.app[CONTEXT_KEY]
+    context = request.context
     items = [InputItem(role="user", content=body.input)] if isinstance(body.input, str) else body.input
     items = [item for item in items if not item.is_reasoning]
     if (reference_count := sum(item.is_reference for item in items)) > MAX_ITEM_REFERENCES:
         raise RequestError("too_large", f"{reference_count=} exceeds {MAX_ITEM_REFERENCES}", "input")
     messages = [ChatMessage("system", body.instructions)] if body.instructions else []
-    remaining_bytes = context.max_request_bytes - request.content.total_bytes
+    remaining_bytes = context.max_request_bytes - request.body_bytes
     reservations = contextlib.ExitStack()
 
     def add_referenced_messages(*referenced_messages: ChatMessage) -> None:
@@ -60,12 +59,12 @@ async def build_messages(request: web.Request, wallet_id: str, body: ResponseBod
     return messages
 
 
-async def _read_message(request: web.Request, info: StreamInfo) -> ChatMessage:
+async def _read_message(request: Request, info: StreamInfo) -> ChatMessage:
     _, content = split_answer(info, await read_answer(request, info))
     return ChatMessage("assistant", content)
 
 
-async def _find_previous_response(request: web.Request, wallet_id: str, receipt: str) -> StreamSummary:
+async def _find_previous_response(request: Request, wallet_id: str, receipt: str) -> StreamSummary:
     summary = await _find_ended_stream(request, wallet_id, receipt, "previous_response_id")
     if summary is None or not summary.generation_request:
         message = (
@@ -76,7 +75,7 @@ async def _find_previous_response(request: web.Request, wallet_id: str, receipt:
     return summary
 
 
-async def _find_item(request: web.Request, wallet_id: str, item_id: str) -> StreamSummary:
+async def _find_item(request: Request, wallet_id: str, item_id: str) -> StreamSummary:
     summary = await _find_ended_stream(request, wallet_id, item_id.replace("msg_", "nf_", 1), "input")
     if summary is None:
         message = (
@@ -87,9 +86,7 @@ async def _find_item(request: web.Request, wallet_id: str, item_id: str) -> Stre
     return summary
 
 
-async def _find_ended_stream(
-    request: web.Request, wallet_id: str, receipt: str, parameter: str
-) -> StreamSummary | None:
+async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, parameter: str) -> StreamSummary | None:
     """Return None for a stream that is unknown, expired or another wallet's."""
     try:
         decode_receipt(receipt)

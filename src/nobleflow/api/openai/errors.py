@@ -2,8 +2,7 @@
 
 from collections.abc import Sequence
 
-from aiohttp import web
-
+from nobleflow.api.http.messages import Response
 from nobleflow.api.responses import ERROR_STATUSES, build_error_document, build_json_response
 from nobleflow.api.validation import ContextLengthError, UnknownModelError
 from nobleflow.protocol.errors import RequestError
@@ -26,7 +25,7 @@ class OpenAiError(Exception):
         fields = build_error_document(self.code, self.message)["error"]
         return {"error": {**fields, "type": error_type, "param": self.parameter}}
 
-    def build_response(self) -> web.Response:
+    def build_response(self) -> Response:
         return build_json_response(self.build_document(), self.status)
 
 

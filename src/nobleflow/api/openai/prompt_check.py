@@ -2,10 +2,8 @@
 
 from functools import partial
 
-from aiohttp import web
-
-from nobleflow.api.context import CONTEXT_KEY
 from nobleflow.api.openai.answers import build_early_end_error
+from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ReaderOpener, RequestSink
 from nobleflow.api.validation import get_model
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
@@ -31,7 +29,7 @@ class _AssignmentSink(RequestSink):
         if event:
             self._complete()
         else:
-            self._request.app[CONTEXT_KEY].stream_service.query_stream(self.info.receipt, None, self._receive_summary)
+            self._request.context.stream_service.query_stream(self.info.receipt, None, self._receive_summary)
 
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end
@@ -42,13 +40,13 @@ class _AssignmentSink(RequestSink):
             self._complete()
 
 
-async def wait_for_prompt_check(request: web.Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:
+async def wait_for_prompt_check(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:
     """Return the call that reads the stream, or raise the error of a prompt that the workers refused."""
-    model = get_model(request.app[CONTEXT_KEY], new_stream.model)
+    model = get_model(request.context, new_stream.model)
     if len(new_stream.generation_request) + _MAX_TEMPLATE_TOKENS < model.context_tokens:
         return open_reader
     sink = _AssignmentSink(request)
     await sink.run_reader(open_reader)
     if sink.stream_end is not None and sink.stream_end.reason == "invalid_prompt":
         raise build_early_end_error(request, sink.info, sink.stream_end)
-    return partial(request.app[CONTEXT_KEY].stream_service.rejoin_stream, sink.info.receipt, new_stream)
+    return partial(request.context.stream_service.rejoin_stream, sink.info.receipt, new_stream)

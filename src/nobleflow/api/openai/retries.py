@@ -8,49 +8,48 @@ import hashlib
 from functools import partial
 
 import msgspec
-from aiohttp import web
 
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.routing import Request
 from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
 
-_RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"
+_RETRY_COUNT_HEADER = "x-stainless-retry-count"
 
 
-def choose_idempotency_key(request: web.Request, api_key: ApiKey, body: msgspec.Struct) -> str | None:
+def choose_idempotency_key(request: Request, api_key: ApiKey, body: msgspec.Struct) -> str | None:
     """Return the client's own key, else a derived one for an official SDK, else None."""
     if not _uses_derived_key(request):
         return get_idempotency_key(request)
-    digest = hashlib.sha256(f"{api_key.key_id} {request.path} ".encode())
+    digest = hashlib.sha256(f"{api_key.key_id} {request.head.path} ".encode())
     digest.update(msgspec.json.encode(body))
     return f"sdk-{digest.hexdigest()[:32]}"
 
 
-async def choose_reader_opener(request: web.Request, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
+async def choose_reader_opener(request: Request, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
     """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
-    stream_service = request.app[CONTEXT_KEY].stream_service
+    stream_service = request.context.stream_service
     if not new_stream.is_background:
         new_stream.is_buffered = not is_streaming
-        new_stream.cancels_on_close = "Idempotency-Key" not in request.headers
+        new_stream.cancels_on_close = "idempotency-key" not in request.head.headers
     if not _uses_derived_key(request):
         return partial(stream_service.create_stream, new_stream)
-    if request.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
+    if request.head.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
         return partial(stream_service.rejoin_stream, receipt, new_stream)
     return partial(stream_service.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
 
 
-def _uses_derived_key(request: web.Request) -> bool:
-    return _RETRY_COUNT_HEADER in request.headers and "Idempotency-Key" not in request.headers
+def _uses_derived_key(request: Request) -> bool:
+    return _RETRY_COUNT_HEADER in request.head.headers and "idempotency-key" not in request.head.headers
 
 
-async def _find_usable_stream(request: web.Request, new_stream: NewStream) -> str | None:
+async def _find_usable_stream(request: Request, new_stream: NewStream) -> str | None:
     """Return the receipt of the key's stream, starting one if there is none; None if it is expired or cut short."""
     sink = AcceptanceSink(request)
     try:
-        await sink.run_reader(partial(request.app[CONTEXT_KEY].stream_service.create_stream, new_stream))
+        await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
         summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
     except RequestError as error:
         if error.code == "expired":

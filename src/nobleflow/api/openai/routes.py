@@ -1,10 +1,9 @@
 """The handlers of the OpenAI-compatible routes."""
 
 import msgspec
-from aiohttp import web
 
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt
-from nobleflow.api.context import CONTEXT_KEY
+from nobleflow.api.http.messages import Response
 from nobleflow.api.openai.answers import AnswerSink, build_early_end_error, read_answer
 from nobleflow.api.openai.attributes import StreamAttributes
 from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
@@ -18,9 +17,11 @@ from nobleflow.api.openai.response_encoding import (
     build_response,
 )
 from nobleflow.api.openai.retries import choose_idempotency_key, choose_reader_opener
+from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
+from nobleflow.api.routing import Request, RouteList
 from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, build_reader_opener, query_stream
-from nobleflow.api.validation import build_new_stream, get_model, parse_offset, read_json_body
+from nobleflow.api.validation import build_new_stream, get_model, parse_offset
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.streams import StreamSummary
@@ -28,18 +29,18 @@ from nobleflow.protocol.streams import StreamSummary
 _CHAT_DECODER = OpenAiBodyDecoder(ChatCompletionBody)
 _RESPONSE_DECODER = OpenAiBodyDecoder(ResponseBody)
 
-routes = web.RouteTableDef()
+routes = RouteList()
 
 
-@routes.post("/v1/chat/completions")
-async def create_chat_completion(request: web.Request) -> web.StreamResponse:
+@routes.add("POST", "/v1/chat/completions")
+async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
     body.validate_features()
     messages = body.list_messages()
-    reasoning = choose_reasoning_format(get_model(request.app[CONTEXT_KEY], body.model), messages)
+    reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     new_stream = build_new_stream(
-        request.app[CONTEXT_KEY],
+        request.context,
         api_key,
         body,
         messages=messages,
@@ -52,7 +53,8 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
         includes_usage = bool(body.stream_options and body.stream_options.include_usage)
         encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
-        return await EventStreamSink(request, encoder).send_response(open_reader)
+        EventStreamSink(request, encoder).attach_reader(open_reader)
+        return None
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
     if not has_finish_reason(answer.stream_end):
@@ -60,8 +62,8 @@ async def create_chat_completion(request: web.Request) -> web.StreamResponse:
     return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
 
 
-@routes.get("/v1/chat/completions/{receipt}", allow_head=False)
-async def resume_chat_completion(request: web.Request) -> web.StreamResponse:
+@routes.add("GET", "/v1/chat/completions/{receipt}", allows_head=False)
+async def resume_chat_completion(request: Request) -> None:
     receipt, wallet_id = authorize_receipt(request)
     if not _parse_flag(request, "stream"):
         raise RequestError("invalid", "stream must be true; GET /v1/responses/{id} returns the whole answer")
@@ -70,19 +72,19 @@ async def resume_chat_completion(request: web.Request) -> web.StreamResponse:
         is_resumable=_is_resumable(request),
         starting_after=_parse_cursor(request),
     )
-    return await EventStreamSink(request, encoder).send_response(build_reader_opener(request, receipt, wallet_id))
+    EventStreamSink(request, encoder).attach_reader(build_reader_opener(request, receipt, wallet_id))
 
 
-@routes.post("/v1/responses")
-async def create_response(request: web.Request) -> web.StreamResponse:
+@routes.add("POST", "/v1/responses")
+async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
     body.validate_features()
     messages = await build_messages(request, api_key.wallet_id, body)
-    reasoning = choose_reasoning_format(get_model(request.app[CONTEXT_KEY], body.model), messages)
+    reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     attributes = StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning, bool(body.instructions))
     new_stream = build_new_stream(
-        request.app[CONTEXT_KEY],
+        request.context,
         api_key,
         body,
         messages=messages,
@@ -96,7 +98,8 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
-        return await EventStreamSink(request, encoder).send_response(open_reader)
+        EventStreamSink(request, encoder).attach_reader(open_reader)
+        return None
     if body.background:
         acceptance = AcceptanceSink(request)
         await acceptance.run_reader(open_reader)
@@ -108,51 +111,52 @@ async def create_response(request: web.Request) -> web.StreamResponse:
     return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))
 
 
-@routes.get("/v1/responses/{receipt}", allow_head=False)
-async def get_response(request: web.Request) -> web.StreamResponse:
+@routes.add("GET", "/v1/responses/{receipt}", allows_head=False)
+async def get_response(request: Request) -> Response | None:
     receipt, wallet_id = authorize_receipt(request)
     if not _parse_flag(request, "stream"):
         summary, _ = await query_stream(request, receipt, wallet_id)
         return await _describe_response(request, summary)
     encoder = ResponseEncoder(is_resumable=_is_resumable(request), starting_after=_parse_cursor(request))
-    return await EventStreamSink(request, encoder).send_response(build_reader_opener(request, receipt, wallet_id))
+    EventStreamSink(request, encoder).attach_reader(build_reader_opener(request, receipt, wallet_id))
+    return None
 
 
-@routes.post("/v1/responses/{receipt}/cancel")
-async def cancel_response(request: web.Request) -> web.Response:
+@routes.add("POST", "/v1/responses/{receipt}/cancel")
+async def cancel_response(request: Request) -> Response:
     summary, _ = await query_stream(request, *authorize_receipt(request), cancels=True)
     return await _describe_response(request, summary)
 
 
-@routes.get("/v1/models")
-async def list_models(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/models")
+async def list_models(request: Request) -> Response:
     authorize_api_key(request)
-    return build_json_response({"object": "list", "data": list(map(_describe_model, request.app[CONTEXT_KEY].models))})
+    return build_json_response({"object": "list", "data": list(map(_describe_model, request.context.models))})
 
 
-@routes.get("/v1/models/{model:.+}")
-async def retrieve_model(request: web.Request) -> web.Response:
+@routes.add("GET", "/v1/models/{model}", has_slashes=True)
+async def retrieve_model(request: Request) -> Response:
     authorize_api_key(request)
-    return build_json_response(_describe_model(get_model(request.app[CONTEXT_KEY], request.match_info["model"])))
+    return build_json_response(_describe_model(get_model(request.context, request.path_parameters["model"])))
 
 
-def _is_resumable(request: web.Request) -> bool:
+def _is_resumable(request: Request) -> bool:
     """Return whether the client declares that it resumes on another router, so that a drain need not wait for it."""
-    return request.headers.get("Nobleflow-Resumable") == "true"
+    return request.head.headers.get("nobleflow-resumable") == "true"
 
 
-def _parse_cursor(request: web.Request) -> int:
-    return parse_offset("starting_after", request.query.get("starting_after", "-1"))
+def _parse_cursor(request: Request) -> int:
+    return parse_offset("starting_after", request.head.query.get("starting_after", "-1"))
 
 
-def _parse_flag(request: web.Request, name: str) -> bool:
-    value = request.query.get(name, "false")
+def _parse_flag(request: Request, name: str) -> bool:
+    value = request.head.query.get(name, "false")
     if value not in ("true", "false"):
         raise RequestError("invalid", f"{name}={value[:40]!r} must be true or false")
     return value == "true"
 
 
-async def _describe_response(request: web.Request, summary: StreamSummary) -> web.Response:
+async def _describe_response(request: Request, summary: StreamSummary) -> Response:
     info = summary.info
     if summary.end is None:
         return build_json_response(build_response(info, "in_progress" if summary.assignments else "queued"))

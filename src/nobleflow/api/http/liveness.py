@@ -7,8 +7,8 @@ polls each reader's TCP state. See journal/half-open-clients.md.
 import socket
 import struct
 
-from nobleflow.api.connection import WRITE_BUFFER_BYTES
-
+WRITE_BUFFER_BYTES = 16 << 10
+"""The limit on unsent bytes, once in the kernel and once in the transport. Beyond it the reader pauses."""
 CHECK_INTERVAL_SECONDS = 1.0
 
 _SILENCE_MILLISECONDS = 4_000

@@ -1,0 +1,297 @@
+"""One client connection. It serves one request at a time: later input waits, unparsed, for the end of the response."""
+
+import asyncio
+import socket
+import struct
+import sys
+from collections.abc import Coroutine
+from math import inf
+from typing import Any, Protocol, cast
+
+from nobleflow.api.http.chunk_parser import ChunkParser
+from nobleflow.api.http.head_parser import HeadParser
+from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES, compute_recheck_delay
+from nobleflow.api.http.messages import HttpError, RequestHead, Response, encode_response_head
+
+MAX_HEAD_BYTES = 64 << 10
+"""The limit on an incomplete request head."""
+LINGER_SECONDS = 2.0
+"""The time for which unread input is discarded. Closing would reset the connection and could destroy the response."""
+
+_MAX_WAITING_BYTES = 64 << 10
+"""Reading pauses at this much unparsed input, and parsing at this much unsent output."""
+_UNKNOWN_SIZE = sys.maxsize
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_GRACEFUL_CLOSE = struct.pack("ii", 0, 0)
+_MALFORMED_HEAD = RequestHead("", "", {}, {}, True, False, None, False)
+
+
+class ConnectionOwner(Protocol):
+    connections: dict["ClientConnection", None]
+    request_timeout_seconds: float
+    idle_timeout_seconds: float
+
+    def serve_request(self, connection: "ClientConnection", head: RequestHead) -> Coroutine[Any, Any, None]:
+        """Send or start the response. The task is cancelled if the connection is lost."""
+
+    def build_error_response(self, error: HttpError) -> Response: ...
+
+
+class ConnectionObserver(Protocol):
+    def pause_writing(self) -> None: ...
+
+    def resume_writing(self) -> None: ...
+
+    def handle_disconnect(self, *, is_by_client: bool) -> None:
+        """`is_by_client` is False if the connection timed out, or this server closed it."""
+
+
+class ClientConnection(asyncio.Protocol):
+    __slots__ = (
+        "_head",
+        "_head_parser",
+        "_input",
+        "_input_waiter",
+        "_is_close_delimited",
+        "_is_first_request",
+        "_is_reading_paused",
+        "_keeps_connection",
+        "_loop",
+        "_owner",
+        "_task",
+        "_unread_body_bytes",
+        "is_writing_paused",
+        "next_check_at",
+        "observer",
+        "transport",
+    )
+
+    def __init__(self, owner: ConnectionOwner) -> None:
+        self._owner = owner
+        self._loop = asyncio.get_running_loop()
+        self._input = b""
+        self._input_waiter: asyncio.Future[None] | None = None
+        self._head_parser: HeadParser | None = None
+        self._head: RequestHead | None = None
+        """Of the request whose response is unfinished."""
+        self._task: asyncio.Task[None] | None = None
+        self._unread_body_bytes = 0
+        self._is_first_request = self._keeps_connection = True
+        self._is_close_delimited = self._is_reading_paused = self.is_writing_paused = False
+        self.observer: ConnectionObserver | None = None
+        self.next_check_at = inf
+        """The time for `check_timeout`. Between requests it is a deadline."""
+
+    @property
+    def has_unfinished_response(self) -> bool:
+        return self._head is not None or self.transport.get_write_buffer_size() > 0
+
+    # The transport's calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast("asyncio.Transport", transport)
+        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+        self.next_check_at = self._loop.time() + self._owner.request_timeout_seconds
+        self._owner.connections[self] = None
+
+    def data_received(self, data: bytes) -> None:
+        self._input += data
+        self._process_input()
+
+    def pause_writing(self) -> None:
+        self.is_writing_paused = True
+        if self.observer is not None:
+            self.observer.pause_writing()
+
+    def resume_writing(self) -> None:
+        self.is_writing_paused = False
+        if self.observer is not None:
+            self.observer.resume_writing()
+        elif self._head is None:
+            self._loop.call_soon(self._process_input)
+
+    def eof_received(self) -> None:
+        # The transport reports the loss only after it has flushed its buffer, which a stalled client prevents.
+        self._report_disconnect(is_by_client=True)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        del self._owner.connections[self]
+        self._report_disconnect(is_by_client=isinstance(exc, ConnectionError))
+        if self._is_close_delimited and exc is None:
+            # The transport has flushed its buffer, and closes the socket after this call.
+            self._set_close_mode(_GRACEFUL_CLOSE)
+        if self._task is not None:
+            self._task.cancel()
+            self._task = None
+
+    # The calls for the current request.
+
+    async def read_body(self, max_chunked_bytes: int) -> bytes:
+        """Return the whole body, or raise HttpError. The caller limits `content_length`."""
+        assert self._head is not None
+        if len(self._input) >= self._unread_body_bytes:
+            return self._take_body_bytes()
+        if self._head.expects_continue:
+            self._head.expects_continue = False
+            self.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        request_timeout_seconds = self._owner.request_timeout_seconds
+        try:
+            async with asyncio.timeout(request_timeout_seconds):
+                if self._head.content_length is None:
+                    return await self._read_chunks(ChunkParser(max_chunked_bytes))
+                body = bytearray(self._take_body_bytes())
+                while self._unread_body_bytes:
+                    await self._wait_for_input()
+                    body += self._take_body_bytes()
+                return bytes(body)
+        except TimeoutError:
+            raise HttpError(408, f"the body did not arrive within {request_timeout_seconds=}") from None
+
+    def send_response(self, response: Response) -> None:
+        assert self._head is not None
+        if response.status != 204:
+            response.headers["Content-Length"] = str(len(response.body))
+        data = self._encode_head(response)
+        self.finish_response(data if self._head.method == "HEAD" else data + response.body)
+
+    def start_response(self, response: Response) -> None:
+        """Write the start of a body of unknown length. The caller frames its chunks, unless the client has HTTP/1.0."""
+        assert self._head is not None
+        if self._head.is_http_1_1:
+            response.headers["Transfer-Encoding"] = "chunked"
+        else:
+            # The kernel must reset the connection if this process dies. A FIN would mark the body as complete.
+            self._set_close_mode(_RESET_ON_CLOSE)
+            self._is_close_delimited, self._keeps_connection = True, False
+        self._task = None
+        self.transport.write(self._encode_head(response) + response.body)
+
+    def finish_response(self, last_data: bytes, *, keeps_connection: bool = True) -> None:
+        if self.transport.is_closing():
+            return
+        self.transport.write(last_data)
+        self._head, self._task = None, None
+        self._keeps_connection &= keeps_connection
+        if not self._keeps_connection:
+            self._close_after_input()
+        timeout_seconds = LINGER_SECONDS if self._unread_body_bytes else self._owner.idle_timeout_seconds
+        self.next_check_at = self._loop.time() + timeout_seconds
+        self._process_input()
+
+    # The server's calls.
+
+    def start_drain(self) -> None:
+        """Close now if between requests, and otherwise after the current or the first response."""
+        self._keeps_connection = False
+        if self._head is None and not self._is_first_request:
+            self.transport.close()
+
+    def check_timeout(self, now: float) -> None:
+        if self.transport.is_closing():
+            return
+        if self._is_first_request:
+            self.reset()
+        elif self._head is None:
+            self.transport.close()
+        elif self.observer is not None:
+            if (delay_seconds := compute_recheck_delay(self.transport.get_extra_info("socket"))) is None:
+                self.reset()
+            else:
+                self.next_check_at = now + delay_seconds
+
+    def reset(self) -> None:
+        """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""
+        self._is_close_delimited = False
+        self._report_disconnect(is_by_client=False)
+        if not self.transport.is_closing():
+            self._set_close_mode(_RESET_ON_CLOSE)
+            self.transport.abort()
+
+    def _process_input(self) -> None:
+        if self._head is None and self._unread_body_bytes:
+            self._take_body_bytes()
+            if not self._unread_body_bytes:
+                self.next_check_at = self._loop.time() + self._owner.idle_timeout_seconds
+        if self._head is None and self._input and self._can_start_request():
+            self._parse_head()
+        elif self._input_waiter is not None and not self._input_waiter.done():
+            self._input_waiter.set_result(None)
+            return
+        self._limit_input()
+
+    def _can_start_request(self) -> bool:
+        return not self.transport.is_closing() and self.transport.get_write_buffer_size() < _MAX_WAITING_BYTES
+
+    def _parse_head(self) -> None:
+        parser = self._head_parser = self._head_parser or HeadParser()
+        try:
+            head, self._input = parser.parse_data(self._input)
+        except HttpError as error:
+            self._start_request(_MALFORMED_HEAD)
+            self.send_response(self._owner.build_error_response(error))
+            return
+        if head is not None:
+            self._start_request(head)
+            self._task = self._loop.create_task(self._owner.serve_request(self, head))
+        elif parser.byte_count > MAX_HEAD_BYTES:
+            self.reset()
+
+    def _start_request(self, head: RequestHead) -> None:
+        self._head, self._head_parser = head, None
+        self._unread_body_bytes = _UNKNOWN_SIZE if head.content_length is None else head.content_length
+        self._keeps_connection &= head.keeps_connection
+        self._is_first_request = False
+        self.next_check_at = self._loop.time()
+
+    def _limit_input(self) -> None:
+        is_full = len(self._input) >= _MAX_WAITING_BYTES
+        if is_full != self._is_reading_paused:
+            self._is_reading_paused = is_full
+            if is_full:
+                self.transport.pause_reading()
+            else:
+                self.transport.resume_reading()
+
+    def _take_body_bytes(self) -> bytes:
+        data, self._input = self._input[: self._unread_body_bytes], self._input[self._unread_body_bytes :]
+        self._unread_body_bytes -= len(data)
+        self._limit_input()
+        return data
+
+    async def _read_chunks(self, parser: ChunkParser) -> bytes:
+        while (body := parser.parse_data(self._take_body_bytes())) is None:
+            await self._wait_for_input()
+        if not parser.has_excess_data:
+            self._unread_body_bytes = 0
+        return body
+
+    async def _wait_for_input(self) -> None:
+        self._input_waiter = self._loop.create_future()
+        await self._input_waiter
+
+    def _encode_head(self, response: Response) -> bytes:
+        assert self._head is not None
+        # The next request cannot be found behind unparsed chunks, or if the client may still omit the body.
+        hides_next_request = self._head.content_length is None or self._head.expects_continue
+        self._keeps_connection &= response.keeps_connection and not (self._unread_body_bytes and hides_next_request)
+        return encode_response_head(
+            response.status,
+            response.headers,
+            is_http_1_1=self._head.is_http_1_1,
+            keeps_connection=self._keeps_connection,
+        )
+
+    def _close_after_input(self) -> None:
+        if len(self._input) == self._unread_body_bytes:
+            self.transport.close()
+            return
+        self._unread_body_bytes = _UNKNOWN_SIZE
+        if self.transport.can_write_eof():
+            self.transport.write_eof()
+
+    def _set_close_mode(self, linger: bytes) -> None:
+        self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+    def _report_disconnect(self, *, is_by_client: bool) -> None:
+        if self.observer is not None:
+            self.observer.handle_disconnect(is_by_client=is_by_client)

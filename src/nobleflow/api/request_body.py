@@ -1,0 +1,44 @@
+"""Reads and decodes a JSON request body, within the limits on its size, its time and all bodies in flight."""
+
+import codecs
+import re
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from nobleflow.api.http.chunk_parser import check_body_size
+from nobleflow.api.routing import Request
+from nobleflow.protocol.errors import RequestError
+
+BodyT_co = TypeVar("BodyT_co", covariant=True)
+
+_ERROR_PATH_PATTERN = re.compile(r" - at `\$\.([\w.\[\]]{1,80})`$", re.ASCII)
+_ERROR_FIELD_PATTERN = re.compile(r"field `(\w{1,80})`$", re.ASCII)
+
+
+class BodyDecoder(Protocol[BodyT_co]):
+    def decode(self, body: bytes, /) -> BodyT_co: ...
+
+
+async def read_json_body(request: Request, wallet_id: str, decoder: BodyDecoder[BodyT_co]) -> BodyT_co:
+    context, head = request.context, request.head
+    body_bytes = context.max_request_bytes if head.content_length is None else head.content_length
+    check_body_size(body_bytes, context.max_request_bytes)
+    if head.headers.get("content-encoding", "identity") != "identity":
+        raise RequestError("invalid", "the body must not have a Content-Encoding")
+    with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
+        body = await request.connection.read_body(context.max_request_bytes)
+        request.body_bytes = len(body)
+        if body.startswith(codecs.BOM_UTF8):
+            raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
+        try:
+            return await context.body_limiter.decode_body(wallet_id, decoder.decode, body)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
+        except RecursionError:
+            raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
+
+
+def _find_parameter(validation_message: str) -> str | None:
+    match = _ERROR_PATH_PATTERN.search(validation_message) or _ERROR_FIELD_PATTERN.search(validation_message)
+    return match[1] if match else None
