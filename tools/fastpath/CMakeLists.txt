@@ -13,11 +13,13 @@ nanobind_add_module(bench_fastpath NOMINSIZE LTO NB_SUPPRESS_WARNINGS
   src/socket.cpp
   src/steady_worker.cpp
   src/timers.cpp
-  src/tls.cpp
+  src/tls_context.cpp
+  src/tls_keys.cpp
+  src/tls_session.cpp
   src/token_log.cpp
   src/websocket.cpp
 )
 target_compile_features(bench_fastpath PRIVATE cxx_std_20)
 target_compile_options(bench_fastpath PRIVATE -Wall -Wextra -Wshadow)
-target_link_libraries(bench_fastpath PRIVATE OpenSSL::SSL)
+target_link_libraries(bench_fastpath PRIVATE OpenSSL::Crypto)
 install(TARGETS bench_fastpath LIBRARY DESTINATION .)

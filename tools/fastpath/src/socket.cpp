@@ -50,16 +50,23 @@ int Socket::connect(const Endpoint& endpoint, int receive_buffer_bytes) {
     close();
     return error_number;
   }
-  // Until the handshakes of TCP and TLS are complete, reads and writes advance them and return EAGAIN.
-  if (endpoint.tls_context) tls_session_ = endpoint.tls_context->create_session(descriptor_, endpoint.host);
-  update_event_mask();
+  if (endpoint.tls_context) tls_session_.emplace(endpoint.tls_context, endpoint.host, output_);
+  // Until TCP is connected, send() returns EAGAIN.
+  flush_output();
   return 0;
 }
 
 void Socket::write(std::string_view data) {
   if (!is_open()) return;
-  output_ += data;
-  if (output_.size() == data.size()) flush_output();
+  const bool is_blocked = !output_.empty();
+  if (!tls_session_) {
+    output_ += data;
+  } else if (tls_session_->is_established()) {
+    tls_session_->encrypt_data(data, output_);
+  } else {
+    early_plaintext_ += data;
+  }
+  if (!is_blocked) flush_output();
 }
 
 void Socket::set_reading(bool is_reading) {
@@ -101,39 +108,50 @@ void Socket::handle_events(uint32_t event_mask) {
 
 void Socket::read_input() {
   static char buffer[kReadBufferBytes];
-  SSL* const session = tls_session_.get();
-  do {
-    const ssize_t size = session ? convert_tls_result(session, SSL_read(session, buffer, sizeof buffer))
-                                 : recv(descriptor_, buffer, sizeof buffer, 0);
-    if (size <= 0) {
-      const int error_number = size < 0 ? errno : 0;
-      if (error_number != EAGAIN || write_error_number_) fail(write_error_number_ ? write_error_number_ : error_number);
-      return;
-    }
+  const ssize_t size = recv(descriptor_, buffer, sizeof buffer, 0);
+  if (size <= 0) {
+    const int error_number = size < 0 ? errno : 0;
+    if (error_number != EAGAIN || write_error_number_) fail(write_error_number_ ? write_error_number_ : error_number);
+  } else if (tls_session_) {
+    receive_records({buffer, static_cast<size_t>(size)});
+  } else {
     handle_data({buffer, static_cast<size_t>(size)});
-    // epoll does not report the records that OpenSSL has read ahead.
-  } while (tls_session_ && SSL_has_pending(session));
+  }
+}
+
+void Socket::receive_records(std::string_view data) {
+  static std::string plaintext;
+  plaintext.clear();
+  std::optional<int> error_number;
+  try {
+    if (!tls_session_->receive_data(data, plaintext, output_)) error_number = 0;
+  } catch (const TlsError&) {
+    error_number = EPROTO;
+  }
+  // As from a browser, Finished and the request are separate segments.
+  if (!output_.empty()) flush_output();
+  if (!early_plaintext_.empty() && tls_session_->is_established()) write(std::exchange(early_plaintext_, {}));
+  if (!plaintext.empty()) handle_data(plaintext);
+  if (error_number && is_open()) fail(*error_number);
 }
 
 void Socket::flush_output() {
-  SSL* const session = tls_session_.get();
   while (!output_.empty() && !write_error_number_) {
-    const ssize_t size = session ? convert_tls_result(session, SSL_write(session, output_.data(), output_.size()))
-                                 : send(descriptor_, output_.data(), output_.size(), MSG_NOSIGNAL);
+    const ssize_t size = send(descriptor_, output_.data(), output_.size(), MSG_NOSIGNAL);
     if (size > 0) {
       output_.erase(0, size);
-    } else if (size < 0 && errno == EAGAIN) {
+      if (!std::exchange(is_tcp_connected_, true)) handle_tcp_connected();
+    } else if (errno == EAGAIN) {
       break;
     } else {
-      write_error_number_ = size < 0 && errno ? errno : EPIPE;
+      write_error_number_ = errno;
     }
   }
   update_event_mask();
 }
 
 void Socket::update_event_mask() {
-  const bool awaits_handshake = tls_session_ && SSL_want_read(tls_session_.get()) && SSL_in_init(tls_session_.get());
-  const bool is_writing = write_error_number_ || (!output_.empty() && !awaits_handshake);
+  const bool is_writing = write_error_number_ || !output_.empty();
   poller_->set_event_mask(descriptor_, (is_reading_ ? EPOLLIN : 0u) | (is_writing ? EPOLLOUT : 0u));
 }
 

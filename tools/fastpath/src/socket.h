@@ -4,11 +4,12 @@
 #include <sys/socket.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "poller.h"
-#include "tls.h"
+#include "tls_session.h"
 
 struct Endpoint {
   // `ip_address` is what `host` resolves to. Without `tls_context` the connection is plaintext.
@@ -39,6 +40,7 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   void reset();
 
  protected:
+  virtual void handle_tcp_connected() {}
   virtual void handle_data(std::string_view data) = 0;
   // The peer ended the connection (`error_number` is 0), or it failed.
   virtual void handle_close(int error_number) = 0;
@@ -48,6 +50,7 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
  private:
   void handle_events(uint32_t event_mask) override;
   void read_input();
+  void receive_records(std::string_view data);
   void flush_output();
   void update_event_mask();
   void close_descriptor();
@@ -57,6 +60,8 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   int descriptor_ = -1;
   int write_error_number_ = 0;
   bool is_reading_ = true;
-  TlsSession tls_session_{nullptr, SSL_free};
+  bool is_tcp_connected_ = false;
   std::string output_;
+  std::optional<TlsSession> tls_session_;
+  std::string early_plaintext_;  // Written before the TLS handshake was complete.
 };

@@ -1,0 +1,132 @@
+#include "tls_keys.h"
+
+#include <openssl/core_names.h>
+
+namespace {
+
+constexpr size_t kTagBytes = 16;
+constexpr size_t kMaxContentBytes = 16 << 10;
+
+void check_result(bool is_success, const char* function_name) {
+  if (!is_success) throw std::runtime_error(std::string(function_name) + " failed");
+}
+
+}  // namespace
+
+std::string encode_integer(size_t value, size_t byte_count) {
+  std::string bytes;
+  while (byte_count-- > 0) bytes.push_back(value >> 8 * byte_count);
+  return bytes;
+}
+
+std::string encode_vector(std::string_view content, size_t length_byte_count) {
+  return encode_integer(content.size(), length_byte_count).append(content);
+}
+
+std::string encode_record_header(ContentType type, size_t content_size) {
+  return {static_cast<char>(type), 3, 3, static_cast<char>(content_size >> 8), static_cast<char>(content_size)};
+}
+
+CipherSuite::CipherSuite(uint16_t suite_id, const char* cipher_name, const char* digest_name)
+    : id(suite_id),
+      cipher_(EVP_CIPHER_fetch(nullptr, cipher_name, nullptr)),
+      digest_(EVP_MD_fetch(nullptr, digest_name, nullptr)) {
+  const OwnedPointer<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
+  check_result(cipher_ && digest_ && mac, "EVP_*_fetch");
+  hmac_.reset(EVP_MAC_CTX_new(mac.get()));
+  const OSSL_PARAM parameters[] = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, const_cast<char*>(digest_name), 0), OSSL_PARAM_END};
+  check_result(hmac_ && EVP_MAC_CTX_set_params(hmac_.get(), parameters), "EVP_MAC_CTX_set_params");
+}
+
+std::string CipherSuite::compute_hash(std::string_view data) const {
+  std::string hash(EVP_MD_get_size(digest_.get()), 0);
+  check_result(EVP_Digest(data.data(), data.size(), get_mutable_bytes(hash), nullptr, digest_.get(), nullptr),
+               "EVP_Digest");
+  return hash;
+}
+
+std::string CipherSuite::compute_hmac(std::string_view key, std::string_view data) const {
+  std::string mac(EVP_MD_get_size(digest_.get()), 0);
+  size_t size;
+  check_result(EVP_MAC_init(hmac_.get(), get_bytes(key), key.size(), nullptr) &&
+                   EVP_MAC_update(hmac_.get(), get_bytes(data), data.size()) &&
+                   EVP_MAC_final(hmac_.get(), get_mutable_bytes(mac), &size, mac.size()),
+               "EVP_MAC_*");
+  return mac;
+}
+
+std::string CipherSuite::expand_label(std::string_view secret, std::string_view label, std::string_view context,
+                                      size_t size) const {
+  if (size == 0) size = secret.size();
+  const std::string information =
+      encode_integer(size, 2) + encode_vector(std::string("tls13 ").append(label), 1) + encode_vector(context, 1);
+  return compute_hmac(secret, information + '\1').substr(0, size);
+}
+
+std::string CipherSuite::advance_secret(std::string_view secret, std::string_view key_material) const {
+  const std::string zeros(EVP_MD_get_size(digest_.get()), 0);
+  return compute_hmac(secret.empty() ? zeros : expand_label(secret, "derived", compute_hash({})),
+                      key_material.empty() ? zeros : key_material);
+}
+
+void RecordCipher::set_secret(const CipherSuite& suite, std::string_view secret, bool encrypts) {
+  const EVP_CIPHER* const cipher = has_secret() ? nullptr : suite.get_cipher();
+  if (cipher) context_.reset(EVP_CIPHER_CTX_new());
+  const std::string key = suite.expand_label(secret, "key", {}, EVP_CIPHER_get_key_length(suite.get_cipher()));
+  check_result(context_ && EVP_CipherInit_ex2(context_.get(), cipher, get_bytes(key), nullptr, encrypts, nullptr),
+               "EVP_CipherInit_ex2");
+  suite.expand_label(secret, "iv", {}, initialization_vector_.size())
+      .copy(reinterpret_cast<char*>(initialization_vector_.data()), initialization_vector_.size());
+  sequence_number_ = 0;
+}
+
+void RecordCipher::encrypt_records(ContentType type, std::string_view content, std::string& output) {
+  for (size_t position = 0; position < content.size(); position += kMaxContentBytes) {
+    const std::string_view fragment = content.substr(position, kMaxContentBytes);
+    const size_t plaintext_size = fragment.size() + 1;
+    const std::string header = encode_record_header(ContentType::kApplicationData, plaintext_size + kTagBytes);
+    output.append(header).append(fragment).append(1, static_cast<char>(type)).append(kTagBytes, 0);
+    uint8_t* const tag = get_mutable_bytes(output) + output.size() - kTagBytes;
+    start_record(header);
+    int size;
+    check_result(EVP_EncryptUpdate(context_.get(), tag - plaintext_size, &size, tag - plaintext_size, plaintext_size) &&
+                     EVP_EncryptFinal_ex(context_.get(), tag, &size) &&
+                     EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag),
+                 "EVP_Encrypt*");
+  }
+}
+
+ContentType RecordCipher::decrypt_record(std::string_view record, std::string& output) {
+  if (record.size() <= kRecordHeaderBytes + kTagBytes) throw TlsError("a record is shorter than its tag");
+  const size_t start = output.size(), plaintext_size = record.size() - kRecordHeaderBytes - kTagBytes;
+  const uint8_t* const ciphertext = get_bytes(record) + kRecordHeaderBytes;
+  output.resize(start + plaintext_size);
+  start_record(record.substr(0, kRecordHeaderBytes));
+  int size;
+  const bool is_authentic =
+      EVP_DecryptUpdate(context_.get(), get_mutable_bytes(output) + start, &size, ciphertext, plaintext_size) &&
+      EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes,
+                          const_cast<uint8_t*>(ciphertext + plaintext_size)) &&
+      EVP_DecryptFinal_ex(context_.get(), nullptr, &size);
+  // Zeros after the type are padding.
+  const size_t type_index = std::string_view(output).substr(start).find_last_not_of('\0');
+  if (!is_authentic || type_index == output.npos) {
+    output.resize(start);
+    throw TlsError("a record is not authentic, or has no type");
+  }
+  const auto type = static_cast<ContentType>(output[start + type_index]);
+  output.resize(start + type_index);
+  return type;
+}
+
+void RecordCipher::start_record(std::string_view header) {
+  auto nonce = initialization_vector_;
+  for (size_t index = 0; index < sizeof sequence_number_; ++index)
+    nonce.rbegin()[index] ^= sequence_number_ >> 8 * index;
+  ++sequence_number_;
+  int size;
+  check_result(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) &&
+                   EVP_CipherUpdate(context_.get(), nullptr, &size, get_bytes(header), header.size()),
+               "EVP_CipherInit_ex2");
+}
