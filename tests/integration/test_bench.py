@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import get_args
 
-import numpy as np
+import msgspec
 import pytest
 from bench_fastpath import EventParser, TokenLog
 
@@ -155,8 +155,8 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
 @pytest.mark.parametrize("api", [native_api, chat_api])
 async def test_native_parser_takes_the_token_events_of_a_real_router(cluster, api):
     """If their layout changed, runs would stay correct, but Python would parse every event at twice the cost."""
-    prompt_fields, _ = api.draw_prompt(np.random.default_rng(1), 10)
-    body = json.dumps({"model": cluster.model, "max_tokens": 30, "ignore_eos": True, **prompt_fields})
+    prompt_fields, _ = api.draw_prompt(1, 10)
+    body = msgspec.json.encode({"model": cluster.model, "max_tokens": 30, "ignore_eos": True, **prompt_fields}).decode()
     reader, writer = await asyncio.open_connection(cluster.routers[0].host, cluster.routers[0].port)
     writer.write(
         f"POST {api.CREATE_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {cluster.api_key}\r\n"

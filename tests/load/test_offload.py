@@ -16,6 +16,10 @@ from nobleflow.worker.testing import StaleWorkerAgent
 from tests.unit.worker.support import FakeConnection
 
 
+class PlainGenerator(SimulatedGenerator):
+    _generate_tokens = LendingGenerator._generate_tokens
+
+
 class ScriptedWorker:
     """An agent on virtual time, and a router that sends it random frames."""
 
@@ -30,7 +34,7 @@ class ScriptedWorker:
         self._connection = None
         speeds = self._random.uniform(500, 4000), self._random.uniform(5, 200)
         shared = {"clock": self, "timers": self._timers}
-        self._generator = (LendingGenerator if offloads else SimulatedGenerator)(
+        self._generator = (LendingGenerator if offloads else PlainGenerator)(
             GeneratorProfile("model", "fingerprint", 4, *speeds, 512, standby_slot_count=1),
             random=Random(seed),
             record_job=self.records.append,
@@ -154,7 +158,7 @@ def split_observations(worker):
                 frame = msgspec.structs.replace(frame, step_seconds=0, ping_delay_seconds=0)
             values.append(frame)
     for record in worker.records:
-        values.append(record.job.token_ids[: record.job.sent_count])
+        values.append(list(record.job.token_ids[: record.job.sent_count]))
         numbers += [record.prefill_seconds, record.decode_seconds, *record.emit_times]
     return values, numbers
 

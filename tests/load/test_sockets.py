@@ -3,12 +3,15 @@
 import asyncio
 import socket
 import time
+from random import Random
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
 from bench_fastpath import Endpoint, EventParser, NetworkPath, ResponseSocket, TlsContext, TokenLog, WebSocket
 
 from nobleflow.bench.load.reactor import Reactor
+from nobleflow.bench.load.worker_network import WorkerNetwork
 from nobleflow.network.tls import create_server_context
 from tests.certificates import create_certificates
 from tests.support import wait_until
@@ -90,6 +93,28 @@ async def test_refused_connection_is_reported(reactor):
         client = Client(reactor, unlistening_socket.getsockname()[1])
         client.socket.write(b"request")
         await wait_until(lambda: client.is_closed)
+
+
+@pytest.mark.parametrize("is_listening", [False, True])
+async def test_worker_learns_after_one_round_trip_whether_tcp_has_connected(reactor, is_listening):
+    """The agent dials no other router while one has accepted its connection."""
+    context = Mock(reactor=reactor, random=Random(1), handshake_round_trip_count=2)
+    context.settings.workload.fleet.jitter_ms = 0
+    listener = Mock()
+    with socket.socket() as server_socket:
+        server_socket.bind((HOST, 0))
+        if is_listening:
+            server_socket.listen()
+        endpoint = Endpoint(HOST, HOST, server_socket.getsockname()[1], None)
+        context.connect_socket = lambda tcp_socket, url: tcp_socket.connect(endpoint) == 0
+        dialed_at = time.monotonic()
+        connection = WorkerNetwork(context, "credential", rtt_seconds=0.1).dial("ws://router", listener)
+        await wait_until(lambda: listener.method_calls)
+        assert time.monotonic() - dialed_at > 0.09
+        assert [name for name, *_ in listener.method_calls] == [
+            "handle_tcp_connected" if is_listening else "handle_close"
+        ]
+        connection.socket.reset()
 
 
 @pytest.mark.parametrize("defect", ["authority", "name"])

@@ -2,6 +2,7 @@ import asyncio
 import statistics
 import time
 from functools import partial
+from random import Random
 
 import pytest
 from bench_fastpath import NetworkPath, TimerGroup, TimerQueue
@@ -20,6 +21,18 @@ def test_held_timers_run_in_order_on_release_unless_cancelled():
     timers[1].cancel()
     held_group.release()
     assert calls == ["other", "a", "c"]
+
+
+def test_timers_run_by_due_time_and_then_by_creation_over_many_turns_of_the_wheel():
+    random, queue, calls = Random(1), TimerQueue(lambda: 0.0), []
+    timers = [(round(random.uniform(-0.1, 5), random.choice([1, 4])), index) for index in range(2000)]
+    for timer in timers:
+        TimerGroup(queue).call_at(timer[0], partial(calls.append, timer))
+    timers.sort()
+    for end_time in sorted(random.uniform(0, 4.9) for _ in range(100)):
+        queue.run_until(end_time)
+        assert calls == [timer for timer in timers if timer[0] <= end_time]
+        assert queue.get_next_due_time() == timers[len(calls)][0]
 
 
 def test_exception_of_a_callback_reaches_the_caller():

@@ -16,6 +16,7 @@ nanobind_add_module(bench_fastpath NOMINSIZE LTO NB_SUPPRESS_WARNINGS
   src/tls_context.cpp
   src/tls_keys.cpp
   src/tls_session.cpp
+  src/token_arrays.cpp
   src/token_log.cpp
   src/websocket.cpp
 )

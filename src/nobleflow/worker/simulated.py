@@ -1,7 +1,7 @@
 """The simulated generator, with the step costs of workloads/README.md. Sans-I/O: one timer per step."""
 
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, MutableSequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -32,7 +32,7 @@ class SimulatedJob:
     prefill_seconds: float = 0.0
     decode_seconds: float = 0.0
     """This job's equal share of the decoding time of its steps."""
-    remaining_token_ids: list[int] = field(default_factory=list)
+    remaining_token_ids: MutableSequence[int] = field(default_factory=list)
     """In reverse order."""
     chunk_count: int = 0
     chunked_token_count: int = 0
@@ -97,8 +97,7 @@ class SimulatedGenerator:
         if job.decodes:
             answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
             token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
-            token_ids = generate_tokens(job.request, job.prefix_token_ids, state.nonce, token_count)
-            state.remaining_token_ids = token_ids[::-1]
+            state.remaining_token_ids = self._generate_tokens(state, token_count)[::-1]
             # The first token needs the logits of the last context token, which an earlier prefill did not keep.
             job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
         if job.prefill_position < job.context_token_count:
@@ -131,6 +130,9 @@ class SimulatedGenerator:
         else:
             self._due_time = max(self._due_time, now)
             self._timer = self._timers.call_later(self._due_time - now, self._complete_step)
+
+    def _generate_tokens(self, state: SimulatedJob, token_count: int) -> MutableSequence[int]:
+        return generate_tokens(state.job.request, state.job.prefix_token_ids, state.nonce, token_count)
 
     def _cancel_timer(self) -> None:
         if self._timer is not None:

@@ -2,6 +2,7 @@
 #include <nanobind/nanobind.h>
 #include <nanobind/stl/function.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
@@ -10,6 +11,7 @@
 
 #include "response_socket.h"
 #include "steady_worker.h"
+#include "token_arrays.h"
 #include "websocket.h"
 
 namespace nb = nanobind;
@@ -25,6 +27,11 @@ auto create_shared() {
 
 std::string_view view_bytes(const nb::bytes& data) { return {data.c_str(), data.size()}; }
 
+template <typename Value>
+std::span<const Value> view_values(const nb::bytes& data) {
+  return {static_cast<const Value*>(data.data()), data.size() / sizeof(Value)};
+}
+
 template <typename Values>
 nb::bytes copy_to_bytes(const Values& values) {
   return nb::bytes(values.data(), values.size() * sizeof(values[0]));
@@ -34,7 +41,7 @@ auto wrap_bytes_callback(nb::callable callback) {
   return [callback = std::move(callback)](std::string_view data) { callback(copy_to_bytes(data)); };
 }
 
-Callback wrap_callback(nb::callable callback) {
+auto wrap_callback(nb::callable callback) {
   return [callback = std::move(callback)] { callback(); };
 }
 
@@ -49,8 +56,10 @@ void bind_timers(nb::module_& module) {
       .def(create_shared<TimerGroup, std::shared_ptr<TimerQueue>>())
       .def("call_at", [](TimerGroup& group, double due_time,
                          nb::callable callback) { return group.call_at(due_time, wrap_callback(callback)); })
-      .def("call_later", [](TimerGroup& group, double delay,
-                            nb::callable callback) { return group.call_later(delay, wrap_callback(callback)); })
+      .def("call_later",
+           [](TimerGroup& group, double delay, nb::callable callback) {
+             return group.call_at(group.get_time() + delay, wrap_callback(callback));
+           })
       .def("hold", &TimerGroup::hold)
       .def("release", &TimerGroup::release);
 }
@@ -59,14 +68,23 @@ void bind_sockets(nb::module_& module) {
   nb::class_<Poller>(module, "Poller").def(create_shared<Poller>()).def("poll", &Poller::poll);
   nb::class_<TlsContext>(module, "TlsContext").def(create_shared<TlsContext, std::string>());
   nb::class_<Endpoint>(module, "Endpoint")
-      .def(nb::init<std::string, const std::string&, int, std::shared_ptr<TlsContext>>(), "host"_a, "ip_address"_a,
-           "port"_a, "tls_context"_a.none());
+      .def(create_shared<Endpoint, std::string, std::string, int, std::shared_ptr<TlsContext>>(), "host"_a,
+           "ip_address"_a, "port"_a, "tls_context"_a.none());
   nb::class_<Socket>(module, "Socket")
       .def("connect", &Socket::connect, "endpoint"_a, "receive_buffer_bytes"_a = 0)
       .def("write", [](Socket& socket, nb::bytes data) { socket.write(view_bytes(data)); })
       .def("set_reading", &Socket::set_reading)
       .def("set_dropping_packets", &Socket::set_dropping_packets)
       .def("reset", &Socket::reset);
+}
+
+void bind_token_arrays(nb::module_& module) {
+  module.def("draw_token_ids", [](uint64_t seed, size_t count, uint32_t limit) {
+    return copy_to_bytes(draw_token_ids(seed, count, limit));
+  });
+  module.def("encode_json_array",
+             [](nb::bytes values) { return copy_to_bytes(encode_json_array(view_values<uint32_t>(values))); });
+  module.def("find_longest_gap", [](nb::bytes times) { return find_longest_gap(view_values<double>(times)); });
 }
 
 void bind_clients(nb::module_& module) {
@@ -81,8 +99,7 @@ void bind_clients(nb::module_& module) {
       .def_rw("offset_limit", &TokenLog::offset_limit)
       .def_rw("chat_head", &TokenLog::chat_head)
       .def_prop_ro("token_count", [](TokenLog& log) { return log.get_token_ids().size(); })
-      .def_prop_ro("last_read_time",
-                   [](TokenLog& log) { return log.get_read_times().empty() ? 0 : log.get_read_times().back(); })
+      .def_prop_ro("last_read_time", &TokenLog::get_last_read_time)
       .def("record_read", [](TokenLog& log, nb::bytes data,
                              double now) { return copy_to_bytes(log.record_read(view_bytes(data), now)); })
       .def("record_tokens", [](TokenLog& log, const std::vector<uint32_t>& ids) { log.record_tokens(ids); })
@@ -113,11 +130,14 @@ void bind_worker_network(nb::module_& module) {
       .def("clear_report_log", [](NetworkPath& path) { path.report_log.clear(); });
   nb::class_<WebSocket, Socket>(module, "WebSocket")
       .def(nb::new_([](std::shared_ptr<Poller> poller, std::shared_ptr<NetworkPath> path, nb::callable handle_response,
-                       nb::callable handle_message, nb::callable handle_close) {
-        WebSocket::Listener listener{wrap_bytes_callback(handle_response), wrap_bytes_callback(handle_message),
-                                     handle_close};
-        return std::make_shared<WebSocket>(std::move(poller), std::move(path), std::move(listener));
-      }))
+                       nb::callable handle_message, nb::callable handle_close,
+                       std::function<void()> handle_tcp_connected) {
+             WebSocket::Listener listener{wrap_bytes_callback(handle_response), wrap_bytes_callback(handle_message),
+                                          handle_close, std::move(handle_tcp_connected)};
+             return std::make_shared<WebSocket>(std::move(poller), std::move(path), std::move(listener));
+           }),
+           "poller"_a, "path"_a, "handle_response"_a, "handle_message"_a, "handle_close"_a,
+           "handle_tcp_connected"_a = nb::none())
       .def("send_message",
            [](WebSocket& socket, nb::bytes message) { socket.send_message(std::string(view_bytes(message))); })
       .def("send_close", &WebSocket::send_close);
@@ -140,7 +160,13 @@ void bind_steady_worker(nb::module_& module) {
       .def_ro("ping_received_at", &ReporterState::ping_received_at);
   nb::class_<ReportPolicy>(module, "ReportPolicy").def(nb::init<double, double, double, double>());
   nb::class_<StepPlan>(module, "StepPlan").def(nb::init<uint64_t, double, double, size_t>());
-  nb::class_<SteadyJob>(module, "SteadyJob").def(nb::init<uint8_t, uint32_t, uint32_t, std::vector<uint32_t>>());
+  nb::class_<SteadyJob>(module, "SteadyJob")
+      .def("__init__",
+           [](SteadyJob* job, uint8_t handle, uint32_t epoch, uint32_t offset, nb::bytes token_ids) {
+             const auto ids = view_values<uint32_t>(token_ids);
+             new (job) SteadyJob{handle, epoch, offset, {ids.begin(), ids.end()}};
+           })
+      .def(nb::init<uint8_t, uint32_t, uint32_t, std::vector<uint32_t>>());
   nb::class_<SteadyWorker>(module, "SteadyWorker")
       .def(nb::new_([](std::shared_ptr<TimerGroup> timers, nb::handle destination, ReporterState reporter,
                        ReportPolicy policy, StepPlan steps, std::vector<SteadyJob> jobs) {
@@ -163,6 +189,7 @@ NB_MODULE(bench_fastpath, module) {
   nb::set_leak_warnings(false);
   bind_timers(module);
   bind_sockets(module);
+  bind_token_arrays(module);
   bind_clients(module);
   bind_worker_network(module);
   bind_steady_worker(module);

@@ -8,8 +8,8 @@ DelayLine::DelayLine(std::shared_ptr<TimerQueue> queue, double delay_seconds, do
       mean_jitter_seconds_(mean_jitter_seconds),
       random_(seed) {}
 
-void DelayLine::transmit(Callback callback) {
+double DelayLine::draw_due_time() {
   const double jitter_seconds = mean_jitter_seconds_ * std::exponential_distribution{}(random_);
   last_due_time_ = std::max(last_due_time_, timers_->get_time() + delay_seconds_ + jitter_seconds);
-  timers_->call_at(last_due_time_, std::move(callback));
+  return last_due_time_;
 }

@@ -12,10 +12,16 @@ class DelayLine {
  public:
   DelayLine(std::shared_ptr<TimerQueue> queue, double delay_seconds, double mean_jitter_seconds, uint32_t seed);
 
-  void transmit(Callback callback);
+  template <typename Callback>
+  void transmit(Callback callback, MemoryRange target = {}) {
+    timers_->call_at(draw_due_time(), std::move(callback), target);
+  }
+
   TimerGroup& get_timers() { return *timers_; }
 
  private:
+  double draw_due_time();
+
   std::shared_ptr<TimerGroup> timers_;
   double delay_seconds_;
   double mean_jitter_seconds_;

@@ -12,6 +12,8 @@ class Poller {
   class Handler {
    public:
     virtual ~Handler() = default;
+    // Called shortly before handle_events(), when the handler itself is in the cache.
+    virtual void prefetch_state() const {}
     // May be called although the descriptor is not ready.
     virtual void handle_events(uint32_t event_mask) = 0;
   };
@@ -23,19 +25,14 @@ class Poller {
 
   // Keeps `handler` alive until remove_handler().
   void add_handler(int descriptor, std::shared_ptr<Handler> handler);
-  void set_event_mask(int descriptor, uint32_t event_mask);
+  void change_event_mask(int descriptor, uint32_t previous_mask, uint32_t event_mask);
   // The caller must close `descriptor`, which removes it from the epoll instance.
   void remove_handler(int descriptor);
   // Calls the handler of each ready descriptor once.
   void poll();
 
  private:
-  struct Registration {
-    std::shared_ptr<Handler> handler;
-    uint32_t event_mask = 0;
-  };
-
   int epoll_descriptor_;
-  std::vector<Registration> registrations_;  // By descriptor.
+  std::vector<std::shared_ptr<Handler>> handlers_;  // By descriptor.
   std::vector<epoll_event> events_;
 };

@@ -23,6 +23,8 @@ class ResponseSocket : public Socket {
   void detach() { release_callbacks(); }
 
  private:
+  void prefetch_state() const override { get_memory_range(log_.get()).prefetch(); }
+
   // The copies of listener_ keep alive a callback that closes this socket.
   void handle_data(std::string_view data) override {
     if (!listener_) return;

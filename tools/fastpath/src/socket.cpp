@@ -34,8 +34,8 @@ Endpoint::Endpoint(std::string host_name, const std::string& ip_address, int por
   freeaddrinfo(result);
 }
 
-int Socket::connect(const Endpoint& endpoint, int receive_buffer_bytes) {
-  descriptor_ = socket(endpoint.address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+int Socket::connect(std::shared_ptr<const Endpoint> endpoint, int receive_buffer_bytes) {
+  descriptor_ = socket(endpoint->address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor_ < 0) {
     const int error_number = errno;
     release_callbacks();
@@ -44,21 +44,23 @@ int Socket::connect(const Endpoint& endpoint, int receive_buffer_bytes) {
   poller_->add_handler(descriptor_, shared_from_this());
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (receive_buffer_bytes) set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes);
-  const auto* address = reinterpret_cast<const sockaddr*>(&endpoint.address);
-  if (::connect(descriptor_, address, endpoint.address_size) < 0 && errno != EINPROGRESS) {
+  const auto* address = reinterpret_cast<const sockaddr*>(&endpoint->address);
+  if (::connect(descriptor_, address, endpoint->address_size) < 0 && errno != EINPROGRESS) {
     const int error_number = errno;
     close();
     return error_number;
   }
-  if (endpoint.tls_context) tls_session_.emplace(endpoint.tls_context, endpoint.host, output_);
-  // Until TCP is connected, send() returns EAGAIN.
-  flush_output();
+  if (endpoint->tls_context) tls_endpoint_ = std::move(endpoint);
+  is_connecting_ = awaits_tcp_connection();
+  update_event_mask();
   return 0;
 }
 
 void Socket::write(std::string_view data) {
   if (!is_open()) return;
   const bool is_blocked = !output_.empty();
+  if (tls_endpoint_ && !tls_session_)
+    tls_session_.emplace(tls_endpoint_->tls_context.get(), tls_endpoint_->host, output_);
   if (!tls_session_) {
     output_ += data;
   } else if (tls_session_->is_established()) {
@@ -66,6 +68,7 @@ void Socket::write(std::string_view data) {
   } else {
     early_plaintext_ += data;
   }
+  // Until TCP is connected, send() returns EAGAIN.
   if (!is_blocked) flush_output();
 }
 
@@ -98,7 +101,11 @@ void Socket::reset() {
 }
 
 void Socket::handle_events(uint32_t event_mask) {
-  if (!output_.empty()) flush_output();
+  if (is_connecting_ && (event_mask & EPOLLOUT)) {
+    is_connecting_ = false;
+    if (!(event_mask & (EPOLLERR | EPOLLHUP))) handle_tcp_connected();
+  }
+  if (!output_.empty() || (event_mask & EPOLLOUT)) flush_output();
   if (is_reading_ && (event_mask & ~EPOLLOUT)) {
     read_input();
   } else if (write_error_number_) {
@@ -140,7 +147,6 @@ void Socket::flush_output() {
     const ssize_t size = send(descriptor_, output_.data(), output_.size(), MSG_NOSIGNAL);
     if (size > 0) {
       output_.erase(0, size);
-      if (!std::exchange(is_tcp_connected_, true)) handle_tcp_connected();
     } else if (errno == EAGAIN) {
       break;
     } else {
@@ -151,8 +157,9 @@ void Socket::flush_output() {
 }
 
 void Socket::update_event_mask() {
-  const bool is_writing = write_error_number_ || !output_.empty();
-  poller_->set_event_mask(descriptor_, (is_reading_ ? EPOLLIN : 0u) | (is_writing ? EPOLLOUT : 0u));
+  const bool is_writing = is_connecting_ || write_error_number_ || !output_.empty();
+  const uint32_t event_mask = (is_reading_ ? EPOLLIN : 0u) | (is_writing ? EPOLLOUT : 0u);
+  poller_->change_event_mask(descriptor_, std::exchange(event_mask_, event_mask), event_mask);
 }
 
 void Socket::close_descriptor() {

@@ -27,9 +27,9 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   explicit Socket(std::shared_ptr<Poller> poller) : poller_(std::move(poller)) {}
 
   // Returns errno if the attempt failed at once, otherwise 0. A `receive_buffer_bytes` of 0 is the system's default.
-  int connect(const Endpoint& endpoint, int receive_buffer_bytes);
+  int connect(std::shared_ptr<const Endpoint> endpoint, int receive_buffer_bytes);
   bool is_open() const { return descriptor_ >= 0; }
-  // Queues what cannot be sent now. A failure is reported by a later poll.
+  // Queues what cannot be sent now. A failure is reported by a later poll. The first call starts the TLS handshake.
   void write(std::string_view data);
   void set_reading(bool is_reading);
   // While set, the kernel discards incoming segments before TCP sees them, so it sends no ACK and no RST.
@@ -40,6 +40,8 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   void reset();
 
  protected:
+  // handle_tcp_connected() is called only if this returns true, because it costs a system call.
+  virtual bool awaits_tcp_connection() const { return false; }
   virtual void handle_tcp_connected() {}
   virtual void handle_data(std::string_view data) = 0;
   // The peer ended the connection (`error_number` is 0), or it failed.
@@ -60,8 +62,10 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   int descriptor_ = -1;
   int write_error_number_ = 0;
   bool is_reading_ = true;
-  bool is_tcp_connected_ = false;
+  bool is_connecting_ = false;
+  uint32_t event_mask_ = 0;
   std::string output_;
+  std::shared_ptr<const Endpoint> tls_endpoint_;
   std::optional<TlsSession> tls_session_;
   std::string early_plaintext_;  // Written before the TLS handshake was complete.
 };

@@ -33,9 +33,9 @@ SteadyWorker::SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender sen
       state_{reporter, steps.step_end_time},
       jobs_(std::move(jobs)) {
   for (const SteadyJob& job : jobs_) {
-    if (job.token_ids.size() < steps_.step_limit || job.token_ids.size() > UINT8_MAX) {
+    if (job.token_ids.size() < steps_.step_limit) {
       throw std::invalid_argument("a job has " + std::to_string(job.token_ids.size()) +
-                                  " token_ids, and must have from step_limit to 255");
+                                  " token_ids, fewer than step_limit");
     }
   }
   emit_times_.reserve(steps_.step_limit);
@@ -79,10 +79,11 @@ void SteadyWorker::schedule_report() {
   State state = state_;
   Event event = advance_state(state);
   while (!event.sends_report) event = advance_state(state);
-  timer_ = timers_->call_at(event.time, [this] { handle_report_due(); });
+  timer_ = timers_->call_at(event.time, [this] { handle_report_due(); }, get_memory_range(this));
 }
 
 void SteadyWorker::handle_report_due() {
+  for (const SteadyJob& job : jobs_) __builtin_prefetch(job.token_ids.data() + job.sent_count);
   const double now = timers_->get_time();
   Event event;
   do {
@@ -111,17 +112,18 @@ void SteadyWorker::send_report(double now) {
   append_values(message, &header);
   const size_t pending_step_count = steps_.step_limit - state_.completed_step_count;
   for (SteadyJob& job : jobs_) {
-    const size_t token_count = job.token_ids.size() - pending_step_count - job.sent_count;
-    if (token_count == 0) continue;
-    const ItemHeader item{
-        .handle = job.handle,
-        .token_count = static_cast<uint8_t>(token_count),
-        .epoch = job.epoch,
-        .offset = static_cast<uint32_t>(job.offset + job.sent_count),
-    };
-    append_values(message, &item);
-    append_values(message, &job.token_ids[job.sent_count], token_count);
-    job.sent_count += token_count;
+    while (const size_t token_count =
+               std::min<size_t>(job.token_ids.size() - pending_step_count - job.sent_count, UINT8_MAX)) {
+      const ItemHeader item{
+          .handle = job.handle,
+          .token_count = static_cast<uint8_t>(token_count),
+          .epoch = job.epoch,
+          .offset = static_cast<uint32_t>(job.offset + job.sent_count),
+      };
+      append_values(message, &item);
+      append_values(message, &job.token_ids[job.sent_count], token_count);
+      job.sent_count += token_count;
+    }
   }
   send_message_(message);
 }

@@ -48,7 +48,7 @@ class SteadyWorker {
  public:
   using MessageSender = std::function<void(std::string_view)>;
 
-  // Starts at once. Each job must have from step_limit to 255 tokens, the most that one run can hold.
+  // Starts at once. Each job must have at least step_limit tokens.
   SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender send_message, ReporterState reporter,
                ReportPolicy policy, StepPlan steps, std::vector<SteadyJob> jobs);
   ~SteadyWorker() { timer_->cancel(); }

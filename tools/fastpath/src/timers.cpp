@@ -2,38 +2,67 @@
 
 #include <algorithm>
 #include <chrono>
-#include <utility>
+
+namespace {
+
+int64_t get_slot(double time) { return std::clamp(time * 1000, 0.0, 1e18); }
+
+}  // namespace
 
 double get_monotonic_time() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+TimerQueue::TimerQueue(Clock clock) : clock_(std::move(clock)), started_slot_(get_slot(clock_())) {}
+
 std::optional<double> TimerQueue::get_next_due_time() const {
-  return heap_.empty() ? std::nullopt : std::optional(heap_.front().due_time);
+  if (!heap_.empty()) return heap_.front().due_time;
+  std::optional<double> due_time;
+  for (int64_t slot = started_slot_ + 1; slot <= started_slot_ + std::ssize(wheel_); ++slot) {
+    for (const Entry& entry : wheel_[slot % wheel_.size()]) {
+      due_time = std::min(due_time.value_or(entry.due_time), entry.due_time);
+    }
+    if (due_time && get_slot(*due_time) <= slot) break;
+  }
+  return due_time;
 }
 
-void TimerQueue::add_timer(double due_time, std::shared_ptr<Timer> timer) {
-  heap_.push_back({due_time, next_sequence_++, std::move(timer)});
-  std::push_heap(heap_.begin(), heap_.end(), std::greater{});
+void TimerQueue::add_timer(double due_time, std::shared_ptr<Timer> timer, MemoryRange target) {
+  Entry entry{due_time, next_sequence_++, std::move(timer), target};
+  const int64_t slot = get_slot(due_time);
+  slot <= started_slot_ ? push_entry(std::move(entry)) : wheel_[slot % wheel_.size()].push_back(std::move(entry));
 }
 
 void TimerQueue::run_until(double end_time) {
-  while (!heap_.empty() && heap_.front().due_time <= end_time) {
-    std::pop_heap(heap_.begin(), heap_.end(), std::greater{});
-    std::shared_ptr<Timer> timer = std::move(heap_.back().timer);
-    heap_.pop_back();
-    if (timer->callback_) timer->group_->run_timer(timer);
+  for (;; start_next_slot()) {
+    while (!heap_.empty() && heap_.front().due_time <= end_time) {
+      std::pop_heap(heap_.begin(), heap_.end(), std::greater{});
+      std::shared_ptr<Timer> timer = std::move(heap_.back().timer);
+      heap_.pop_back();
+      if (!heap_.empty()) {
+        heap_.front().target.prefetch();
+        get_memory_range(heap_.front().timer->group_.get()).prefetch();
+      }
+      TimerGroup& group = *timer->group_;
+      group.run_timer(std::move(timer));
+    }
+    if (started_slot_ >= get_slot(end_time)) return;
   }
 }
 
-std::shared_ptr<Timer> TimerGroup::call_at(double due_time, Callback callback) {
-  auto timer = std::make_shared<Timer>(std::move(callback), shared_from_this());
-  queue_->add_timer(due_time, timer);
-  return timer;
+void TimerQueue::push_entry(Entry entry) {
+  heap_.push_back(std::move(entry));
+  std::push_heap(heap_.begin(), heap_.end(), std::greater{});
 }
 
-std::shared_ptr<Timer> TimerGroup::call_later(double delay_seconds, Callback callback) {
-  return call_at(get_time() + delay_seconds, std::move(callback));
+void TimerQueue::start_next_slot() {
+  std::vector<Entry>& entries = wheel_[++started_slot_ % wheel_.size()];
+  for (Entry& entry : entries) {
+    if (get_slot(entry.due_time) > started_slot_) continue;
+    MemoryRange{entry.timer.get(), 2 * kCacheLineBytes}.prefetch();
+    push_entry(std::move(entry));
+  }
+  std::erase_if(entries, [](const Entry& entry) { return !entry.timer; });
 }
 
 void TimerGroup::release() {
@@ -42,10 +71,5 @@ void TimerGroup::release() {
 }
 
 void TimerGroup::run_timer(std::shared_ptr<Timer> timer) {
-  if (is_held_) {
-    held_timers_.push_back(std::move(timer));
-  } else if (Callback callback = std::exchange(timer->callback_, nullptr)) {
-    // The callback usually refers to the timer's owner, so keeping it would be a reference cycle.
-    callback();
-  }
+  is_held_ ? held_timers_.push_back(std::move(timer)) : timer->run_callback();
 }

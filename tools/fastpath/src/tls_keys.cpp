@@ -2,6 +2,8 @@
 
 #include <openssl/core_names.h>
 
+#include <algorithm>
+
 namespace {
 
 constexpr size_t kTagBytes = 16;
@@ -28,11 +30,12 @@ std::string encode_record_header(ContentType type, size_t content_size) {
 }
 
 CipherSuite::CipherSuite(uint16_t suite_id, const char* cipher_name, const char* digest_name)
-    : id(suite_id),
-      cipher_(EVP_CIPHER_fetch(nullptr, cipher_name, nullptr)),
-      digest_(EVP_MD_fetch(nullptr, digest_name, nullptr)) {
+    : id(suite_id), cipher_context_(EVP_CIPHER_CTX_new()), digest_(EVP_MD_fetch(nullptr, digest_name, nullptr)) {
   const OwnedPointer<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-  check_result(cipher_ && digest_ && mac, "EVP_*_fetch");
+  const OwnedPointer<EVP_CIPHER, EVP_CIPHER_free> cipher(EVP_CIPHER_fetch(nullptr, cipher_name, nullptr));
+  check_result(cipher && digest_ && mac, "EVP_*_fetch");
+  check_result(EVP_EncryptInit_ex2(cipher_context_.get(), cipher.get(), nullptr, nullptr, nullptr),
+               "EVP_EncryptInit_ex2");
   hmac_.reset(EVP_MAC_CTX_new(mac.get()));
   const OSSL_PARAM parameters[] = {
       OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, const_cast<char*>(digest_name), 0), OSSL_PARAM_END};
@@ -70,14 +73,11 @@ std::string CipherSuite::advance_secret(std::string_view secret, std::string_vie
                       key_material.empty() ? zeros : key_material);
 }
 
-void RecordCipher::set_secret(const CipherSuite& suite, std::string_view secret, bool encrypts) {
-  const EVP_CIPHER* const cipher = has_secret() ? nullptr : suite.get_cipher();
-  if (cipher) context_.reset(EVP_CIPHER_CTX_new());
-  const std::string key = suite.expand_label(secret, "key", {}, EVP_CIPHER_get_key_length(suite.get_cipher()));
-  check_result(context_ && EVP_CipherInit_ex2(context_.get(), cipher, get_bytes(key), nullptr, encrypts, nullptr),
-               "EVP_CipherInit_ex2");
-  suite.expand_label(secret, "iv", {}, initialization_vector_.size())
-      .copy(reinterpret_cast<char*>(initialization_vector_.data()), initialization_vector_.size());
+void RecordCipher::set_secret(const CipherSuite& suite, std::string_view secret) {
+  context_ = suite.get_cipher_context();
+  std::ranges::copy(suite.expand_label(secret, "key", {}, EVP_CIPHER_CTX_get_key_length(context_)), key_.begin());
+  std::ranges::copy(suite.expand_label(secret, "iv", {}, initialization_vector_.size()),
+                    initialization_vector_.begin());
   sequence_number_ = 0;
 }
 
@@ -88,11 +88,11 @@ void RecordCipher::encrypt_records(ContentType type, std::string_view content, s
     const std::string header = encode_record_header(ContentType::kApplicationData, plaintext_size + kTagBytes);
     output.append(header).append(fragment).append(1, static_cast<char>(type)).append(kTagBytes, 0);
     uint8_t* const tag = get_mutable_bytes(output) + output.size() - kTagBytes;
-    start_record(header);
+    start_record(header, true);
     int size;
-    check_result(EVP_EncryptUpdate(context_.get(), tag - plaintext_size, &size, tag - plaintext_size, plaintext_size) &&
-                     EVP_EncryptFinal_ex(context_.get(), tag, &size) &&
-                     EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag),
+    check_result(EVP_EncryptUpdate(context_, tag - plaintext_size, &size, tag - plaintext_size, plaintext_size) &&
+                     EVP_EncryptFinal_ex(context_, tag, &size) &&
+                     EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag),
                  "EVP_Encrypt*");
   }
 }
@@ -102,13 +102,13 @@ ContentType RecordCipher::decrypt_record(std::string_view record, std::string& o
   const size_t start = output.size(), plaintext_size = record.size() - kRecordHeaderBytes - kTagBytes;
   const uint8_t* const ciphertext = get_bytes(record) + kRecordHeaderBytes;
   output.resize(start + plaintext_size);
-  start_record(record.substr(0, kRecordHeaderBytes));
+  start_record(record.substr(0, kRecordHeaderBytes), false);
   int size;
   const bool is_authentic =
-      EVP_DecryptUpdate(context_.get(), get_mutable_bytes(output) + start, &size, ciphertext, plaintext_size) &&
-      EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes,
+      EVP_DecryptUpdate(context_, get_mutable_bytes(output) + start, &size, ciphertext, plaintext_size) &&
+      EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kTagBytes,
                           const_cast<uint8_t*>(ciphertext + plaintext_size)) &&
-      EVP_DecryptFinal_ex(context_.get(), nullptr, &size);
+      EVP_DecryptFinal_ex(context_, nullptr, &size);
   // Zeros after the type are padding.
   const size_t type_index = std::string_view(output).substr(start).find_last_not_of('\0');
   if (!is_authentic || type_index == output.npos) {
@@ -120,13 +120,13 @@ ContentType RecordCipher::decrypt_record(std::string_view record, std::string& o
   return type;
 }
 
-void RecordCipher::start_record(std::string_view header) {
+void RecordCipher::start_record(std::string_view header, bool encrypts) {
   auto nonce = initialization_vector_;
   for (size_t index = 0; index < sizeof sequence_number_; ++index)
     nonce.rbegin()[index] ^= sequence_number_ >> 8 * index;
   ++sequence_number_;
   int size;
-  check_result(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) &&
-                   EVP_CipherUpdate(context_.get(), nullptr, &size, get_bytes(header), header.size()),
+  check_result(EVP_CipherInit_ex2(context_, nullptr, key_.data(), nonce.data(), encrypts, nullptr) &&
+                   EVP_CipherUpdate(context_, nullptr, &size, get_bytes(header), header.size()),
                "EVP_CipherInit_ex2");
 }

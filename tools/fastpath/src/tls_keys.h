@@ -48,12 +48,13 @@ class CipherSuite {
                            size_t size = 0) const;
   // Returns the secret of the next stage of the key schedule. An empty argument stands for zeros.
   std::string advance_secret(std::string_view secret, std::string_view key_material) const;
-  const EVP_CIPHER* get_cipher() const { return cipher_.get(); }
+  // All connections share this context. Expanding a key for each record is quicker than the cache misses of its own.
+  EVP_CIPHER_CTX* get_cipher_context() const { return cipher_context_.get(); }
 
   const uint16_t id;
 
  private:
-  OwnedPointer<EVP_CIPHER, EVP_CIPHER_free> cipher_;
+  OwnedPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> cipher_context_;
   OwnedPointer<EVP_MD, EVP_MD_free> digest_;
   OwnedPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> hmac_;
 };
@@ -61,7 +62,8 @@ class CipherSuite {
 // One direction of a connection.
 class RecordCipher {
  public:
-  void set_secret(const CipherSuite& suite, std::string_view secret, bool encrypts);
+  // `suite` must outlive this object.
+  void set_secret(const CipherSuite& suite, std::string_view secret);
   bool has_secret() const { return context_ != nullptr; }
   // Appends as many records to `output` as `content` needs.
   void encrypt_records(ContentType type, std::string_view content, std::string& output);
@@ -69,9 +71,10 @@ class RecordCipher {
   ContentType decrypt_record(std::string_view record, std::string& output);
 
  private:
-  void start_record(std::string_view header);
+  void start_record(std::string_view header, bool encrypts);
 
-  OwnedPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  EVP_CIPHER_CTX* context_ = nullptr;
+  std::array<uint8_t, 32> key_;
   std::array<uint8_t, 12> initialization_vector_;
   uint64_t sequence_number_ = 0;
 };

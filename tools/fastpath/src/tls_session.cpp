@@ -53,7 +53,7 @@ std::string draw_random_bytes() {
 
 }  // namespace
 
-TlsSession::TlsSession(std::shared_ptr<TlsContext> context, std::string host, std::string& output)
+TlsSession::TlsSession(TlsContext* context, std::string host, std::string& output)
     : handshake_(std::make_unique<Handshake>()) {
   std::string suite_ids;
   for (const CipherSuite& suite : context->get_suites()) suite_ids += encode_integer(suite.id, 2);
@@ -67,7 +67,7 @@ TlsSession::TlsSession(std::shared_ptr<TlsContext> context, std::string host, st
   const std::string random = draw_random_bytes();
   const std::string body = kTls12 + random + encode_vector(random, 1) + encode_vector(suite_ids, 2) +
                            encode_vector("\0"s, 1) + encode_vector(extensions, 2);
-  handshake_->context = std::move(context);
+  handshake_->context = context;
   handshake_->host = std::move(host);
   handshake_->transcript = static_cast<char>(MessageType::kClientHello) + encode_vector(body, 3);
   output += encode_record_header(ContentType::kHandshake, handshake_->transcript.size()) + handshake_->transcript;
@@ -160,8 +160,8 @@ void TlsSession::receive_server_hello(std::string_view body) {
   const std::string transcript_hash = suite->compute_hash(handshake.transcript);
   handshake.client_secret = suite->expand_label(handshake.secret, "c hs traffic", transcript_hash);
   handshake.server_secret = suite->expand_label(handshake.secret, "s hs traffic", transcript_hash);
-  writer_.set_secret(*suite, handshake.client_secret, true);
-  reader_.set_secret(*suite, handshake.server_secret, false);
+  writer_.set_secret(*suite, handshake.client_secret);
+  reader_.set_secret(*suite, handshake.server_secret);
 }
 
 void TlsSession::receive_certificates(std::string_view body) {
@@ -178,8 +178,8 @@ void TlsSession::finish_handshake(std::string& output) {
   output += encode_record_header(ContentType::kChangeCipherSpec, 1) + '\1';
   writer_.encrypt_records(ContentType::kHandshake, encode_finished(handshake_->client_secret, transcript_hash), output);
   const std::string master_secret = suite.advance_secret(handshake_->secret, {});
-  writer_.set_secret(suite, suite.expand_label(master_secret, "c ap traffic", transcript_hash), true);
-  reader_.set_secret(suite, suite.expand_label(master_secret, "s ap traffic", transcript_hash), false);
+  writer_.set_secret(suite, suite.expand_label(master_secret, "c ap traffic", transcript_hash));
+  reader_.set_secret(suite, suite.expand_label(master_secret, "s ap traffic", transcript_hash));
   handshake_.reset();
 }
 

@@ -14,7 +14,8 @@
 class TlsSession {
  public:
   // Appends ClientHello to `output`. `host` is the name or IP address for which the certificate must be valid.
-  TlsSession(std::shared_ptr<TlsContext> context, std::string host, std::string& output);
+  // `context` must outlive the session.
+  TlsSession(TlsContext* context, std::string host, std::string& output);
 
   bool is_established() const { return !handshake_; }
   // Requires is_established().
@@ -35,7 +36,7 @@ class TlsSession {
   };
 
   struct Handshake {
-    std::shared_ptr<TlsContext> context;
+    TlsContext* context;
     std::string host;
     MessageType expected_type = MessageType::kServerHello;
     const CipherSuite* suite = nullptr;

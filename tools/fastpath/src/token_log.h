@@ -27,8 +27,9 @@ class TokenLog {
   void record_tokens(std::span<const uint32_t> token_ids);
 
   const std::vector<uint32_t>& get_token_ids() const { return token_ids_; }
-  const std::vector<double>& get_token_times() const { return token_times_; }
-  const std::vector<double>& get_read_times() const { return read_times_; }
+  double get_last_read_time() const { return reads_.empty() ? 0 : reads_.back().time; }
+  std::vector<double> get_token_times() const;
+  std::vector<double> get_read_times() const;
 
   size_t next_offset = 0;
   // Must be 0 unless the next byte starts both a chunk and an event.
@@ -37,9 +38,13 @@ class TokenLog {
   std::string chat_head;
 
  private:
+  struct Read {
+    double time;
+    size_t token_count;
+  };
+
   std::shared_ptr<EventParser> parser_;
   std::shared_ptr<TokenCounter> counter_;
   std::vector<uint32_t> token_ids_;
-  std::vector<double> token_times_;
-  std::vector<double> read_times_;
+  std::vector<Read> reads_;
 };

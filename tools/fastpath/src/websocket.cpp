@@ -29,11 +29,13 @@ WebSocket::WebSocket(std::shared_ptr<Poller> poller, std::shared_ptr<NetworkPath
 void WebSocket::send_message(std::string message) {
   const bool is_logged = path_->logs_reports && message.starts_with(kReportTag);
   const double sent_at = is_logged ? get_monotonic_time() : 0;
-  path_->outbound.transmit([this, self = shared_from_this(), is_logged, sent_at, message = std::move(message)] {
-    if (!is_open()) return;
-    if (is_logged) path_->report_log.push_back({sent_at, get_monotonic_time()});
-    write_frame(kBinaryOpcode, message);
-  });
+  path_->outbound.transmit(
+      [this, self = shared_from_this(), is_logged, sent_at, message = std::move(message)] {
+        if (!is_open()) return;
+        if (is_logged) path_->report_log.push_back({sent_at, get_monotonic_time()});
+        write_frame(kBinaryOpcode, message);
+      },
+      get_memory_range(this));
 }
 
 void WebSocket::send_close() {
@@ -53,6 +55,8 @@ void WebSocket::handle_data(std::string_view data) {
   input_.erase(0, position);
   if (input_.size() > kMaxInputBytes) abort("a frame exceeds " + std::to_string(kMaxInputBytes) + " bytes");
 }
+
+void WebSocket::handle_tcp_connected() { path_->inbound.transmit(listener_->handle_tcp_connected); }
 
 void WebSocket::handle_close(int error_number) {
   notify(&Listener::handle_close, error_number ? std::strerror(error_number) : "connection lost");

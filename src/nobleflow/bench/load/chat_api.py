@@ -8,7 +8,7 @@ import re
 
 import msgspec
 import numpy as np
-from bench_fastpath import TokenLog
+from bench_fastpath import TokenLog, draw_token_ids
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -46,9 +46,10 @@ class _Chunk(Struct):
     error: ErrorDetail | None = None
 
 
-def draw_prompt(generator: np.random.Generator, token_count: int) -> tuple[dict[str, object], int]:
+def draw_prompt(seed: int, token_count: int) -> tuple[dict[str, object], int]:
     """Return the prompt's fields of a request body, and its digest."""
-    content = generator.integers(ord("a"), ord("z") + 1, TOKEN_DTYPE.itemsize * token_count, "u1").tobytes().decode()
+    letter_indexes = np.frombuffer(draw_token_ids(seed, TOKEN_DTYPE.itemsize * token_count, 26), np.uint32)
+    content = (letter_indexes + ord("a")).astype("u1").tobytes().decode()
     fields = {
         "messages": [{"role": "user", "content": content}],
         "stream": True,

@@ -8,7 +8,6 @@ import asyncio
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
 
 from nobleflow.bench.history import CancelRecord, RequestRecord
 from nobleflow.bench.load import chat_api, native_api
@@ -37,8 +36,8 @@ class Client:
         self.plan = plan
         self.api_key = context.sign_api_key(wallet_id)
         self._handle_finish = handle_finish
-        generator = np.random.default_rng([context.settings.workload.seed, plan.request_index])
-        prompt_fields, prompt_digest = _PROMPT_DRAWERS[context.settings.api](generator, plan.prompt_token_count)
+        seed = ((context.settings.workload.seed << 32) + plan.request_index) % 2**64
+        prompt_fields, prompt_digest = _PROMPT_DRAWERS[context.settings.api](seed, plan.prompt_token_count)
         self.create_request = self._build_create_request(prompt_fields)
         self.record = RequestRecord(
             request_index=plan.request_index,

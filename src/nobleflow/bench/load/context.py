@@ -85,13 +85,12 @@ class LoadContext:
         task.add_done_callback(self.tasks.discard)
         return task
 
-    def connect_socket(self, tcp_socket: Socket, url: str, request: bytes, receive_buffer_bytes: int = 0) -> bool:
-        """Start to connect and to send `request`. Return False if that failed at once; no callback follows then."""
+    def connect_socket(self, tcp_socket: Socket, url: str, receive_buffer_bytes: int = 0) -> bool:
+        """Start to connect. Return False if that failed at once; no callback follows then."""
         if url not in self._endpoints:
             self._endpoints[url] = self._resolve_url(url)
         error_number = tcp_socket.connect(self._endpoints[url], receive_buffer_bytes)
         self.counts["local_errors"] += error_number in _LOCAL_ERROR_NUMBERS
-        tcp_socket.write(request)
         return not error_number
 
     async def send_request(self, method: str, router: RouterEntry, path: str, token: str) -> tuple[int, bytes]:

@@ -1,5 +1,7 @@
 """An agent that breaks the worker protocol on purpose while a `worker_misbehaviour` fault is active."""
 
+from array import array
+
 from nobleflow.bench.load.offload import LendingGenerator
 from nobleflow.bench.load.recorded_agent import RecordedAgent
 from nobleflow.bench.workload import Misbehaviour
@@ -17,7 +19,7 @@ class MisbehavingGenerator(LendingGenerator):
         super().update_job(job)
         if self.writes_invalid_tokens:
             token_ids = self._jobs[job].remaining_token_ids
-            token_ids[:] = [INVALID_TOKEN_ID] * len(token_ids)
+            token_ids[:] = array("I", [INVALID_TOKEN_ID]) * len(token_ids)
 
 
 class MisbehavingAgent(RecordedAgent):

@@ -1,7 +1,9 @@
 """The requests and events of the native API."""
 
+from array import array
+
 import msgspec
-import numpy as np
+from bench_fastpath import draw_token_ids, encode_json_array
 from msgspec import Struct
 
 from nobleflow.bench.history import compute_prompt_digest
@@ -27,10 +29,10 @@ class _Done(Struct):
 CREATE_PATH = "/v1/streams"
 
 
-def draw_prompt(generator: np.random.Generator, token_count: int) -> tuple[dict[str, object], int]:
+def draw_prompt(seed: int, token_count: int) -> tuple[dict[str, object], int]:
     """Return the prompt's fields of a request body, and its digest."""
-    token_ids = generator.integers(0, WORD_TOKEN_COUNT, token_count)
-    return {"prompt_token_ids": token_ids.tolist()}, compute_prompt_digest(token_ids)
+    token_ids = draw_token_ids(seed, token_count, WORD_TOKEN_COUNT)
+    return {"prompt_token_ids": msgspec.Raw(encode_json_array(token_ids))}, compute_prompt_digest(array("I", token_ids))
 
 
 def build_resume_request(api_key: str, receipt: str, next_offset: int) -> bytes:

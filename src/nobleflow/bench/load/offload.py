@@ -4,30 +4,48 @@ The product's agent, generator and reporter still handle every event. Before eac
 after each it lends it again. The frames and their times do not change; journal/load-generator.md has the gain.
 """
 
-from collections.abc import Callable
-from typing import Any
+from array import array
+from collections.abc import Callable, MutableSequence
+from typing import Any, cast
 
-from bench_fastpath import ReporterState, ReportPolicy, SteadyJob, SteadyWorker, StepPlan, TimerGroup, WebSocket
+from bench_fastpath import (
+    ReporterState,
+    ReportPolicy,
+    SteadyJob,
+    SteadyWorker,
+    StepPlan,
+    TimerGroup,
+    WebSocket,
+    draw_token_ids,
+)
 
-from nobleflow.protocol.worker import MAX_RUN_TOKENS, REPORT_INTERVAL_SECONDS, Ping, RouterFrame, Welcome
+from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
+from nobleflow.protocol.worker import MAX_RUN_TOKENS, REPORT_INTERVAL_SECONDS, ClaimResult, Ping, RouterFrame, Welcome
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS
 from nobleflow.worker.job import Job
 from nobleflow.worker.reports import MAX_REPORT_RUNS, Reporter
-from nobleflow.worker.simulated import BATCH_COST_RATIO, SimulatedGenerator
+from nobleflow.worker.simulated import BATCH_COST_RATIO, SimulatedGenerator, SimulatedJob
 from nobleflow.worker.testing import StaleWorkerAgent
 
-MAX_LENT_STEPS = 128
+MAX_LENT_STEPS = 1024
 """Bounds the tokens that are copied in vain when an event comes early."""
 
 Destination = WebSocket | Callable[[bytes], None]
 
 
 class LendingGenerator(SimulatedGenerator):
+    """Its tokens are in arrays. Copying a list would touch an object for each token."""
+
     offloader: "Offloader"
     _lent_step_count = 0
     _step_seconds = 0.0
 
-    def lend_steps(self) -> tuple[StepPlan, dict[Job, list[int]]]:
+    def update_job(self, job: Job) -> None:
+        if not job.token_ids:
+            job.token_ids = cast(list[int], array("I"))
+        super().update_job(job)
+
+    def lend_steps(self) -> tuple[StepPlan, dict[Job, MutableSequence[int]]]:
         """Give up the coming steps in which no job starts or finishes. Return them with each job's tokens."""
         step_count = self._lent_step_count = self._count_steady_steps()
         token_ids = {}
@@ -54,6 +72,9 @@ class LendingGenerator(SimulatedGenerator):
             self._due_time = self.step_end_time = steady_worker.step_end_time
         if step_count < self._lent_step_count:
             self._move_timer(self.step_end_time)
+
+    def _generate_tokens(self, state: SimulatedJob, token_count: int) -> MutableSequence[int]:
+        return array("I", draw_token_ids(state.nonce, token_count, WORD_TOKEN_COUNT))
 
     def _count_steady_steps(self) -> int:
         is_on_time = self.slowdown_factor == 1 and self._due_time == self.step_end_time and not self._is_suspended
@@ -139,10 +160,10 @@ class Offloader:
         return True
 
     def _is_steady(self) -> bool:
-        """Return whether the next report can hold only one short run of each streaming job."""
+        """Return whether the next report can hold only a few runs of each streaming job."""
         for job in self._jobs.values():
             unsent_count = len(job.token_ids) - job.sent_count
-            if job.prefill_position != job.reported_prefill_position or unsent_count > MAX_RUN_TOKENS - MAX_LENT_STEPS:
+            if job.prefill_position != job.reported_prefill_position or unsent_count > MAX_RUN_TOKENS:
                 return False
             has_unsent_output = unsent_count or (job.finish_reason and not job.is_finish_sent)
             if has_unsent_output and job.is_attached and not _is_streaming(job):
@@ -157,7 +178,7 @@ class Offloader:
                 job.handle,
                 job.epoch,
                 len(job.prefix_token_ids) + job.sent_count,
-                job.token_ids[job.sent_count :] + future_token_ids.get(job, []),
+                bytes(job.token_ids[job.sent_count :]) + bytes(future_token_ids.get(job, b"")),
             )
             for job in self._lent_jobs
         ]
@@ -190,7 +211,9 @@ class OffloadingAgent(StaleWorkerAgent):
             super().handle_disconnected(reason)
 
     def handle_frame(self, frame: RouterFrame) -> None:
-        if type(frame) is not Ping or not self.offloader.echo_ping(frame):
+        if type(frame) is ClaimResult:
+            super().handle_frame(frame)
+        elif type(frame) is not Ping or not self.offloader.echo_ping(frame):
             with self.offloader:
                 self.handle_recalled_frame(frame)
 

@@ -1,14 +1,16 @@
 """Follows a stream across connections: retries, hedging and the client's behaviour. A duplicate request has two."""
 
 import time
+from array import array
 from typing import TYPE_CHECKING
 
 import numpy as np
+from bench_fastpath import find_longest_gap
 
 from nobleflow.bench.history import ArrivalTimes
 from nobleflow.bench.load.native_api import build_resume_request
 from nobleflow.bench.load.reactor import TICK_SECONDS
-from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener, find_longest_gap
+from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener
 from nobleflow.bench.settings import RouterEntry
 
 if TYPE_CHECKING:
@@ -108,13 +110,14 @@ class Reader(ResponseListener):
 
     def _record_token_times(self, response: Response) -> None:
         record, times = self._client.record, response.get_token_times()
-        stall_seconds, ended_at = find_longest_gap(np.concatenate((self._last_token_times, times)))
+        stall_seconds, ended_at = find_longest_gap(bytes(array("d", self._last_token_times) + times))
         if stall_seconds > record.stall_seconds:
-            record.stall_seconds, record.stall_ended_at = stall_seconds, ended_at
+            record.stall_seconds, record.stall_ended_at = stall_seconds, ended_at - self._context.start_time
         self._last_token_times = [times[-1]]
         receipt = response.record.receipt
         if receipt and not self._is_slow and self._context.is_sampled(receipt):
-            record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), times.tobytes())
+            run_times = np.frombuffer(times) - self._context.start_time
+            record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), run_times.tobytes())
 
     def _schedule_request(self, delay_seconds: float, suggested_urls: tuple[str, ...] = ()) -> None:
         suggested_routers = (router for url in suggested_urls for router in self._context.routers if router.url == url)

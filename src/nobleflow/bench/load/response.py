@@ -5,13 +5,13 @@ Correct token events go from the socket to the TokenLog in native code. This cla
 
 import sys
 import time
+from array import array
 from functools import partial
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
-from bench_fastpath import ResponseSocket, TokenLog
-from numpy.typing import NDArray
+from bench_fastpath import ResponseSocket, TokenLog, find_longest_gap
 
 from nobleflow.bench.history import EndMarker, ResponseOutcome, ResponseRecord, TokenSpan
 from nobleflow.bench.load import native_api
@@ -52,13 +52,6 @@ class ResponseListener:
         """The last call."""
 
 
-def find_longest_gap(times: NDArray[np.float64]) -> tuple[float, float]:
-    """Return the longest interval between consecutive `times`, and its end. Both are 0 if there is none."""
-    gaps = times[1:] - times[:-1]
-    index = int(gaps.argmax()) if len(gaps) else None
-    return (0.0, 0.0) if index is None or gaps[index] <= 0 else (float(gaps[index]), float(times[index + 1]))
-
-
 class Response:
     def __init__(
         self,
@@ -88,7 +81,8 @@ class Response:
         self._decode_event: EventDecoder = ChatDecoder(self._log) if is_chat else native_api.decode_event
         self._reading_since = time.monotonic()
         self._socket = ResponseSocket(context.reactor.poller, self._log, self._receive_data, self._handle_close)
-        if context.connect_socket(self._socket, router.url, request.data, SLOW_RECEIVE_BUFFER_BYTES * is_slow):
+        if context.connect_socket(self._socket, router.url, SLOW_RECEIVE_BUFFER_BYTES * is_slow):
+            self._socket.write(request.data)
             self._check_idle_timeout()
         else:
             self._timer = context.timers.call_later(0, self._handle_close)
@@ -102,8 +96,9 @@ class Response:
         """A monotonic time. It lies in the future while reading is paused."""
         return max(self._log.last_read_time, self._reading_since)
 
-    def get_token_times(self) -> NDArray[np.float64]:
-        return np.frombuffer(self._log.get_token_times()) - self._context.start_time
+    def get_token_times(self) -> "array[float]":
+        """Return monotonic times."""
+        return array("d", self._log.get_token_times())
 
     def pause_reading(self, duration_seconds: float) -> None:
         self._socket.set_reading(False)
@@ -182,15 +177,16 @@ class Response:
         record, context = self.record, self._context
         record.outcome, record.closed_at = outcome, context.get_time()
         if record.status and not self._is_slow:
-            read_times = np.append(np.frombuffer(self._log.get_read_times()) - context.start_time, record.closed_at)
-            record.longest_silence_seconds, record.longest_silence_ended_at = find_longest_gap(read_times)
+            read_times = self._log.get_read_times() + bytes(array("d", [context.start_time + record.closed_at]))
+            record.longest_silence_seconds, ended_at = find_longest_gap(read_times)
+            record.longest_silence_ended_at = ended_at and ended_at - context.start_time
         if self._log.token_count:
             self._record_tokens()
         listener.handle_outcome(self)
 
     def _record_tokens(self) -> None:
-        record, times = self.record, self.get_token_times()
-        record.first_token_at, record.last_token_at = float(times[0]), float(times[-1])
+        record, times, start_time = self.record, self.get_token_times(), self._context.start_time
+        record.first_token_at, record.last_token_at = times[0] - start_time, times[-1] - start_time
         token_ids = np.frombuffer(self._log.get_token_ids(), np.uint32)
         for offset, index in reversed(self._span_starts):
             if index < len(token_ids):

@@ -70,15 +70,15 @@ class DelayedConnection:
     def __init__(self, network: WorkerNetwork, url: str, listener: ConnectionListener) -> None:
         self._network = network
         self._listener: ConnectionListener | None = listener
-        path = network.path
         self.socket = WebSocket(
-            network.context.reactor.poller, path, self._deliver_response, self._deliver_message, self._deliver_close
+            network.context.reactor.poller,
+            network.path,
+            self._deliver_response,
+            self._deliver_message,
+            self._deliver_close,
+            self._deliver_tcp_connected,
         )
-        # The upgrade request arrives after the round trips of the handshakes.
-        action: Callable[[], None] = partial(path.outbound.transmit, partial(self._connect, url))
-        for _ in range(network.context.handshake_round_trip_count):
-            action = partial(path.outbound.transmit, partial(path.inbound.transmit, action))
-        action()
+        network.path.outbound.transmit(partial(self._connect, url))
 
     def send(self, data: bytes) -> None:
         if data[0] == REPORT_TAG:
@@ -92,16 +92,30 @@ class DelayedConnection:
             self._network.path.outbound.transmit(partial(self._close_socket, self._network.close_mode))
 
     def _connect(self, url: str) -> None:
+        network = self._network
+        if self._listener is not None and not network.context.connect_socket(self.socket, url):
+            network.path.inbound.transmit(partial(self._deliver_close, "the connection attempt failed"))
+
+    def _deliver_tcp_connected(self) -> None:
         if self._listener is None:
             return
+        self._listener.handle_tcp_connected()
+        path = self._network.path
+        # The round trip of TLS is injected before its handshake, which then takes no time.
+        action: Callable[[], None] = partial(path.outbound.transmit, self._request_upgrade)
+        for _ in range(self._network.context.handshake_round_trip_count - 1):
+            action = partial(path.outbound.transmit, partial(path.inbound.transmit, action))
+        action()
+
+    def _request_upgrade(self) -> None:
         network = self._network
         request = (
             f"GET {WORKER_PATH} HTTP/1.1\r\nHost: nobleflow\r\nAuthorization: Bearer {network.credential}\r\n"
             "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
             f"Sec-WebSocket-Key: {base64.b64encode(network.context.random.randbytes(16)).decode()}\r\n\r\n"
         )
-        if not network.context.connect_socket(self.socket, url, request.encode()):
-            network.path.inbound.transmit(partial(self._deliver_close, "the connection attempt failed"))
+        if self._listener is not None:
+            self.socket.write(request.encode())
 
     def _close_socket(self, mode: CloseMode) -> None:
         if mode == "close":
