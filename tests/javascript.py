@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 from collections.abc import AsyncGenerator
 from pathlib import Path
 from typing import Any
@@ -10,9 +11,12 @@ from typing import Any
 SCRIPT_DIRECTORY = Path(__file__).parents[1] / "clients" / "javascript" / "test"
 
 
-async def stream_script(name: str, **parameters: Any) -> AsyncGenerator[dict[str, Any], None]:
+async def stream_script(
+    name: str, ca_file: str | None = None, **parameters: Any
+) -> AsyncGenerator[dict[str, Any], None]:
+    environment = os.environ | ({"NODE_EXTRA_CA_CERTS": ca_file} if ca_file else {})
     process = await asyncio.create_subprocess_exec(
-        "node", SCRIPT_DIRECTORY / name, json.dumps(parameters), stdout=asyncio.subprocess.PIPE
+        "node", SCRIPT_DIRECTORY / name, json.dumps(parameters), stdout=asyncio.subprocess.PIPE, env=environment
     )
     try:
         async for line in process.stdout:

@@ -1,7 +1,9 @@
 export interface FetchOptions {
   /** Without `/v1`. They are tried in this order. */
   routerUrls: string | string[];
-  /** The silence after which a stream moves to the next router. Default: 2000. */
+  /** The silence after which a stream is also read from another router; null turns that off. Default: 1200. */
+  hedgeAfterMs?: number | null;
+  /** The silence after which a connection has failed. Default: 3000. */
   idleTimeoutMs?: number;
   /** The time without progress after which a request fails. Default: 60000. */
   retryTimeoutMs?: number;

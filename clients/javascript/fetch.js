@@ -1,28 +1,27 @@
 // A fetch for OpenAI clients whose requests continue on another router when theirs fails. See docs/openai.md.
 
-// A router answers or refuses within about 4 s, and sends no keepalive before that.
-const RESPONSE_TIMEOUT_MS = 6000;
+import { createRouterPool, Failover, generateKey, HedgedReader, RESPONSE_TIMEOUT_MS } from "./nobleflow.js";
+
 // A request that does not stream is silent until its end, like a paused router. After this it attaches elsewhere.
 const WHOLE_ANSWER_TIMEOUT_MS = 10000;
-const BACKOFF_MS = 500;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
 
 /** Every request goes to the routers, whatever the client's base URL. */
-export function createFetch({ routerUrls, idleTimeoutMs = 2000, retryTimeoutMs = 60000 }) {
-  const urls = [routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
-  if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
+export function createFetch(options) {
   // The caller may install the result as the global fetch.
-  const routers = { urls, idleTimeoutMs, retryTimeoutMs, preferredIndex: 0, fetch: globalThis.fetch.bind(globalThis) };
+  const pool = { ...createRouterPool(options), fetch: globalThis.fetch.bind(globalThis) };
   return async (input, init) => {
     const request = new Request(input, init);
-    return new Call(routers, request, await request.text(), init?.signal ?? input.signal).getResponse();
+    return new Call(pool, request, await request.text(), init?.signal ?? input.signal).getResponse();
   };
 }
 
 /** One call of the client, as attempts on several routers. */
 class Call {
-  #routers;
+  #pool;
+  #failover;
+  #reader;
   #method;
   #path;
   #query;
@@ -31,22 +30,18 @@ class Call {
   #fields;
   #cancelsOnClose;
   #callerSignal;
-  #routerIndex;
-  #suggestedIndexes = [];
   #closure = new AbortController();
-  #attempt = null;
-  #failureCount = 0;
-  #firstFailureAt = 0;
   #isStreaming = false;
   #isFinished = false;
   #receipt = null;
   #sequenceNumber = null;
 
-  constructor(routers, request, body, signal) {
+  constructor(pool, request, body, signal) {
     const { pathname, searchParams } = new URL(request.url);
     if (!pathname.includes("/v1/")) throw new TypeError(`the path ${pathname} must contain /v1/`);
-    this.#routers = routers;
-    this.#routerIndex = routers.preferredIndex;
+    this.#pool = pool;
+    this.#failover = new Failover(pool);
+    this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
     this.#path = pathname.slice(pathname.indexOf("/v1/"));
     this.#query = searchParams;
@@ -57,7 +52,7 @@ class Call {
     this.#headers.delete("Content-Length");
     this.#headers.set("Nobleflow-Resumable", "true");
     const addsKey = request.method === "POST" && !request.headers.has("Idempotency-Key");
-    if (addsKey) this.#headers.set("Idempotency-Key", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+    if (addsKey) this.#headers.set("Idempotency-Key", generateKey());
     this.#cancelsOnClose = addsKey && !this.#fields?.background;
   }
 
@@ -65,9 +60,9 @@ class Call {
     this.#callerSignal?.throwIfAborted();
     this.#callerSignal?.addEventListener("abort", this.#close);
     try {
-      const response = await this.#sendAttempts();
+      const response = await this.#readResponse();
       if (!this.#isStreaming) return response;
-      const events = this.#readEvents(response);
+      const events = this.#readEvents();
       const body = new ReadableStream({
         async pull(controller) {
           const { done, value } = await events.next();
@@ -87,32 +82,24 @@ class Call {
   }
 
   /** Returns the first event stream or complete response that needs no retry. */
-  async #sendAttempts() {
+  async #readResponse() {
     for (;;) {
       try {
-        const response = await this.#sendAttempt();
-        const { status, headers } = response;
-        const isEventStream = status === 200 && /text\/event-stream/.test(headers.get("Content-Type"));
-        const body = isEventStream ? null : await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
-        const isRetryable = status >= 500 && headers.get("X-Should-Retry") !== "false";
-        if (isRetryable || (this.#isStreaming && !isEventStream)) {
-          this.#isFinished = !isRetryable && status !== 429;
-          throw new TypeError(`status=${status} with body=${body.slice(0, 400)}`);
-        }
-        this.#routers.preferredIndex = this.#routerIndex;
-        this.#isStreaming = isEventStream;
-        return isEventStream ? response : new Response(body || null, response);
+        const response = await this.#reader.read(null);
+        this.#failover.recordProgress();
+        this.#isStreaming = isEventStream(response);
+        return response;
       } catch (error) {
         await this.#handleFailure(error);
       }
     }
   }
 
-  #sendAttempt() {
+  #createAttempt = (routerUrl) => {
     let [method, path, body] = [this.#method, this.#path, this.#body];
     let timeoutMs = this.#awaitsWholeAnswer ? WHOLE_ANSWER_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
     if (this.#sequenceNumber !== null) {
-      timeoutMs = this.#routers.idleTimeoutMs;
+      timeoutMs = this.#pool.idleTimeoutMs;
       this.#query.set("stream", true);
       this.#query.set("starting_after", this.#sequenceNumber);
       if (method === "POST") {
@@ -121,21 +108,18 @@ class Call {
       }
     }
     this.#closure.signal.throwIfAborted();
-    this.#attempt = new AbortController();
-    const url = `${this.#routers.urls[this.#routerIndex]}${path}${this.#query.size ? "?" : ""}${this.#query}`;
-    const init = { method, headers: this.#headers, body, signal: this.#attempt.signal, redirect: "error" };
-    return this.#waitFor(this.#routers.fetch(url, init), timeoutMs);
-  }
+    const url = `${routerUrl}${path}${this.#query.size ? "?" : ""}${this.#query}`;
+    return new Attempt(this.#pool, url, { method, headers: this.#headers, body }, timeoutMs, this.#isStreaming);
+  };
 
-  async *#readEvents(response) {
+  async *#readEvents() {
     try {
       while (!this.#isFinished) {
         try {
-          yield* this.#readBody(response);
+          yield* this.#readBody();
         } catch (error) {
           if (this.#isFinished && !this.#closure.signal.aborted) return;
           await this.#handleFailure(error);
-          response = await this.#sendAttempts();
         }
       }
     } finally {
@@ -144,14 +128,12 @@ class Call {
   }
 
   /** Yields each complete event, so that a cut one is never passed on. Throws if the router cannot continue. */
-  async *#readBody(response) {
-    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let buffer = ""; ; ) {
-      const { done, value } = await this.#waitFor(reader.read(), this.#routers.idleTimeoutMs);
-      if (done) break;
-      const events = (buffer + value).split("\n\n");
-      buffer = events.pop();
-      for (const event of events) {
+  async *#readBody() {
+    for (;;) {
+      // Only a stream that has begun is hedged, because a second request for a new one would hold a second slot.
+      const result = await this.#reader.read(this.#sequenceNumber === null || this.#isFinished ? null : this.#pool.hedgeAfterMs);
+      if (result === null) break;
+      for (const event of Array.isArray(result) ? result : []) {
         const data = event.split("\n").find((line) => line.startsWith("data: "));
         if (!data) continue;
         this.#recordEvent(data.slice("data: ".length));
@@ -166,39 +148,20 @@ class Call {
   #recordEvent(data) {
     const event = data === "[DONE]" ? {} : JSON.parse(data);
     if (RESUMABLE_ERROR_CODES.includes(event.error?.code)) {
-      const indexes = (event.error.router_urls ?? []).map((url) => this.#routers.urls.indexOf(url));
-      this.#suggestedIndexes = indexes.filter((index) => index >= 0);
-      throw new TypeError(event.error.message);
+      throw Object.assign(new TypeError(event.error.message), { routerUrls: event.error.router_urls });
     }
-    this.#failureCount = 0;
+    this.#failover.recordProgress();
     this.#receipt ??= (event.response ?? event).id;
     this.#sequenceNumber = event.sequence_number ?? this.#sequenceNumber;
     this.#isFinished ||= data === "[DONE]" || Boolean(event.error) || LAST_EVENT_TYPES.includes(event.type);
   }
 
-  async #waitFor(promise, timeoutMs) {
-    const attempt = this.#attempt;
-    const timer = setTimeout(() => attempt.abort(new SilenceError(`the router was silent for ${timeoutMs} ms`)), timeoutMs);
-    try {
-      return await promise;
-    } finally {
-      clearTimeout(timer);
-    }
-  }
-
   /** Selects the next router, and waits once all have failed. Throws if no attempt may follow. */
   async #handleFailure(error) {
     this.#closure.signal.throwIfAborted();
-    this.#attempt.abort();
-    const { urls, retryTimeoutMs } = this.#routers;
-    if (this.#failureCount === 0 || (this.#awaitsWholeAnswer && error instanceof SilenceError)) {
-      [this.#failureCount, this.#firstFailureAt] = [0, performance.now()];
-    }
-    this.#failureCount += 1;
-    this.#routerIndex = this.#suggestedIndexes.shift() ?? (this.#routerIndex + 1) % urls.length;
-    const isRoundComplete = this.#failureCount % urls.length === 0;
-    if (this.#isFinished || (isRoundComplete && performance.now() - this.#firstFailureAt >= retryTimeoutMs)) throw error;
-    if (isRoundComplete) await new Promise((resolve) => setTimeout(resolve, (BACKOFF_MS * (1 + Math.random())) / 2));
+    this.#reader.abort();
+    if (this.#awaitsWholeAnswer && error instanceof SilenceError) this.#failover.forgetFailures();
+    if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls))) throw error;
   }
 
   #finish() {
@@ -211,10 +174,10 @@ class Call {
     const needsCancellation = this.#cancelsOnClose && this.#receipt && !this.#isFinished;
     this.#finish();
     this.#closure.abort(this.#callerSignal?.reason);
-    this.#attempt?.abort(this.#closure.signal.reason);
-    const { urls, idleTimeoutMs, fetch } = this.#routers;
-    for (let count = 0; needsCancellation && count < urls.length; count += 1) {
-      const url = `${urls[(this.#routerIndex + count) % urls.length]}/v1/streams/${this.#receipt}/cancel`;
+    this.#reader.abort(this.#closure.signal.reason);
+    const { urls, idleTimeoutMs, fetch } = this.#pool;
+    for (const routerUrl of needsCancellation ? new Set([this.#failover.routerUrl, ...urls]) : []) {
+      const url = `${routerUrl}/v1/streams/${this.#receipt}/cancel`;
       const init = { method: "POST", headers: this.#headers, signal: AbortSignal.timeout(idleTimeoutMs), redirect: "error" };
       const response = await fetch(url, init).catch(() => null);
       if (response?.status < 500) return;
@@ -222,7 +185,62 @@ class Call {
   };
 }
 
+/** One request. `read` returns the response, then the events that each part of its body completes, then null. */
+class Attempt {
+  #controller = new AbortController();
+  #values;
+
+  constructor(...parameters) {
+    this.#values = this.#readValues(...parameters);
+  }
+
+  async read() {
+    return (await this.#values.next()).value ?? null;
+  }
+
+  abort(reason) {
+    this.#controller.abort(reason);
+  }
+
+  async *#readValues(pool, url, init, timeoutMs, isResuming) {
+    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect: "error" });
+    const response = await this.#waitFor(request, timeoutMs);
+    if (!isEventStream(response)) {
+      const { status, headers } = response;
+      const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
+      const isRetryable = status >= 500 && headers.get("X-Should-Retry") !== "false";
+      if (!isRetryable && !isResuming) return new Response(body || null, response);
+      throw new (isRetryable || status === 429 ? TypeError : RefusalError)(`status=${status} with body=${body.slice(0, 400)}`);
+    }
+    yield response;
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let incompleteEvent = ""; ; ) {
+      const { done, value } = await this.#waitFor(reader.read(), pool.idleTimeoutMs);
+      if (done) return null;
+      const events = (incompleteEvent + value).split("\n\n");
+      incompleteEvent = events.pop();
+      yield events;
+    }
+  }
+
+  async #waitFor(promise, timeoutMs) {
+    const timer = setTimeout(() => this.abort(new SilenceError(`the router was silent for ${timeoutMs} ms`)), timeoutMs);
+    try {
+      return await promise;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
 class SilenceError extends TypeError {}
+
+/** A router refused to resume the stream, and every other would too. */
+class RefusalError extends TypeError {}
+
+function isEventStream({ status, headers }) {
+  return status === 200 && /text\/event-stream/.test(headers.get("Content-Type"));
+}
 
 /** A body that is not JSON is sent as it is, and the router refuses it. */
 function parseFields(body) {

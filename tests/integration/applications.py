@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +26,16 @@ ASYNC_PYTHON_READERS = ["sdk chat", "sdk responses", "langchain chat"]
 class Applications:
     """Reads one answer with each client at once. A reader whose name ends in `whole` does not stream."""
 
-    def __init__(self, urls: Sequence[str], api_key: str, model: str, max_tokens: int, *, resumes: bool) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        api_key: str,
+        model: str,
+        max_tokens: int,
+        *,
+        resumes: bool,
+        ca_file: str | None = None,
+    ) -> None:
         """With `resumes`, the clients get our transport. Without, they are unmodified and use the first URL."""
         self.texts: dict[str, str] = defaultdict(str)
         self._urls = urls
@@ -33,6 +43,7 @@ class Applications:
         self._model = model
         self._max_tokens = max_tokens
         self._resumes = resumes
+        self._ca_file = ca_file
         self.task = asyncio.create_task(self._read_answers())
 
     async def wait_until_streaming(self) -> None:
@@ -49,7 +60,7 @@ class Applications:
     async def _read_answers(self) -> None:
         parameters = {"urls": self._urls, "api_key": self._api_key, "model": self._model, "resumes": self._resumes}
         records = stream_script(
-            "applications.js", readers=JAVASCRIPT_READERS, max_tokens=self._max_tokens, **parameters
+            "applications.js", self._ca_file, readers=JAVASCRIPT_READERS, max_tokens=self._max_tokens, **parameters
         )
         loop = asyncio.get_running_loop()
         async with contextlib.aclosing(records):
@@ -106,7 +117,8 @@ class Applications:
 
     def _build_options(self, client_option: str, create_client) -> dict:
         options = {"api_key": self._api_key, "base_url": f"{self._urls[0]}/v1"}
-        return options | ({client_option: create_client(self._urls)} if self._resumes else {})
+        ssl_context = self._ca_file and ssl.create_default_context(cafile=self._ca_file)
+        return options | ({client_option: create_client(self._urls, ssl_context=ssl_context)} if self._resumes else {})
 
     def _create_langchain_model(self, **options) -> ChatOpenAI:
         return ChatOpenAI(model=self._model, max_tokens=self._max_tokens, stream_usage=True, **options)

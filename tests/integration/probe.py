@@ -160,7 +160,7 @@ class Probe:
         self.wallet = wallet
         self.initial_balance = initial_balance
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=cluster.tls_context or True),
             timeout=aiohttp.ClientTimeout(sock_connect=IDLE_TIMEOUT_SECONDS, sock_read=IDLE_TIMEOUT_SECONDS),
             read_bufsize=1 << 22,
         )

@@ -1,6 +1,7 @@
 """OpenAI clients outlive their router: unmodified ones a planned restart, and those with our transport any fault."""
 
 import asyncio
+import json
 import signal
 
 import pytest
@@ -17,7 +18,10 @@ CLUSTER_FIELDS = {"worker_count": 3, "worker_options": {"slots": 12, "decode_tok
 
 async def start_applications(probe: Probe, *, resumes: bool) -> Applications:
     cluster = probe.cluster
-    applications = Applications(cluster.router_urls, probe.wallet.api_key, cluster.model, TOKEN_COUNT, resumes=resumes)
+    ca_file = json.loads(cluster.cluster_file.read_text())["tls_ca_file"]
+    applications = Applications(
+        cluster.router_urls, probe.wallet.api_key, cluster.model, TOKEN_COUNT, resumes=resumes, ca_file=ca_file
+    )
     await applications.wait_until_streaming()
     return applications
 
@@ -29,11 +33,13 @@ async def verify_texts_and_charges(probe: Probe, texts: list[str]) -> None:
     assert sorted(texts) == sorted(journal_texts)
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause", "peers", "all", "drain"])
+@pytest.mark.parametrize(
+    ("fault", "tls"), [*((fault, False) for fault in ("kill", "pause", "peers", "all", "drain")), ("pause", True)]
+)
 async def test_answers_through_the_transport_are_unbroken_and_billed_once(
-    start_probe: ProbeFactory, fault: str
+    start_probe: ProbeFactory, fault: str, tls: bool
 ) -> None:
-    probe = await start_probe(network_faults=fault in ("peers", "all"), **CLUSTER_FIELDS)
+    probe = await start_probe(network_faults=fault in ("peers", "all"), tls=tls, **CLUSTER_FIELDS)
     router = probe.cluster.routers[0]
     applications = await start_applications(probe, resumes=True)
     if fault == "kill":

@@ -124,7 +124,8 @@ class Answer:
 
 
 async def read_journal_text(probe: Probe, receipt: str) -> str:
-    async with AsyncClient(probe.cluster.router_urls, probe.wallet.api_key) as client:
+    cluster = probe.cluster
+    async with AsyncClient(cluster.router_urls, probe.wallet.api_key, ssl_context=cluster.tls_context) as client:
         return await client.resume_stream(receipt).read_text()
 
 

@@ -2,6 +2,7 @@
 // The SDK readers mirror those in tests/integration/test_openai_sdks.py.
 
 import { NobleflowClient } from "nobleflow";
+import { createFetch } from "nobleflow/fetch";
 import OpenAI from "openai";
 
 const { reader, urls, api_key: apiKey, model, max_tokens: maxTokens, options } = JSON.parse(process.argv[2]);
@@ -24,6 +25,13 @@ const readers = {
       break;
     }
     yield { token_count: (await client.cancelStream(stream.receipt)).token_count };
+  },
+
+  async *transport() {
+    const sdk = new OpenAI({ apiKey, fetch: createFetch({ routerUrls: urls, ...options }), maxRetries: 0 });
+    for await (const { choices } of await sdk.chat.completions.create({ ...request, stream: true })) {
+      if (choices[0].delta.content) yield { text: choices[0].delta.content };
+    }
   },
 
   async *chat() {

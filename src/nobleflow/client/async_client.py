@@ -12,8 +12,15 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from nobleflow.client.attempts import ATTEMPT_ERRORS, Attempt, DocumentAttempt, Request
-from nobleflow.client.failover import Failover, RouterPool
+from nobleflow.client.attempts import ATTEMPT_ERRORS, DocumentAttempt, Request, handle_failure
+from nobleflow.client.failover import (
+    DEFAULT_HEDGE_AFTER_SECONDS,
+    DEFAULT_IDLE_TIMEOUT_SECONDS,
+    DEFAULT_RETRY_TIMEOUT_SECONDS,
+    Failover,
+    RouterPool,
+)
+from nobleflow.client.hedging import HedgedReader
 from nobleflow.client.models import Assignment, AssignmentList, Cancellation, ModelList, Receipt, StreamRequest, Wallet
 from nobleflow.client.stream import AsyncStream
 
@@ -37,28 +44,18 @@ class AsyncClient:
         router_urls: str | Sequence[str],
         api_key: str,
         *,
-        hedge_after_seconds: float | None = 1.2,
-        idle_timeout_seconds: float = 3.0,
-        retry_timeout_seconds: float = 60.0,
+        hedge_after_seconds: float | None = DEFAULT_HEDGE_AFTER_SECONDS,
+        idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
+        retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
-        urls = [url.rstrip("/") for url in ([router_urls] if isinstance(router_urls, str) else router_urls)]
-        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
-            raise ValueError(f"{router_urls=} must be one or more URLs that start with http:// or https://")
+        self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
         if not (api_key.isascii() and api_key.isprintable()):
             raise ValueError("api_key must consist of printable ASCII characters")
-        session = aiohttp.ClientSession(
+        self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True),
             headers={"Authorization": f"Bearer {api_key}"},
             timeout=aiohttp.ClientTimeout(total=None),
-        )
-        self._pool = RouterPool(
-            session=session,
-            urls=list(dict.fromkeys(urls)),
-            preferred_url=urls[0],
-            hedge_after_seconds=hedge_after_seconds,
-            idle_timeout_seconds=idle_timeout_seconds,
-            retry_timeout_seconds=retry_timeout_seconds,
         )
 
     async def __aenter__(self) -> Self:
@@ -68,16 +65,16 @@ class AsyncClient:
         await self.aclose()
 
     async def aclose(self) -> None:
-        await self._pool.session.close()
+        await self._session.close()
 
     def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> AsyncStream:
         """Return a stream that is requested on its first iteration. It is billed once, however often it retries."""
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        return AsyncStream(self._pool, request_body=msgspec.json.encode(request), idempotency_key=key)
+        return AsyncStream(self._session, self._pool, request_body=msgspec.json.encode(request), idempotency_key=key)
 
     def resume_stream(self, receipt: str, after: int | None = None) -> AsyncStream:
         """Return the tokens that follow the offset `after`, or all of them."""
-        return AsyncStream(self._pool, receipt=receipt, next_offset=0 if after is None else after + 1)
+        return AsyncStream(self._session, self._pool, receipt=receipt, next_offset=0 if after is None else after + 1)
 
     async def cancel_stream(self, receipt: str) -> int:
         """End the stream unless it has ended, and return its final token count, which is the charge."""
@@ -108,15 +105,13 @@ class AsyncClient:
         self, method: str, path: str, document_type: type[DocumentT], hedge_after_seconds: float | None = None
     ) -> DocumentT:
         failover = Failover(self._pool)
-        create_attempt = partial(DocumentAttempt, self._pool.session, Request(method, path))
-        while True:
-            attempt: Attempt[bytes] = create_attempt(failover.router_url)
-            try:
-                # A response that was read to its end has released its connection.
-                with contextlib.closing(attempt):
-                    _, body = await failover.read_hedged(attempt, create_attempt, hedge_after_seconds)
-            except ATTEMPT_ERRORS as error:
-                await failover.handle_failure(error)
-            else:
-                failover.record_progress()
-                return msgspec.json.decode(body, type=document_type)
+        reader = HedgedReader(failover, partial(DocumentAttempt, self._session, Request(method, path)))
+        async with contextlib.aclosing(reader):
+            while True:
+                try:
+                    body = await reader.read(hedge_after_seconds)
+                except ATTEMPT_ERRORS as error:
+                    await handle_failure(failover, error)
+                else:
+                    failover.record_progress()
+                    return msgspec.json.decode(body, type=document_type)

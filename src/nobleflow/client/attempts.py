@@ -3,19 +3,19 @@
 import asyncio
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Generic
 
 import aiohttp
 import msgspec
 
-from nobleflow.client.errors import ApiError
+from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.events import EventParser
+from nobleflow.client.failover import Failover
+from nobleflow.client.hedging import ValueT
 from nobleflow.client.models import ErrorDocument
 
-ValueT = TypeVar("ValueT")
-
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
-"""What one attempt can raise; OSError includes TimeoutError. `Failover.handle_failure` decides what is final."""
+"""What one attempt can raise; OSError includes TimeoutError. `handle_failure` decides what is final."""
 
 # A router answers or refuses within about 4 s, and sends no keepalive before that.
 RESPONSE_TIMEOUT_SECONDS = 6.0
@@ -31,7 +31,7 @@ class Request:
     read_timeout_seconds: float = RESPONSE_TIMEOUT_SECONDS
 
 
-class Attempt(ABC, Generic[ValueT]):
+class _NativeAttempt(ABC, Generic[ValueT]):
     """The first `read` sends the request."""
 
     def __init__(self, session: aiohttp.ClientSession, request: Request, router_url: str) -> None:
@@ -47,7 +47,7 @@ class Attempt(ABC, Generic[ValueT]):
                 raise _parse_error(response.status, await response.read())
             return await self._read_body(response)
 
-    def close(self) -> None:
+    async def aclose(self) -> None:
         if self._response is not None:
             self._response.release()
 
@@ -63,12 +63,12 @@ class Attempt(ABC, Generic[ValueT]):
         return self._response
 
 
-class DocumentAttempt(Attempt[bytes]):
+class DocumentAttempt(_NativeAttempt[bytes]):
     async def _read_body(self, response: aiohttp.ClientResponse) -> bytes:
         return await response.read()
 
 
-class EventAttempt(Attempt[list[tuple[bytes, bytes]]]):
+class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
     """Each `read` returns the events that the next bytes complete."""
 
     def __init__(self, session: aiohttp.ClientSession, request: Request, router_url: str) -> None:
@@ -79,6 +79,25 @@ class EventAttempt(Attempt[list[tuple[bytes, bytes]]]):
         if data := await response.content.readany():
             return self._parser.parse_events(data)
         raise ConnectionResetError("the response ended without an end marker")
+
+
+async def handle_failure(failover: Failover, error: Exception) -> None:
+    """Move to the next router, and wait once all have failed. Raise if `error` is final or the time is up."""
+    is_overloaded = False
+    if isinstance(error, ApiError):
+        is_overloaded = error.code == "overloaded"
+        if error.status < 500 and not is_overloaded:
+            raise error
+        failover.suggested_urls = error.router_urls or failover.suggested_urls
+    if (delay_seconds := failover.select_next_router(is_overloaded=is_overloaded)) is not None:
+        await asyncio.sleep(delay_seconds)
+    elif is_overloaded:
+        raise error
+    else:
+        raise ClusterUnreachableError(
+            f"no router served the request within retry_timeout_seconds={failover.pool.retry_timeout_seconds}; "
+            f"{failover.router_url} failed with: {str(error) or type(error).__name__}"
+        ) from error
 
 
 def _parse_error(status: int, body: bytes) -> ApiError:

@@ -7,19 +7,33 @@ Every request goes to the routers, whatever the SDK's `base_url`. See docs/opena
 
 import asyncio
 import contextlib
+import os
 import ssl
-import time
+from collections import deque
 from collections.abc import AsyncIterator, Iterator, Sequence
+from functools import cache, partial
 from typing import TypedDict, Unpack
 
 import httpx2
 
-from nobleflow.client.openai_call import OpenAiCall, RouterList, is_event_stream
+from nobleflow.client.failover import (
+    DEFAULT_HEDGE_AFTER_SECONDS,
+    DEFAULT_IDLE_TIMEOUT_SECONDS,
+    DEFAULT_RETRY_TIMEOUT_SECONDS,
+    RouterPool,
+)
+from nobleflow.client.hedging import HedgedReader
+from nobleflow.client.loop_thread import LoopThread
+from nobleflow.client.openai_call import OpenAiCall, is_event_stream
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
+_ReadResult = httpx2.Response | list[bytes] | None
+"""First the response, then the events that each part of its body completes, and None at its end."""
+
 
 class TransportOptions(TypedDict, total=False):
+    hedge_after_seconds: float | None
     idle_timeout_seconds: float
     retry_timeout_seconds: float
     ssl_context: ssl.SSLContext | None
@@ -38,118 +52,145 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         self,
         router_urls: Sequence[str],
         *,
-        idle_timeout_seconds: float = 2.0,
-        retry_timeout_seconds: float = 60.0,
+        hedge_after_seconds: float | None = DEFAULT_HEDGE_AFTER_SECONDS,
+        idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
+        retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
-        """A stream moves on after `idle_timeout_seconds` of silence, and fails after `retry_timeout_seconds`."""
-        self._routers = RouterList(router_urls, idle_timeout_seconds, retry_timeout_seconds)
+        """The options are those of `nobleflow.client.AsyncClient`."""
+        self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
         ssl_context = ssl_context or httpx2.create_ssl_context()
-        self._transport = httpx2.HTTPTransport(verify=ssl_context, limits=_LIMITS)
-        self._async_transport = httpx2.AsyncHTTPTransport(verify=ssl_context, limits=_LIMITS)
+        self._create_transport = partial(httpx2.AsyncHTTPTransport, verify=ssl_context, limits=_LIMITS)
+        self._async_transport = self._create_transport()
+        self._blocking_transports: dict[int, tuple[LoopThread, httpx2.AsyncBaseTransport]] = {}
+        """By process id, because a forked process has neither the thread nor connections of its own."""
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
-        events = _EventStream(self._transport, OpenAiCall(self._routers, request))
-        return _wrap_response(events.send_attempts(), events)
+        if (pid := os.getpid()) not in self._blocking_transports:
+            self._blocking_transports.setdefault(pid, (_start_shared_thread(pid), self._create_transport()))
+        thread, transport = self._blocking_transports[pid]
+        events = _EventStream(transport, OpenAiCall(self._pool, request))
+        return _wrap_response(thread.run_operation(events.read_response()), _BlockingEventStream(thread, events))
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        events = _AsyncEventStream(self._async_transport, OpenAiCall(self._routers, request))
-        return _wrap_response(await events.send_attempts(), events)
+        events = _EventStream(self._async_transport, OpenAiCall(self._pool, request))
+        return _wrap_response(await events.read_response(), events)
 
     def close(self) -> None:
-        self._transport.close()
+        if entry := self._blocking_transports.pop(os.getpid(), None):
+            thread, transport = entry
+            thread.run_cleanup(transport.aclose())
 
     async def aclose(self) -> None:
         await self._async_transport.aclose()
 
 
-def _wrap_response(response: httpx2.Response, events: "_EventStream | _AsyncEventStream") -> httpx2.Response:
+@cache
+def _start_shared_thread(pid: int) -> LoopThread:
+    """All transports of a process share one thread, since frameworks create many and close none."""
+    return LoopThread()
+
+
+def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream") -> httpx2.Response:
     if is_event_stream(response):
         return httpx2.Response(200, headers=response.headers, stream=events)
     return httpx2.Response(response.status_code, headers=response.headers, content=response.content)
 
 
-class _EventStream(httpx2.SyncByteStream):
-    def __init__(self, transport: httpx2.BaseTransport, call: OpenAiCall) -> None:
+class _Attempt:
+    def __init__(self, transport: httpx2.AsyncBaseTransport, call: OpenAiCall, router_url: str) -> None:
         self._transport = transport
         self._call = call
+        self._request = call.build_attempt(router_url)
+        self._response: httpx2.Response | None = None
+        self._incomplete_event = b""
 
-    def send_attempts(self) -> httpx2.Response:
-        """Return the first event stream or complete response that needs no retry."""
-        while True:
-            try:
-                self._response = response = self._transport.handle_request(self._call.build_attempt())
-                if not is_event_stream(response):
-                    response.read()
-                self._call.check_response(response)
-                return response
-            except httpx2.TransportError as error:
-                time.sleep(self._call.handle_failure(error))
+    async def read(self) -> _ReadResult:
+        if self._response is None:
+            self._response = await self._transport.handle_async_request(self._request)
+            if not is_event_stream(self._response):
+                await self._response.aread()
+            self._call.check_response(self._request, self._response)
+            self._body = self._response.aiter_bytes()
+            return self._response
+        if (data := await anext(self._body, None)) is None:
+            return None
+        *events, self._incomplete_event = (self._incomplete_event + data).split(b"\n\n")
+        return events
 
-    def __iter__(self) -> Iterator[bytes]:
-        while not self._call.is_finished:
-            try:
-                for data in self._response.iter_bytes():
-                    yield from self._call.receive_data(data)
-                self._call.receive_end_of_body()
-            except httpx2.TransportError as error:
-                self._response.close()
-                if not self._call.is_finished:
-                    time.sleep(self._call.handle_failure(error))
-                    self.send_attempts()
-
-    def close(self) -> None:
-        self._response.close()
-        for request in self._call.list_cancellations():
-            with contextlib.suppress(httpx2.TransportError):
-                response = self._transport.handle_request(request)
-                response.read()
-                if response.status_code < 500:
-                    return
+    async def aclose(self) -> None:
+        if self._response is not None:
+            await self._response.aclose()
 
 
-class _AsyncEventStream(httpx2.AsyncByteStream):
-    """The asynchronous form of _EventStream."""
-
+class _EventStream(httpx2.AsyncByteStream):
     def __init__(self, transport: httpx2.AsyncBaseTransport, call: OpenAiCall) -> None:
         self._transport = transport
         self._call = call
+        self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, transport, call))
+        self._events: deque[bytes] = deque()
 
-    async def send_attempts(self) -> httpx2.Response:
+    async def read_response(self) -> httpx2.Response:
+        """Return the first event stream or complete response that needs no retry."""
         while True:
             try:
-                self._response = response = await self._transport.handle_async_request(self._call.build_attempt())
-                if not is_event_stream(response):
-                    await response.aread()
-                self._call.check_response(response)
-                return response
+                response = await self._reader.read(None)
             except httpx2.TransportError as error:
                 await asyncio.sleep(self._call.handle_failure(error))
+            else:
+                assert isinstance(response, httpx2.Response)
+                self._call.record_response(response)
+                return response
+
+    async def read_event(self) -> bytes:
+        """Return the next complete event, so that a cut one is never passed on. The result is empty at the end."""
+        call = self._call
+        while True:
+            try:
+                while self._events:
+                    if call.record_event(event := self._events.popleft()):
+                        return event + b"\n\n"
+                result = await self._reader.read(call.hedge_after_seconds)
+                if result is None:
+                    call.receive_end_of_body()
+                    return b""
+                if isinstance(result, list):
+                    self._events.extend(result)
+            except httpx2.TransportError as error:
+                self._events.clear()
+                await self._reader.aclose()
+                if call.is_finished:
+                    return b""
+                await asyncio.sleep(call.handle_failure(error))
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        while not self._call.is_finished:
-            try:
-                async for data in self._response.aiter_bytes():
-                    for event in self._call.receive_data(data):
-                        yield event
-                self._call.receive_end_of_body()
-            except httpx2.TransportError as error:
-                await self._response.aclose()
-                if not self._call.is_finished:
-                    await asyncio.sleep(self._call.handle_failure(error))
-                    await self.send_attempts()
+        while event := await self.read_event():
+            yield event
 
     async def aclose(self) -> None:
         # A server that cancels its handler when its own client leaves must not interrupt the cancellation.
         await asyncio.shield(self._close_and_cancel())
 
     async def _close_and_cancel(self) -> None:
-        await self._response.aclose()
+        await self._reader.aclose()
         for request in self._call.list_cancellations():
             with contextlib.suppress(httpx2.TransportError):
                 response = await self._transport.handle_async_request(request)
                 await response.aread()
                 if response.status_code < 500:
                     return
+
+
+class _BlockingEventStream(httpx2.SyncByteStream):
+    def __init__(self, thread: LoopThread, events: _EventStream) -> None:
+        self._thread = thread
+        self._events = events
+
+    def __iter__(self) -> Iterator[bytes]:
+        while event := self._thread.run_operation(self._events.read_event()):
+            yield event
+
+    def close(self) -> None:
+        self._thread.run_cleanup(self._events.aclose())

@@ -1,46 +1,39 @@
 """One call of the OpenAI SDK, as attempts on several routers. It does no I/O; openai.py drives it."""
 
 import json
-import random
 import re
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Any
 
 import httpx2
 
 from nobleflow.client.attempts import RESPONSE_TIMEOUT_SECONDS
+from nobleflow.client.failover import Failover, RouterPool
 
 WHOLE_ANSWER_TIMEOUT_SECONDS = 10.0
 """A request that does not stream is silent until its end, like a paused router. After this it attaches elsewhere."""
 
-_BACKOFF_SECONDS = 0.5
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _DATA_PATTERN = re.compile(rb"^data: (.*)", re.MULTILINE)
 
 
-class RouterList:
-    def __init__(self, router_urls: Sequence[str], idle_timeout_seconds: float, retry_timeout_seconds: float) -> None:
-        self.urls = [url.rstrip("/") for url in ([router_urls] if isinstance(router_urls, str) else router_urls)]
-        if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
-            raise ValueError(f"{router_urls=} must hold at least one URL, each with the scheme http or https")
-        self.idle_timeout_seconds = idle_timeout_seconds
-        self.retry_timeout_seconds = retry_timeout_seconds
-        self.preferred_index = 0
-        """The router that answered last. New calls start there."""
+class _RefusalError(httpx2.RemoteProtocolError):
+    """A router refused to resume the stream, and every other would too."""
 
 
 class OpenAiCall:
-    def __init__(self, routers: RouterList, request: httpx2.Request) -> None:
+    def __init__(self, pool: RouterPool, request: httpx2.Request) -> None:
         """The body of `request` must have been read."""
         _, prefix, route = request.url.path.partition("/v1/")
         if not prefix:
             raise ValueError(f"the path={request.url.path!r} must contain /v1/; leave the SDK's base_url unset")
         self.is_finished = False
         """No further attempt is needed, or will be made."""
-        self._routers = routers
+        self.failover = Failover(pool)
+        self._pool = pool
         self._request = request
         self._path = prefix + route
         self._fields = _parse_fields(request.content)
@@ -55,21 +48,21 @@ class OpenAiCall:
         self._awaits_whole_answer = bool(self._fields) and not (
             self._fields.get("stream") or self._fields.get("background")
         )
-        self._router_index = routers.preferred_index
-        self._suggested_indexes: Iterator[int] = iter(())
-        """Of the configured routers that the last error event named. Each is tried once."""
-        self._failure_count = 0
-        self._started_at = self._first_failure_at = time.monotonic()
+        self._started_at = time.monotonic()
         self._is_streaming = False
         self._receipt: str | None = None
         self._sequence_number: int | None = None
-        self._buffer = b""
 
-    def build_attempt(self) -> httpx2.Request:
+    @property
+    def hedge_after_seconds(self) -> float | None:
+        """Only a stream that has begun is hedged, because a second request for a new one would hold a second slot."""
+        return None if self._sequence_number is None or self.is_finished else self._pool.hedge_after_seconds
+
+    def build_attempt(self, router_url: str) -> httpx2.Request:
         method, path, query, body = self._request.method, self._path, self._request.url.params, self._request.content
         timeout_seconds = WHOLE_ANSWER_TIMEOUT_SECONDS if self._awaits_whole_answer else RESPONSE_TIMEOUT_SECONDS
         if self._sequence_number is not None:
-            timeout_seconds = self._routers.idle_timeout_seconds
+            timeout_seconds = self._pool.idle_timeout_seconds
             query = query.merge({"stream": True, "starting_after": self._sequence_number})
             if method == "POST":
                 method, path, body = "GET", f"{path}/{self._receipt}", b""
@@ -77,37 +70,29 @@ class OpenAiCall:
                 query = query.set("include_usage", includes_usage)
         else:
             timeout_seconds = max(min(timeout_seconds, self._get_remaining_seconds()), 0.001)
-        self._buffer = b""
-        self._attempt = self._build_request(method, self._router_index, path, timeout_seconds, query, body)
-        return self._attempt
+        return self._build_request(method, router_url + path, timeout_seconds, query, body)
 
     def list_cancellations(self) -> Iterator[httpx2.Request]:
         """Closing cancels a request only if it has no key, so the close of one whose key was added here must."""
         if self._cancels_on_close and self._receipt and not self.is_finished:
             self.is_finished = True
-            path, timeout_seconds = f"/v1/streams/{self._receipt}/cancel", self._routers.idle_timeout_seconds
-            for index in range(self._router_index, self._router_index + len(self._routers.urls)):
-                yield self._build_request("POST", index, path, timeout_seconds)
+            for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
+                cancel_url = f"{url}/v1/streams/{self._receipt}/cancel"
+                yield self._build_request("POST", cancel_url, self._pool.idle_timeout_seconds)
 
-    def check_response(self, response: httpx2.Response) -> None:
-        """Raise TransportError if another attempt must follow. An error response must have been read."""
-        status, is_resuming = response.status_code, self._is_streaming
+    def check_response(self, attempt: httpx2.Request, response: httpx2.Response) -> None:
+        """Raise TransportError if the caller cannot use `response`. An error response must have been read."""
+        status = response.status_code
         is_retryable = status >= 500 and response.headers.get("X-Should-Retry") != "false"
-        if is_retryable or (is_resuming and not is_event_stream(response)):
-            self.is_finished = not is_retryable and status != 429
-            raise httpx2.RemoteProtocolError(f"{status=} with body={response.content[:400]!r}")
-        self._routers.preferred_index = self._router_index
-        self._is_streaming = is_event_stream(response)
+        if is_retryable or (self._is_streaming and not is_event_stream(response)):
+            error_type = httpx2.RemoteProtocolError if is_retryable or status == 429 else _RefusalError
+            raise error_type(f"{status=} with body={response.content[:400]!r}")
         # The connection reads this value again when the body starts.
-        self._attempt.extensions["timeout"]["read"] = self._routers.idle_timeout_seconds
+        attempt.extensions["timeout"]["read"] = self._pool.idle_timeout_seconds
 
-    def receive_data(self, data: bytes) -> Iterator[bytes]:
-        """Yield each complete event, so that a cut one is never passed on. Raise if the router cannot continue."""
-        *events, self._buffer = (self._buffer + data).split(b"\n\n")
-        for event in events:
-            if match := _DATA_PATTERN.search(event):
-                self._record_event(match[1])
-                yield event + b"\n\n"
+    def record_response(self, response: httpx2.Response) -> None:
+        self.failover.record_progress()
+        self._is_streaming = is_event_stream(response)
 
     def receive_end_of_body(self) -> None:
         # A caller that resumes after the last event gets no event.
@@ -117,32 +102,29 @@ class OpenAiCall:
 
     def handle_failure(self, error: httpx2.TransportError) -> float:
         """Select the next router and return the delay before its attempt. Raise `error` if none may follow."""
-        now, router_count = time.monotonic(), len(self._routers.urls)
-        if self._failure_count == 0 or (self._awaits_whole_answer and isinstance(error, httpx2.ReadTimeout)):
-            self._failure_count, self._first_failure_at = 0, now
-        self._failure_count += 1
-        self._router_index = next(self._suggested_indexes, (self._router_index + 1) % router_count)
-        is_round_complete = self._failure_count % router_count == 0
-        if (
-            self.is_finished
-            or (is_round_complete and now - self._first_failure_at >= self._routers.retry_timeout_seconds)
-            or (self._sequence_number is None and self._get_remaining_seconds() <= 0)
-        ):
+        if self._awaits_whole_answer and isinstance(error, httpx2.ReadTimeout):
+            self.failover.forget_failures()
+        delay_seconds = self.failover.select_next_router()
+        has_timed_out = self._sequence_number is None and self._get_remaining_seconds() <= 0
+        if delay_seconds is None or has_timed_out or isinstance(error, _RefusalError):
             self.is_finished = True
             raise error
-        return _BACKOFF_SECONDS * random.uniform(0.5, 1) if is_round_complete else 0.0
+        return delay_seconds
 
-    def _record_event(self, data: bytes) -> None:
-        event = {} if data == b"[DONE]" else json.loads(data)
+    def record_event(self, block: bytes) -> bool:
+        """Return whether `block` is an event for the caller. Raise if its router cannot continue."""
+        if not (match := _DATA_PATTERN.search(block)):
+            return False
+        event = {} if match[1] == b"[DONE]" else json.loads(match[1])
         error = event.get("error")
         if error and error["code"] in _RESUMABLE_ERROR_CODES:
-            urls = self._routers.urls
-            self._suggested_indexes = (urls.index(url) for url in error.get("router_urls", ()) if url in urls)
+            self.failover.suggested_urls = error.get("router_urls") or self.failover.suggested_urls
             raise httpx2.ReadError(error["message"])
-        self._failure_count = 0
+        self.failover.record_progress()
         self._receipt = self._receipt or event.get("response", event).get("id")
         self._sequence_number = event.get("sequence_number", self._sequence_number)
         self.is_finished = not event or bool(error) or event.get("type") in _LAST_EVENT_TYPES
+        return True
 
     def _get_remaining_seconds(self) -> float:
         """The caller's read timeout bounds the wait for the first event or the whole answer."""
@@ -152,14 +134,12 @@ class OpenAiCall:
     def _build_request(
         self,
         method: str,
-        router_index: int,
-        path: str,
+        url: str,
         timeout_seconds: float,
         query: httpx2.QueryParams | None = None,
         body: bytes = b"",
     ) -> httpx2.Request:
-        url = self._routers.urls[router_index % len(self._routers.urls)] + path
-        timeout = httpx2.Timeout(timeout_seconds, connect=self._routers.idle_timeout_seconds).as_dict()
+        timeout = httpx2.Timeout(timeout_seconds, connect=self._pool.idle_timeout_seconds).as_dict()
         return httpx2.Request(
             method, url, params=query, headers=self._headers, content=body, extensions={"timeout": timeout}
         )

@@ -4,11 +4,13 @@ from collections.abc import AsyncGenerator
 from typing import Self
 from urllib.parse import quote
 
+import aiohttp
 from msgspec.json import decode
 
-from nobleflow.client.attempts import ATTEMPT_ERRORS, Attempt, EventAttempt, Request
+from nobleflow.client.attempts import ATTEMPT_ERRORS, EventAttempt, Request, handle_failure
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
 from nobleflow.client.failover import Failover, RouterPool
+from nobleflow.client.hedging import HedgedReader
 from nobleflow.client.models import Accepted, Done, ErrorDocument, Interrupted, Tokens
 
 
@@ -20,6 +22,7 @@ class AsyncStream:
 
     def __init__(
         self,
+        session: aiohttp.ClientSession,
         pool: RouterPool,
         *,
         request_body: bytes | None = None,
@@ -32,9 +35,13 @@ class AsyncStream:
         self.resume_token: str | None = None
         self.next_offset = next_offset
         self.done: Done | None = None
-        self.reconnect_count = 0
+        self._failure_count = 0
+        self._has_moved = False
+        """The connection of a move repeats the tokens that the previous one delivered while it was being opened."""
+        self._session = session
         self._pool = pool
         self._failover = Failover(pool)
+        self._reader = HedgedReader(self._failover, self._create_attempt)
         self._request_body = request_body
         self._idempotency_key = idempotency_key
         self._tokens = self._read_stream()
@@ -43,6 +50,10 @@ class AsyncStream:
     def router_url(self) -> str:
         """The router that serves the stream now."""
         return self._failover.router_url
+
+    @property
+    def reconnect_count(self) -> int:
+        return self._failure_count + self._reader.switch_count
 
     def __aiter__(self) -> Self:
         return self
@@ -64,27 +75,22 @@ class AsyncStream:
         return "".join([tokens.text async for tokens in self])
 
     async def _read_stream(self) -> AsyncGenerator[Tokens, None]:
-        failover = self._failover
-        while self.done is None:
-            attempt = self._create_attempt(failover.router_url)
-            try:
-                while self.done is None:
-                    # A slow acceptance is a sign of overload, and a second request would hold a second slot.
-                    hedge_after_seconds = None if self.receipt is None else self._pool.hedge_after_seconds
-                    previous_attempt = attempt
-                    attempt, events = await failover.read_hedged(attempt, self._create_attempt, hedge_after_seconds)
-                    self.reconnect_count += attempt is not previous_attempt
-                    for name, data in events:
+        try:
+            while self.done is None:
+                # A slow acceptance is a sign of overload, and a second request would hold a second slot.
+                hedge_after_seconds = None if self.receipt is None else self._pool.hedge_after_seconds
+                try:
+                    for name, data in await self._reader.read(hedge_after_seconds):
                         if tokens := self._handle_event(name, data):
                             yield tokens
-            except ATTEMPT_ERRORS as error:
-                attempt.close()
-                await failover.handle_failure(error)
-                self.reconnect_count += 1
-            finally:
-                attempt.close()
+                except ATTEMPT_ERRORS as error:
+                    await self._reader.aclose()
+                    await handle_failure(self._failover, error)
+                    self._failure_count += 1
+        finally:
+            await self._reader.aclose()
 
-    def _create_attempt(self, router_url: str) -> Attempt[list[tuple[bytes, bytes]]]:
+    def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
         if self.receipt is None:
             # The key makes every attempt name the same stream, even one whose answer was lost.
@@ -94,17 +100,16 @@ class AsyncStream:
             query = f"?after={self.next_offset - 1}" if self.next_offset else ""
             path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"
             request = Request("GET", path, response_timeout_seconds=idle_seconds, read_timeout_seconds=idle_seconds)
-        return EventAttempt(self._pool.session, request, router_url)
+        return EventAttempt(self._session, request, router_url)
 
     def _handle_event(self, name: bytes, data: bytes) -> Tokens | None:
         match name:
             case b"tokens":
-                tokens = decode(data, type=Tokens)
-                if tokens.offset != self.next_offset:
-                    raise NobleflowError(f"received offset={tokens.offset}, expected offset={self.next_offset}")
-                self.next_offset += len(tokens.token_ids)
-                self._failover.record_progress()
-                return tokens
+                return self._take_new_tokens(decode(data, type=Tokens))
+            case b"move":
+                self._failover.suggested_urls = data.decode().split()
+                self._has_moved = True
+                self._reader.start_move()
             case b"accepted":
                 accepted = decode(data, type=Accepted)
                 self.receipt, self.resume_token = accepted.receipt, accepted.resume_token
@@ -120,3 +125,12 @@ class AsyncStream:
                 status = 503 if detail.code == "unavailable" else 400
                 raise ApiError(status, detail.code, detail.message, detail.router_urls)
         return None
+
+    def _take_new_tokens(self, tokens: Tokens) -> Tokens | None:
+        if tokens.offset > self.next_offset or (tokens.offset < self.next_offset and not self._has_moved):
+            raise NobleflowError(f"received offset={tokens.offset}, expected offset={self.next_offset}")
+        self._failover.record_progress()
+        if repeated_count := self.next_offset - tokens.offset:
+            tokens = Tokens(self.next_offset, tokens.token_ids[repeated_count:], tokens.texts[repeated_count:])
+        self.next_offset += len(tokens.token_ids)
+        return tokens if tokens.token_ids else None

@@ -1,13 +1,16 @@
-"""Hedged reads and the routers that an error names, in the Python and the JavaScript client."""
+"""Hedged reads and the routers that an error names, in the native clients and the transports for the OpenAI SDKs."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from functools import partial
 
+import openai
 import pytest
 
 from nobleflow.client import AsyncClient
 from nobleflow.client.failover import MAX_HEDGE_BUDGET
+from nobleflow.client.openai import create_async_http_client, create_http_client
 from nobleflow.protocol.errors import RequestError
 from nobleflow.streams.interface import StreamSink
 from tests.javascript import stream_script
@@ -18,8 +21,12 @@ from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService
 IDLE_TIMEOUT_SECONDS = 600
 
 
+def build_python_options(hedge_after_seconds: float) -> dict[str, float]:
+    return {"hedge_after_seconds": hedge_after_seconds, "idle_timeout_seconds": IDLE_TIMEOUT_SECONDS}
+
+
 async def read_in_python(urls: list[str], hedge_after_seconds: float, *, cancels: bool) -> AsyncGenerator[str, None]:
-    options = {"hedge_after_seconds": hedge_after_seconds, "idle_timeout_seconds": IDLE_TIMEOUT_SECONDS}
+    options = build_python_options(hedge_after_seconds)
     async with AsyncClient(urls, API_KEY, **options) as client, client.create_stream(**REQUEST) as stream:
         async for tokens in stream:
             yield tokens.text
@@ -27,10 +34,35 @@ async def read_in_python(urls: list[str], hedge_after_seconds: float, *, cancels
                 await client.cancel_stream(stream.receipt)
 
 
-async def read_in_node(urls: list[str], hedge_after_seconds: float, *, cancels: bool) -> AsyncGenerator[str, None]:
+async def read_with_async_sdk(urls: list[str], hedge_after_seconds: float, **_: bool) -> AsyncGenerator[str, None]:
+    http_client = create_async_http_client(urls, **build_python_options(hedge_after_seconds))
+    async with (
+        openai.AsyncOpenAI(api_key=API_KEY, base_url=f"{urls[0]}/v1", http_client=http_client) as sdk,
+        await sdk.chat.completions.create(**REQUEST, stream=True) as chunks,
+    ):
+        async for chunk in chunks:
+            if text := chunk.choices[0].delta.content:
+                yield text
+
+
+async def read_with_blocking_sdk(urls: list[str], hedge_after_seconds: float, **_: bool) -> AsyncGenerator[str, None]:
+    http_client = create_http_client(urls, **build_python_options(hedge_after_seconds))
+    with openai.OpenAI(api_key=API_KEY, base_url=f"{urls[0]}/v1", http_client=http_client) as sdk:
+        chunks = await asyncio.to_thread(sdk.chat.completions.create, **REQUEST, stream=True)
+        try:
+            while chunk := await asyncio.to_thread(next, chunks, None):
+                if text := chunk.choices[0].delta.content:
+                    yield text
+        finally:
+            await asyncio.to_thread(chunks.close)
+
+
+async def read_in_node(
+    urls: list[str], hedge_after_seconds: float, *, cancels: bool, reader: str = "native"
+) -> AsyncGenerator[str, None]:
     options = {"hedgeAfterMs": 1000 * hedge_after_seconds, "idleTimeoutMs": 1000 * IDLE_TIMEOUT_SECONDS}
     parameters = {"urls": urls, "api_key": API_KEY, "model": MODEL.name, "options": options}
-    records = stream_script("read_answer.js", reader="cancellation" if cancels else "native", **parameters)
+    records = stream_script("read_answer.js", reader="cancellation" if cancels else reader, **parameters)
     async with contextlib.aclosing(records):
         async for record in records:
             assert "error" not in record
@@ -38,7 +70,16 @@ async def read_in_node(urls: list[str], hedge_after_seconds: float, *, cancels: 
                 yield record["text"]
 
 
-@pytest.fixture(params=[read_in_python, read_in_node])
+NATIVE_READERS = [read_in_python, read_in_node]
+TRANSPORT_READERS = [
+    read_with_async_sdk,
+    read_with_blocking_sdk,
+    pytest.param(partial(read_in_node, reader="transport"), id="fetch"),
+]
+with_native_clients = pytest.mark.parametrize("start_reading", NATIVE_READERS, indirect=True)
+
+
+@pytest.fixture(params=NATIVE_READERS + TRANSPORT_READERS)
 async def start_reading(request: pytest.FixtureRequest, gateway: FakeStreamService) -> AsyncIterator[Callable]:
     """Returns the texts of a new stream that follow its first token."""
     async with contextlib.AsyncExitStack() as stack:
@@ -128,6 +169,7 @@ async def test_client_goes_to_the_configured_router_that_the_error_names(
     assert refused_receipts == [[], []]
 
 
+@with_native_clients
 async def test_cancellation_does_not_wait_for_a_silent_router(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:

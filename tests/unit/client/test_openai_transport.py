@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 from collections.abc import AsyncIterator
 
 import openai
@@ -37,7 +38,7 @@ async def serve_truncating_proxy(router: Api, step_bytes: int) -> AsyncIterator[
         router_reader, router_writer = await asyncio.open_connection("127.0.0.1", router.port)
         head = await reader.readuntil(b"\r\n\r\n")
         body_bytes = int(head.lower().partition(b"content-length:")[2].partition(b"\r")[0] or 0)
-        head = head.replace(b"HTTP/1.1", b"HTTP/1.0").replace(b"keep-alive", b"close")
+        head = re.sub(rb"/proxy-\d+", b"", head).replace(b"HTTP/1.1", b"HTTP/1.0").replace(b"keep-alive", b"close")
         router_writer.write(head + await reader.readexactly(body_bytes))
         writer.write((await router_reader.read())[: next(byte_limits)])
         writer.close()
@@ -45,7 +46,7 @@ async def serve_truncating_proxy(router: Api, step_bytes: int) -> AsyncIterator[
 
     async with await asyncio.start_server(forward_request, "127.0.0.1", 0) as server:
         # A client waits only after all of its routers have failed.
-        yield [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"] * 1000
+        yield [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/proxy-{index}" for index in range(200)]
 
 
 @pytest.mark.parametrize("api", ["chat", "responses"])

@@ -1,7 +1,7 @@
 // The Nobleflow client for browsers and Node.js. It resumes an answer on any router, with no token repeated or skipped.
 
 // A router answers or refuses within about 4 s, and sends no keepalive before that.
-const RESPONSE_TIMEOUT_MS = 6000;
+export const RESPONSE_TIMEOUT_MS = 6000;
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
 // Tokens are charged until the cancellation arrives.
@@ -36,12 +36,9 @@ export class ClusterUnreachableError extends NobleflowError {}
 export class NobleflowClient {
   #pool;
 
-  constructor({ routerUrls, apiKey, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
-    const urls = [...new Set([routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
-    if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
+  constructor({ apiKey, ...options }) {
+    this.#pool = { ...createRouterPool(options), apiKey };
     if (!/^[!-~]+$/.test(apiKey ?? "")) throw new TypeError("apiKey must consist of printable ASCII characters");
-    this.#pool = { urls, apiKey, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0] };
-    this.#pool.hedgeBudget = MAX_HEDGE_BUDGET;
   }
 
   /** Returns a stream that is requested on its first iteration. It is billed once, however often it retries. */
@@ -83,13 +80,14 @@ export class NobleflowClient {
   async #fetchDocument(path, method, hedgeAfterMs) {
     const failover = new Failover(this.#pool);
     const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, { method }, RESPONSE_TIMEOUT_MS);
+    const reader = new HedgedReader(failover, createAttempt);
     for (;;) {
       try {
-        const { value } = await failover.readHedged(createAttempt(failover.routerUrl), createAttempt, hedgeAfterMs);
+        const value = await reader.read(hedgeAfterMs);
         failover.recordProgress();
         return value;
       } catch (error) {
-        await failover.handleFailure(error);
+        await handleFailure(failover, error);
       }
     }
   }
@@ -102,8 +100,11 @@ export class NobleflowClient {
 class Stream {
   resumeToken = null;
   done = null;
-  reconnectCount = 0;
+  #failureCount = 0;
+  // The connection of a move repeats the tokens that the previous one delivered while it was being opened.
+  #hasMoved = false;
   #failover;
+  #reader;
   #body;
   #idempotencyKey;
   #onAccept;
@@ -112,6 +113,7 @@ class Stream {
     this.receipt = receipt;
     this.nextOffset = nextOffset;
     this.#failover = new Failover(pool, signal);
+    this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#body = body;
     this.#idempotencyKey = idempotencyKey;
     this.#onAccept = onAccept;
@@ -122,13 +124,17 @@ class Stream {
     return this.#failover.routerUrl;
   }
 
+  get reconnectCount() {
+    return this.#failureCount + this.#reader.switchCount;
+  }
+
   async *[Symbol.asyncIterator]() {
     while (!this.done) {
       try {
         yield* this.#readConnection();
       } catch (error) {
-        await this.#failover.handleFailure(error);
-        this.reconnectCount += 1;
+        await handleFailure(this.#failover, error);
+        this.#failureCount += 1;
       }
     }
   }
@@ -141,22 +147,17 @@ class Stream {
   }
 
   async *#readConnection() {
-    const failover = this.#failover;
-    let attempt = this.#createAttempt(failover.routerUrl);
     try {
       while (!this.done) {
         // A slow acceptance is a sign of overload, and a second request would hold a second slot.
-        const hedgeAfterMs = this.receipt === null ? null : failover.pool.hedgeAfterMs;
-        const result = await failover.readHedged(attempt, this.#createAttempt, hedgeAfterMs);
-        if (result.attempt !== attempt) this.reconnectCount += 1;
-        attempt = result.attempt;
-        for (const event of result.value) {
+        const hedgeAfterMs = this.receipt === null ? null : this.#failover.pool.hedgeAfterMs;
+        for (const event of await this.#reader.read(hedgeAfterMs)) {
           const tokens = this.#handleEvent(event);
           if (tokens) yield tokens;
         }
       }
     } finally {
-      attempt.abort();
+      this.#reader.abort();
     }
   }
 
@@ -175,12 +176,12 @@ class Stream {
   #handleEvent({ name, data }) {
     switch (name) {
       case "tokens":
-        if (data.offset !== this.nextOffset) {
-          throw new NobleflowError(`received offset=${data.offset}, expected offset=${this.nextOffset}`);
-        }
-        this.nextOffset += data.token_ids.length;
-        this.#failover.recordProgress();
-        return { ...data, text: data.texts.join("") };
+        return this.#takeNewTokens(data);
+      case "move":
+        this.#failover.suggestedUrls = data;
+        this.#hasMoved = true;
+        this.#reader.startMove();
+        return null;
       case "accepted":
         this.receipt = data.receipt;
         this.resumeToken = data.resume_token;
@@ -198,14 +199,45 @@ class Stream {
         return null;
     }
   }
+
+  #takeNewTokens({ offset, token_ids: tokenIds, texts }) {
+    const repeatedCount = this.nextOffset - offset;
+    if (repeatedCount < 0 || (repeatedCount > 0 && !this.#hasMoved)) {
+      throw new NobleflowError(`received offset=${offset}, expected offset=${this.nextOffset}`);
+    }
+    this.#failover.recordProgress();
+    const tokens = { offset: this.nextOffset, token_ids: tokenIds.slice(repeatedCount), texts: texts.slice(repeatedCount) };
+    this.nextOffset += tokens.token_ids.length;
+    return tokens.token_ids.length ? { ...tokens, text: tokens.texts.join("") } : null;
+  }
+}
+
+/** Moves to the next router, and waits once all have failed. Throws if `error` is final or the time is up. */
+async function handleFailure(failover, error) {
+  failover.signal?.throwIfAborted();
+  const isOverloaded = error.code === "overloaded";
+  if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
+  if (await failover.selectNextRouter(error.routerUrls, isOverloaded)) return;
+  if (isOverloaded) throw error;
+  const message = `no router served the request within retryTimeoutMs=${failover.pool.retryTimeoutMs}`;
+  throw new ClusterUnreachableError(`${message}; ${failover.routerUrl} failed with: ${error.message}`, { cause: error });
+}
+
+// The exports that nobleflow.d.ts does not declare are for fetch.js.
+
+/** Returns what the operations of one client share. */
+export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
+  const urls = [...new Set([routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
+  if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
+  return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
 }
 
 /** Chooses the router for each attempt of one operation, and decides when to give up. */
-class Failover {
+export class Failover {
+  suggestedUrls = [];
   #failedUrls = new Set();
   #roundCount = 0;
   #firstFailureTime = null;
-  #suggestedUrls = [];
 
   constructor(pool, signal) {
     this.pool = pool;
@@ -215,59 +247,27 @@ class Failover {
   }
 
   recordProgress() {
-    this.#failedUrls.clear();
-    this.#roundCount = 0;
-    this.#firstFailureTime = null;
+    this.forgetFailures();
     this.pool.preferredUrl = this.routerUrl;
   }
 
-  /**
-   * Reads from `attempt`. After `hedgeAfterMs` of silence it also tries the other routers, one at a time.
-   * Returns the first `{attempt, value}` that arrives, and aborts the other attempt.
-   */
-  async readHedged(attempt, createAttempt, hedgeAfterMs) {
-    const read = async (source) => ({ attempt: source, value: await source.read() });
-    let isPending = true;
-    const result = read(attempt).finally(() => (isPending = false));
-    if (hedgeAfterMs === null) return result;
-    let timer;
-    await Promise.race([result, new Promise((resolve) => (timer = setTimeout(resolve, hedgeAfterMs)))]).finally(() =>
-      clearTimeout(timer),
-    );
-    for (const routerUrl of isPending ? this.#listHedgeUrls() : []) {
-      if (!isPending || this.pool.hedgeBudget < 1) break;
-      const hedge = createAttempt(routerUrl);
-      const hedgeResult = read(hedge);
-      const winner = await Promise.race([result.catch(() => hedgeResult), hedgeResult]).catch(() => null);
-      if (winner?.attempt === hedge) {
-        attempt.abort();
-        this.routerUrl = routerUrl;
-        return winner;
-      }
-      hedge.abort();
-      this.pool.hedgeBudget -= 1;
-    }
-    return result;
+  forgetFailures() {
+    this.#failedUrls.clear();
+    this.#roundCount = 0;
+    this.#firstFailureTime = null;
   }
 
-  /** Moves to the next router, and waits once all have failed. Throws if `error` is final or the time is up. */
-  async handleFailure(error) {
-    this.signal?.throwIfAborted();
-    const isOverloaded = error.code === "overloaded";
-    if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
+  /** Records a failure, and waits once all routers have failed. Returns false once the retry timeout has passed. */
+  async selectNextRouter(suggestedUrls, isOverloaded = false) {
     const { urls, retryTimeoutMs } = this.pool;
     this.#firstFailureTime ??= performance.now();
-    this.#suggestedUrls = error.routerUrls?.length ? error.routerUrls : this.#suggestedUrls;
+    if (suggestedUrls?.length) this.suggestedUrls = suggestedUrls;
     const isRoundComplete = this.#failedUrls.add(this.routerUrl).size === urls.length;
     if (isRoundComplete) {
       this.#failedUrls.clear();
       this.#roundCount += 1;
     }
-    if (performance.now() - this.#firstFailureTime >= retryTimeoutMs && (this.#roundCount > 0 || isOverloaded)) {
-      if (isOverloaded) throw error;
-      const message = `no router served the request within retryTimeoutMs=${retryTimeoutMs}`;
-      throw new ClusterUnreachableError(`${message}; ${this.routerUrl} failed with: ${error.message}`, { cause: error });
-    }
+    if (performance.now() - this.#firstFailureTime >= retryTimeoutMs && (this.#roundCount > 0 || isOverloaded)) return false;
     this.routerUrl = this.#listOtherUrls()[0] ?? this.routerUrl;
     if (isOverloaded) {
       // Every router draws on the same workers, so asking the next one at once would only add load.
@@ -275,10 +275,11 @@ class Failover {
     } else if (isRoundComplete) {
       await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
     }
+    return true;
   }
 
   /** A single URL may be a load balancer's, where another connection reaches another router. */
-  #listHedgeUrls() {
+  listHedgeUrls() {
     return this.pool.urls.length === 1 ? this.pool.urls : this.#listOtherUrls();
   }
 
@@ -286,9 +287,98 @@ class Failover {
   #listOtherUrls() {
     const { urls } = this.pool;
     const index = urls.indexOf(this.routerUrl);
-    const ordered = new Set([...this.#suggestedUrls, ...urls.slice(index), ...urls]);
+    const ordered = new Set([...this.suggestedUrls, ...urls.slice(index), ...urls]);
     return [...ordered].filter((url) => urls.includes(url) && url !== this.routerUrl && !this.#failedUrls.has(url));
   }
+}
+
+/**
+ * Reads from one router, and from a second one while the first is silent or drains. An attempt has `read` and `abort`.
+ * After an error or `abort`, the next `read` starts an attempt on the failover's router.
+ */
+export class HedgedReader {
+  switchCount = 0;
+  #failover;
+  #createAttempt;
+  #current = null;
+  #second = null;
+
+  constructor(failover, createAttempt) {
+    this.#failover = failover;
+    this.#createAttempt = createAttempt;
+  }
+
+  /** Opens a second attempt now. Reads continue on the first until that one answers, so it may repeat values. */
+  startMove() {
+    const [routerUrl] = this.#failover.listHedgeUrls();
+    if (routerUrl) this.#second ??= startRead(this.#createAttempt(routerUrl), routerUrl);
+  }
+
+  /** Returns the first value that arrives. After `hedgeAfterMs`, it tries the other routers, one at a time. */
+  async read(hedgeAfterMs) {
+    const { routerUrl } = this.#failover;
+    let read = (this.#current = startRead(this.#current?.attempt ?? this.#createAttempt(routerUrl), routerUrl));
+    try {
+      read = (await this.#raceAttempts(read)) ?? (await this.#sendHedges(read, hedgeAfterMs)) ?? read;
+      return await read.result;
+    } catch (error) {
+      this.abort();
+      throw error;
+    }
+  }
+
+  abort(reason) {
+    for (const read of [this.#current, this.#second]) read?.attempt.abort(reason);
+    this.#current = this.#second = null;
+  }
+
+  async #sendHedges(read, hedgeAfterMs) {
+    if (hedgeAfterMs === null) return null;
+    let timer;
+    await Promise.race([read.settlement, new Promise((resolve) => (timer = setTimeout(resolve, hedgeAfterMs)))]);
+    clearTimeout(timer);
+    const { pool } = this.#failover;
+    for (const routerUrl of read.state === "pending" ? this.#failover.listHedgeUrls() : []) {
+      if (read.state !== "pending" || pool.hedgeBudget < 1) break;
+      this.#second = startRead(this.#createAttempt(routerUrl), routerUrl);
+      const winner = await this.#raceAttempts(read);
+      if (winner) return winner;
+      pool.hedgeBudget -= 1;
+      this.#discardSecond();
+    }
+    return null;
+  }
+
+  /** Returns a second attempt's read if it has succeeded before `first`, and replaced it. One that fails is aborted. */
+  async #raceAttempts(first) {
+    const second = this.#second;
+    if (!second) return null;
+    await Promise.race([first.settlement, second.settlement]);
+    if (first.state === "succeeded" && second.state === "pending") return null;
+    await second.settlement;
+    const hasWon = second.state === "succeeded" && this.#second === second;
+    if (hasWon) {
+      [this.#current, this.#second] = [second, first];
+      this.#failover.routerUrl = second.routerUrl;
+      this.switchCount += 1;
+    }
+    this.#discardSecond();
+    return hasWon ? second : null;
+  }
+
+  #discardSecond() {
+    this.#second?.attempt.abort();
+    this.#second = null;
+  }
+}
+
+function startRead(attempt, routerUrl) {
+  const read = { attempt, routerUrl, state: "pending", result: attempt.read() };
+  read.settlement = read.result.then(
+    () => (read.state = "succeeded"),
+    () => (read.state = "failed"),
+  );
+  return read;
 }
 
 /** One HTTP request. Each wait has its own timeout, so time spent in the caller's loop does not count. */
@@ -366,6 +456,7 @@ class EventAttempt extends Attempt {
 }
 
 function parseEvent(block) {
+  if (block.startsWith(": move")) return { name: "move", data: block.split(" ").slice(2) };
   const lines = block.split("\n");
   const getField = (prefix) => lines.find((line) => line.startsWith(prefix))?.slice(prefix.length);
   return { name: getField("event: "), data: JSON.parse(getField("data: ") ?? "null") };
