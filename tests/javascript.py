@@ -16,7 +16,12 @@ async def stream_script(
 ) -> AsyncGenerator[dict[str, Any], None]:
     environment = os.environ | ({"NODE_EXTRA_CA_CERTS": ca_file} if ca_file else {})
     process = await asyncio.create_subprocess_exec(
-        "node", SCRIPT_DIRECTORY / name, json.dumps(parameters), stdout=asyncio.subprocess.PIPE, env=environment
+        "node",
+        "--expose-gc",
+        SCRIPT_DIRECTORY / name,
+        json.dumps(parameters),
+        stdout=asyncio.subprocess.PIPE,
+        env=environment,
     )
     try:
         async for line in process.stdout:

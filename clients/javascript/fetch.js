@@ -178,7 +178,7 @@ class Call {
     const { urls, idleTimeoutMs, fetch } = this.#pool;
     for (const routerUrl of needsCancellation ? new Set([this.#failover.routerUrl, ...urls]) : []) {
       const url = `${routerUrl}/v1/streams/${this.#receipt}/cancel`;
-      const init = { method: "POST", headers: this.#headers, signal: AbortSignal.timeout(idleTimeoutMs), redirect: "error" };
+      const init = { method: "POST", headers: this.#headers, signal: AbortSignal.timeout(idleTimeoutMs), redirect: "manual" };
       const response = await fetch(url, init).catch(() => null);
       if (response?.status < 500) return;
     }
@@ -203,7 +203,8 @@ class Attempt {
   }
 
   async *#readValues(pool, url, init, timeoutMs, isResuming) {
-    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect: "error" });
+    // With `redirect: "error"`, Node.js 20 ignores the signal once the garbage collector has run.
+    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect: "manual" });
     const response = await this.#waitFor(request, timeoutMs);
     if (!isEventStream(response)) {
       const { status, headers } = response;

@@ -28,6 +28,8 @@ const readers = {
   },
 
   async *transport() {
+    // An aborted connection must close even after a collection.
+    setInterval(gc, 20).unref();
     const sdk = new OpenAI({ apiKey, fetch: createFetch({ routerUrls: urls, ...options }), maxRetries: 0 });
     for await (const { choices } of await sdk.chat.completions.create({ ...request, stream: true })) {
       if (choices[0].delta.content) yield { text: choices[0].delta.content };
