@@ -72,8 +72,10 @@ def list_timing_mutations(hosts: list[HostRecord], faults: FaultRecord) -> Itera
     idle_worker = next(worker for worker in host.workers if worker.is_honest and worker.model != SCARCE_MODEL)
     handoff = find_request(
         host,
-        lambda _, details: (
-            len(details["assignments"]) == 2 and details["assignments"][1]["cause"] == "lost" and details["token_count"]
+        lambda request, details: (
+            [assignment["cause"] for assignment in details["assignments"]] == ["first", "lost"]
+            and details["assignments"][1]["start_offset"]
+            and request.behavior == "read"
         ),
     )
     yield "nodes_recover", faults, "failures", ["router-0 has not recovered"]
@@ -84,7 +86,8 @@ def list_timing_mutations(hosts: list[HostRecord], faults: FaultRecord) -> Itera
     yield "needless_interruption", idle_worker, "model", SCARCE_MODEL
     yield "billing_pause", interrupted, "absence", Absence(0, 5, [10, 11])
     yield "resume_window", abandoned, "end_time", abandoned.readings[0].start_time + 5
-    first_assignment = host.final_streams[handoff.receipt].details["assignments"][0]
+    first_assignment, second_assignment = host.final_streams[handoff.receipt].details["assignments"]
+    yield "preemption", second_assignment, "cause", "preempted"
     yield "reattachment", first_assignment, "worker_id", idle_worker.worker_id
 
 

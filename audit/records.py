@@ -70,7 +70,7 @@ class Request(Struct):
 
 
 class Assignment(Struct):
-    """A job from its first `assign` frame on. `fault_time` is when the worker stopped serving it on purpose."""
+    """A job from its first `assign` frame on. At `fault_time` the worker left it, and at `stop_time` got `stop`."""
 
     receipt: str
     worker_id: str
@@ -81,6 +81,7 @@ class Assignment(Struct):
     time: float
     token_times: list[float] = []
     fault_time: float = 0
+    stop_time: float = 0
 
 
 class Claim(Struct):

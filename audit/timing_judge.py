@@ -19,6 +19,7 @@ REATTACH_SECONDS = 3
 FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
 UNREACHABLE_KINDS |= {"kill_process", "pause_process"}
+ALWAYS_READ_BEHAVIORS = ("read", "duplicate", "background")
 
 
 def measure_overlap(intervals: list[Interval], start_time: float, end_time: float) -> list[float]:
@@ -49,6 +50,7 @@ class TimingJudge:
                 if not (final and final.reading.end and final.details and request.end_time):
                     continue
                 self.check_absence(host, request, final)
+                self.check_preemptions(request, final)
                 self.check_reattachment(request, final)
                 if "error" in final.reading.end:
                     self.check_interruption(host, request, final)
@@ -122,6 +124,8 @@ class TimingJudge:
             self.require("latest_interruption", excess_seconds <= 0, is_excused, receipt, excess=excess_seconds)
         used_worker_ids = {assignment["worker_id"] for assignment in final.details["assignments"]}
         window = (end_time - SEARCH_SECONDS, end_time - 0.5)
+        if last and 0 < last.stop_time < window[0]:
+            used_worker_ids.remove(last.worker_id)  # It was preempted, and never replaced.
         idle_worker_ids = [
             worker.worker_id
             for worker in self.workers.values()
@@ -131,6 +135,14 @@ class TimingJudge:
         evidence = {"end_time": end_time, "model": request.model, "idle_worker_ids": idle_worker_ids[:3]}
         self.require("needless_interruption", not idle_worker_ids, self.list_faults(*window), receipt, **evidence)
 
+    def check_preemptions(self, request: Request, final: FinalStream) -> None:
+        """The cause `preempted` lets a worker continue and be paid for both epochs, so it must be true."""
+        for assignment in final.details["assignments"]:
+            if assignment["cause"] == "preempted":
+                is_possible = request.behavior not in ALWAYS_READ_BEHAVIORS or assignment["start_offset"] == 0
+                faults = self.list_faults(request.readings[0].start_time, assignment["assigned_at"])
+                self.require("preemption", is_possible, faults, request.receipt, assignment=assignment)
+
     def check_reattachment(self, request: Request, final: FinalStream) -> None:
         """An honest worker that re-attached in time is not replaced."""
         self.verdict.checked_counts["reattachment"] += 1
@@ -138,8 +150,8 @@ class TimingJudge:
             worker = self.workers.get(previous["worker_id"])
             if not (worker and worker.is_honest and worker.model == MAIN_MODEL):
                 continue
-            if successor["cause"] == "preempted" and request.behavior not in ("read", "duplicate"):
-                continue  # A stream without a reader may lose its worker.
+            if successor["cause"] == "preempted":
+                continue
             if successor["cause"] == "invalid" and get_answer_length(request.prompt) == 0:
                 continue  # An empty answer needs a second worker's confirmation.
             handoff_time = successor["assigned_at"]

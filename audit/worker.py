@@ -277,6 +277,7 @@ class Worker:
     def stop_job(self, receipt: str) -> None:
         job = self.jobs.pop(receipt, None)
         if job and job.assignment:
+            job.assignment.stop_time = time.time()
             self.schedule_claim(receipt, job.assignment.epoch, delay_seconds=1)
 
     def schedule_claim(self, receipt: str, epoch: int, *, delay_seconds: float) -> None:

@@ -18,7 +18,7 @@ from audit.scenarios.hostile_workers import HOSTILE_WORKER_TYPES
 from audit.scenarios.testbed import Testbed
 from audit.scenarios.workers import run_with_hostile_workers
 
-MODULE_NAMES = ["workers", "admission", "billing", "storage", "credentials", "applications", "operations"]
+MODULE_NAMES = ["workers", "admission", "billing", "takeovers", "storage", "credentials", "applications", "operations"]
 SCENARIO_TIMEOUT_SECONDS = 300
 Scenario = Callable[[Testbed], Awaitable[None]]
 

@@ -171,13 +171,15 @@ class Testbed:
         _, response = await self.manage("/volunteers", {"worker_ids": [worker_id]})
         return worker_id, response["credentials"][0]["credential"]
 
-    async def start_workers(self, count: int, worker_type: type[Worker] = Worker) -> list[Worker]:
+    async def start_workers(
+        self, count: int, worker_type: type[Worker] = Worker, worker_urls: list[str] = WORKER_URLS
+    ) -> list[Worker]:
         """Start this package's workers, which serve MAIN_MODEL."""
         workers = []
         for _ in range(count):
             worker_id, credential = await self.enroll_worker()
             record = WorkerRecord(worker_id, MAIN_MODEL, worker_type is Worker)
-            workers.append(worker_type(record, credential, WORKER_URLS, Random(worker_id)))
+            workers.append(worker_type(record, credential, worker_urls, Random(worker_id)))
             self.start_task(workers[-1].serve())
         await asyncio.sleep(1)
         return workers

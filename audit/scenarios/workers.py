@@ -9,13 +9,14 @@ from audit.records import MAIN_MODEL, Reading
 from audit.scenarios.hostile_workers import HostileWorker, OverstatesPrompt
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
+    WORKER_URLS,
     Testbed,
     build_body,
     describe_outcome,
     is_complete,
     measure_longest_stall,
 )
-from audit.worker import Worker
+from audit.worker import HANDLE_COUNT, Connection, Frame, Worker
 
 MAX_TOKENS = 400
 # docs/guarantees.md: a worker that only pretends to work counts as lost 38 s after its last token.
@@ -92,9 +93,35 @@ async def check_quarantined_slots(testbed: Testbed) -> None:
     """Workers that declare many slots and fail every job must not make a correct worker's slots unavailable."""
     await testbed.start_workers(30, OverstatesPrompt)
     await testbed.start_workers(1, SlowWorker)
+    await expect_requests_served(testbed)
+
+
+async def expect_requests_served(testbed: Testbed) -> None:
     api_key = await testbed.create_wallet("user")
     outcomes: Counter[str] = Counter()
     for _ in range(40):
         outcomes[describe_outcome(await testbed.read_new_stream(api_key, build_body(3, model=MAIN_MODEL)))] += 1
         await asyncio.sleep(0.2)
     testbed.expect("an idle correct worker serves every request", outcomes["length"] == 40, outcomes=outcomes)
+
+
+class ListsUnknownJobs(Worker):
+    """Lists jobs of streams that do not exist in its `hello`, and stays with its router."""
+
+    slot_count = 1
+
+    def describe_jobs(self) -> list[Frame]:
+        receipts = ("nf_" + "".join(self.random.choices("0123456789abcdef", k=56)) for _ in range(HANDLE_COUNT))
+        return [[receipt, handle, 1, 0, 10, False] for handle, receipt in enumerate(receipts)]
+
+    def handle_frame(self, connection: Connection, frame: Frame) -> None:
+        if frame[0] != "move":
+            super().handle_frame(connection, frame)
+
+
+async def check_unknown_jobs(testbed: Testbed) -> None:
+    """Jobs that workers only claim to have must not make a correct worker's slots unavailable."""
+    await testbed.start_workers(1, SlowWorker)
+    for url in WORKER_URLS:
+        await testbed.start_workers(2, ListsUnknownJobs, [url])
+    await expect_requests_served(testbed)
