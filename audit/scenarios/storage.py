@@ -1,7 +1,9 @@
 """Confirmed tokens survive a change of `processes` and damage to the disks."""
 
 import asyncio
+import shutil
 import signal
+from collections import Counter
 
 from audit.commands import NOBLEFLOW, run_command
 from audit.judge import list_token_ids
@@ -111,3 +113,28 @@ async def check_slow_pipe(testbed: Testbed) -> None:
         "bash", "-c", script, "-", *NOBLEFLOW, "receipt", "list", "--json", "--limit", 5000, *options
     )
     testbed.expect("the list is complete", int(output) == len(readings) > 400, listed=int(output), count=len(readings))
+
+
+async def check_empty_disk_after_fewer_processes(testbed: Testbed) -> None:
+    """All routers crash while surplus processes have open streams, and one returns without their directory."""
+
+    async def restart_routers(process_count: int, erased_name: str = "") -> None:
+        await asyncio.gather(*(testbed.stop_process(f"router-{index}", signal.SIGKILL) for index in range(3)))
+        if erased_name:
+            shutil.rmtree(testbed.directory / erased_name)
+        await asyncio.gather(*(testbed.start_router(index, process_count) for index in range(3)))
+
+    await restart_routers(2)
+    await testbed.wait_for_health()
+    await testbed.start_agents(4)
+    api_key = await testbed.create_wallet("user")
+    unread = [await testbed.read_new_stream(api_key, build_body(200), close_after_tokens=3) for _ in range(12)]
+    await restart_routers(1)
+    await testbed.wait_for_health()
+    await restart_routers(1, "router-2")
+    await asyncio.sleep(45)
+    exit_code, output = await testbed.run_cli("status")
+    testbed.expect("the cluster recovers", exit_code == 0, output=output if exit_code else "")
+    readings = await asyncio.gather(*(testbed.resume_stream(api_key, reading.receipt) for reading in unread))
+    outcomes = Counter(map(describe_outcome, readings))
+    testbed.expect("every stream completes", all(is_complete(reading, 200) for reading in readings), outcomes=outcomes)

@@ -16,12 +16,14 @@ import aiohttp
 from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
 
 from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.protocol.ledger import Deposit, RevokeKey, RevokeWorker, SetConcurrencyLimit
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.probe import Probe
 from tests.support import wait_until
 
 BALANCE = 100_000
 MESSAGES = [{"role": "user", "content": "Tell me about the tide."}]
+TOKEN_IDS = list(range(0, 300, 7))
 OPEN_MAX_TOKENS = 400
 
 
@@ -30,6 +32,7 @@ class Recorder:
         self.probe = probe
         self.streams = {}
         self.cases = {}
+        self.accounts = {}
 
     async def start_native(self, name, max_tokens, **fields):
         fields = {"messages": MESSAGES, "prompt_token_ids": None, **fields}
@@ -64,6 +67,7 @@ class Recorder:
         native, *_ = await asyncio.gather(
             self.start_native(f"{prefix}-native", 300),
             self.start_native(f"{prefix}-one-token", 1),
+            self.start_native(f"{prefix}-token-ids", 5, messages=None, prompt_token_ids=TOKEN_IDS, top_p=0.5, seed=7),
             self.complete_openai(f"{prefix}-stop", "/v1/chat/completions", **chat, stop=["e s", "r t", "s t"]),
             self.complete_openai(f"{prefix}-response", "/v1/responses", input="Hello", max_output_tokens=60),
         )
@@ -91,6 +95,20 @@ class Recorder:
             self.cases[name]["settlement"] = await self.probe.wait_for_settlement(stream.receipt)
             self.cases[name]["assignments"] = await self.probe.list_assignments(stream)
 
+    async def record_accounts(self):
+        """Return the probe of a second wallet, which has a deposit and a limit. A third has a revoked key."""
+        cluster = self.probe.cluster
+        wallet, revoked_wallet = await cluster.create_wallet(0), await cluster.create_wallet(BALANCE)
+        for operation in (
+            Deposit(wallet.wallet_id, "payment", BALANCE),
+            SetConcurrencyLimit(wallet.wallet_id, 2),
+            RevokeKey(revoked_wallet.wallet_id, revoked_wallet.api_key.split(".")[2]),
+            RevokeWorker("revoked-worker"),
+        ):
+            await cluster.ledger_client.execute(operation)
+        self.accounts = {"wallet": wallet, "revoked_api_key": revoked_wallet.api_key}
+        return Probe(cluster, wallet, BALANCE)
+
     async def record_all_streams(self):
         probe, cluster = self.probe, self.probe.cluster
         await self.record_finished_streams("closed")
@@ -103,9 +121,14 @@ class Recorder:
             router.command += ["--segment-duration-seconds", "60", "--resume-window-seconds", "300"]
             await cluster.restart(router)
         await cluster.wait_until_ready(cluster.routers)
+        await asyncio.sleep(3)  # The workers reconnect.
         await self.record_finished_streams("settled")
         await self.record_settlements()
 
+        other_probe = await self.record_accounts()
+        unread = await other_probe.start_stream(1000)
+        await unread.disconnect()
+        self.accounts["unread"] = {"receipt": unread.receipt, "texts": unread.texts}
         await (await self.start_native("open-without-reader", OPEN_MAX_TOKENS)).disconnect()
         reading = await self.start_native("open-with-reader", OPEN_MAX_TOKENS)
         await wait_until(lambda: "" in reading.texts or len(reading.texts) > 250)
@@ -113,7 +136,9 @@ class Recorder:
         await self.start_chat("open-stop", messages=MESSAGES, max_tokens=150, stop=["never written"])
         unsettled = await self.start_native("ended-unsettled", 40)
         await cluster.kill(cluster.ledger_nodes)
+        other_probe.create_stream(9, idempotency_key="unaccepted")
         await unsettled.wait_for_end()
+        await other_probe.close()
         await cluster.kill(cluster.routers)
         assert reading.end is None and "" in reading.texts, "run the script again"
 
@@ -121,7 +146,8 @@ class Recorder:
         for name, stream in self.streams.items():
             fields = ("receipt", "resume_token", "token_ids", "texts", "end")
             self.cases[name] |= {field: getattr(stream, field) for field in fields}
-        return {"unix_time": time.time(), "wallet": self.probe.wallet, "balance": BALANCE, "cases": self.cases}
+        document = {"unix_time": time.time(), "wallet": self.probe.wallet, "balance": BALANCE, "cases": self.cases}
+        return document | {"accounts": self.accounts}
 
 
 async def record_cluster(directory, dsn):

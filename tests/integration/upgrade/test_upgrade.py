@@ -11,10 +11,11 @@ import asyncpg
 import pytest
 
 from nobleflow.localcluster import Wallet
+from nobleflow.protocol.ledger import Deposit, ListRevocations
 from tests.conftest import ClusterFactory
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
-from tests.integration.probe import Document, Probe, Stream
+from tests.integration.probe import Document, Probe, Stream, build_done
 
 CLOCK_MODULE = """
 import time
@@ -67,6 +68,24 @@ async def verify_case(probe: Probe, name: str, case: Document) -> Stream:
     return stream
 
 
+async def verify_accounts(probe: Probe, accounts: Document) -> Stream:
+    """The wallet has a stream whose reader never returns, and a request that the ledger never saw."""
+    ledger = probe.cluster.ledger_client
+    wallet = await ledger.execute(Deposit(probe.wallet.wallet_id, "payment", probe.initial_balance))
+    assert (wallet.deposited, wallet.concurrency_limit) == (probe.initial_balance, 2)
+    assert (await ledger.execute(ListRevocations())).worker_ids == ["revoked-worker"]
+    assert (await probe.send_request("GET", "/v1/wallet", token=accounts["revoked_api_key"])).status == 401
+
+    receipt, texts = accounts["unread"]["receipt"], accounts["unread"]["texts"]
+    await probe.wait_for_settlement(receipt)
+    abandoned = probe.resume_stream(receipt)
+    assert (await abandoned.wait_for_end())["reason"] == "abandoned" and abandoned.texts[: len(texts)] == texts
+    unaccepted = probe.create_stream(9, idempotency_key="unaccepted")
+    assert await unaccepted.wait_for_end() == build_done(9)
+    await probe.verify_streams(abandoned, unaccepted)
+    return abandoned
+
+
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
 async def test_data_of_the_first_release_opens_whole(
     start_cluster: ClusterFactory, allocate_port, tmp_path: Path, monkeypatch, ledger: str, process_count: int
@@ -97,6 +116,16 @@ async def test_data_of_the_first_release_opens_whole(
 
         streams = await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
         await probe.verify_streams(*streams)
+
+        await cluster.kill(cluster.routers)
+        for router in cluster.routers:
+            router.command += ["--resume-window-seconds", "5"]
+            await cluster.restart(router)
+        await cluster.wait_until_ready(cluster.routers)
+        other_probe = Probe(cluster, Wallet(*expected["accounts"]["wallet"]), expected["balance"])
+        resources.push_async_callback(other_probe.close)
+        abandoned = await verify_accounts(other_probe, expected["accounts"])
+        await other_probe.wait_for_segment_phase(abandoned, "closed")
 
         # Streams that hold tokens of both formats survive another restart, and the loss of a disk.
         await cluster.kill(cluster.routers)
