@@ -92,6 +92,7 @@ class FleetWorker:
         endpoint = await start_endpoint(model_directory, self._generate_tokens)
         keepalive_task = asyncio.create_task(self._send_keepalives())
         start_time = await self._fleet.wait_for_start_time()
+        lag_task = asyncio.create_task(self._fleet.lag_log.record_lags(f"worker-{self._plan.index}", start_time))
         for event in self._plan.fault_events:
             if event.start_time < joined_at:
                 continue
@@ -110,7 +111,7 @@ class FleetWorker:
             self._generator.suspend()
             self._outbound.transmit(partial(_leave_network, event))
             break
-        await keepalive_task
+        await asyncio.gather(keepalive_task, lag_task)
 
     def handle_job_accepted(self, job: Job) -> None:
         pass

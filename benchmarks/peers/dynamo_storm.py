@@ -16,6 +16,7 @@ import numpy as np
 
 from benchmarks.peers.client import stream_completion
 from benchmarks.peers.dynamo_deployment import DynamoDeployment
+from benchmarks.peers.lag import LagLog
 from benchmarks.peers.processes import ProcessGroup
 from benchmarks.peers.storm_records import FleetPlan, JobEvent, compute_digest
 from nobleflow.bench.schedule import RequestPlan, Schedule, WorkerFaultEvent, build_schedule
@@ -23,7 +24,7 @@ from nobleflow.bench.workload import UNAFFECTED, Workload
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 
-CLIENT_PROCESS_COUNT = 3
+CLIENT_PROCESS_COUNT = 6
 STREAM_TIMEOUT_SECONDS = 240
 DISCOVERY_SECONDS = 8
 
@@ -72,6 +73,7 @@ async def run_dynamo_storm(
         sends_keepalives=settings.sends_keepalives,
         event_file=directory / "jobs.jsonl",
         start_time_file=directory / "start-time",
+        lag_log=LagLog(directory / "lags.txt", workload.warmup_s, workload.duration_s),
     )
     async with ProcessGroup(directory) as processes:
         fleet.start_time_file.touch()
@@ -93,16 +95,19 @@ async def run_dynamo_storm(
         fleet.start_time_file.write_text(str(start_time))
         with ProcessPoolExecutor(CLIENT_PROCESS_COUNT, get_context("spawn")) as pool:
             futures = [
-                pool.submit(run_client_process, plans[index::CLIENT_PROCESS_COUNT], port, start_time)
+                pool.submit(run_client_process, plans[index::CLIENT_PROCESS_COUNT], port, start_time, fleet.lag_log)
                 for index in range(CLIENT_PROCESS_COUNT)
             ]
             answers = [answer for future in futures for answer in await asyncio.wrap_future(future)]
     events = msgspec.json.Decoder(JobEvent).decode_lines(fleet.event_file.read_bytes())
     measured_answers = [answer for answer in answers if answer.plan.arrival_time >= workload.warmup_s]
-    return summarize_answers(measured_answers, events, schedule, start_time)
+    result = summarize_answers(measured_answers, events, schedule, start_time)
+    result.counts["late_processes"] = fleet.lag_log.count_late_processes()
+    result.counts["invalid_runs"] = int(result.counts["late_processes"] > 0)
+    return result
 
 
-def run_client_process(plans: list[RequestPlan], port: int, start_time: float) -> list[Answer]:
+def run_client_process(plans: list[RequestPlan], port: int, start_time: float, lag_log: LagLog) -> list[Answer]:
     async def request_answer(plan: RequestPlan) -> Answer:
         await asyncio.sleep(start_time + plan.arrival_time + 1.5 * plan.rtt_seconds - time.monotonic())
         prompt = np.random.default_rng(plan.request_index).integers(0, WORD_TOKEN_COUNT, plan.prompt_token_count)
@@ -119,7 +124,10 @@ def run_client_process(plans: list[RequestPlan], port: int, start_time: float) -
         return answer
 
     async def request_answers() -> list[Answer]:
-        return await asyncio.gather(*map(request_answer, plans))
+        lag_task = asyncio.create_task(lag_log.record_lags(f"client-{plans[0].request_index}", start_time))
+        answers = await asyncio.gather(*map(request_answer, plans))
+        await lag_task
+        return answers
 
     configure_server_process()
     return run_event_loop(request_answers())

@@ -1,6 +1,6 @@
 """Compares the stalls of Nobleflow and of Dynamo's request migration on the same requests, fleet and drops.
 
-Usage: python -m benchmarks.peers.storm --seeds 1 2 3 --output-directory results
+Usage: python -m benchmarks.peers.storm --output-directory results
 Results accumulate in the output directory, and the table pools all of them.
 """
 
@@ -56,7 +56,8 @@ def print_pooled_results(system_directory: Path) -> None:
         for name, values in result.stall_seconds.items():
             stall_seconds[name] += values
     print(f"{system_directory.name}: {dict(counts)}; first token p99 of each run: {first_token_seconds}")
-    for name in ("storm", "burst", UNAFFECTED):
+    stall_seconds["both"] = stall_seconds["storm"] + stall_seconds["burst"]
+    for name in ("storm", "burst", "both", UNAFFECTED):
         values = np.array(stall_seconds[name])
         if len(values):
             p50, p90, p99, maximum = np.percentile(values, [50, 90, 99, 100], method="inverted_cdf")
@@ -80,13 +81,14 @@ async def run_system(system: str, seed: int, options: argparse.Namespace) -> Non
             result = await run_dynamo_storm(workload, options.scale, settings, Path(directory), cpus)
     (options.output_directory / name).mkdir(parents=True, exist_ok=True)
     (options.output_directory / name / f"seed-{seed}.json").write_text(json.dumps(vars(result)))
+    print(f"{name} {seed=}: {dict(result.counts)}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3])
-    parser.add_argument("--scale", type=float, default=0.01)
+    parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3, 4, 5, 6])
+    parser.add_argument("--scale", type=float, default=0.03)
     parser.add_argument("--systems", nargs="+", choices=["nobleflow", "dynamo"], default=["nobleflow", "dynamo"])
     parser.add_argument("--router-mode", default="least-loaded", help="Dynamo's --router-mode")
     parser.add_argument("--timeout", type=int, default=2, help="DYN_HTTP_BACKEND_STREAM_TIMEOUT_SECS")

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from benchmarks.peers.lag import LagLog
 from nobleflow.bench.schedule import WorkerPlan
 
 
@@ -20,6 +21,7 @@ class FleetPlan:
     sends_keepalives: bool
     event_file: Path
     start_time_file: Path
+    lag_log: LagLog
 
     async def wait_for_start_time(self) -> float:
         while not (text := self.start_time_file.read_text()):
