@@ -17,7 +17,7 @@ from nobleflow.api.native import CreateStreamBody
 from nobleflow.api.openai.requests import ChatCompletionBody, ResponseBody
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
-from nobleflow.client import models
+from nobleflow.protocol import client_api
 
 routes = RouteList()
 
@@ -87,17 +87,17 @@ _OPERATIONS = (
     ),
     _Operation(
         "post", "/v1/streams/{receipt}/cancel", "cancelStream", "End an answer and return its end marker", _READ_ERRORS,
-        json_type=models.Cancellation, security=_STREAM_SECURITY,
+        json_type=client_api.Cancellation, security=_STREAM_SECURITY,
     ),
     _Operation(
         "get", "/v1/streams/{receipt}/assignments", "getAssignments", "List the workers of an answer", _READ_ERRORS,
-        json_type=models.AssignmentList, security=_STREAM_SECURITY,
+        json_type=client_api.AssignmentList, security=_STREAM_SECURITY,
     ),
     _Operation(
         "get", "/v1/receipts/{receipt}", "getReceipt", "Get a reservation and its settlement", (401, 404, 503),
-        json_type=models.Receipt,
+        json_type=client_api.Receipt,
     ),
-    _Operation("get", "/v1/wallet", "getWallet", "Get the key's wallet", (401, 503), json_type=models.Wallet),
+    _Operation("get", "/v1/wallet", "getWallet", "Get the key's wallet", (401, 503), json_type=client_api.Wallet),
     _Operation(
         "post", "/v1/chat/completions", "createChatCompletion", "OpenAI Chat Completions", (*_CREATION_ERRORS, 502),
         body_type=ChatCompletionBody, json_type=dict, events="Chat completion chunks.", parameters=("Idempotency-Key",),
@@ -120,13 +120,13 @@ _OPERATIONS = (
     ),
     _Operation(
         "get", "/v1/service", "getService", "Get the other routers and what is available", (401,),
-        json_type=models.ServiceStatus,
+        json_type=client_api.ServiceStatus,
     ),
-    _Operation("get", "/v1/models", "listModels", "List the models", (401,), json_type=models.ModelList),
-    _Operation("get", "/v1/models/{model}", "getModel", "Get one model", (401, 404), json_type=models.Model),
+    _Operation("get", "/v1/models", "listModels", "List the models", (401,), json_type=client_api.ModelList),
+    _Operation("get", "/v1/models/{model}", "getModel", "Get one model", (401, 404), json_type=client_api.Model),
     _Operation(
         "get", "/admin/streams/{receipt}", "inspectStream", "Get any stream's routers and workers", _READ_ERRORS,
-        json_type=models.AssignmentList, security=("adminToken",),
+        json_type=client_api.AssignmentList, security=("adminToken",),
     ),
     *map(_describe_endpoint, ENDPOINTS),
 )  # fmt: skip
@@ -139,7 +139,13 @@ async def get_openapi_document(request: Request) -> Response:
 
 @functools.cache
 def build_openapi_document() -> dict[str, Any]:
-    types: list[type] = [models.Accepted, models.Tokens, models.Done, models.Interrupted, models.ErrorDocument]
+    types: list[type] = [
+        client_api.Accepted,
+        client_api.Tokens,
+        client_api.Done,
+        client_api.Interrupted,
+        client_api.ErrorDocument,
+    ]
     types += [item for operation in _OPERATIONS for item in (operation.body_type, operation.json_type) if item]
     references, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
     schemas = dict(zip(types, references, strict=True))
@@ -174,7 +180,7 @@ def _describe_operation(operation: _Operation, schemas: dict[type, dict[str, Any
     responses: dict[str, object] = {"200": {"description": "OK", "content": content}}
     if "Last-Event-ID" in operation.parameters:
         responses["204"] = {"description": "The client has received the end marker"}
-    error_content = {"application/json": {"schema": schemas[models.ErrorDocument]}}
+    error_content = {"application/json": {"schema": schemas[client_api.ErrorDocument]}}
     for status in operation.error_statuses:
         responses[str(status)] = {"description": HTTPStatus(status).phrase, "content": error_content}
     path_names = re.findall(r"{(\w+)}", operation.path)

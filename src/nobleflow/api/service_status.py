@@ -4,7 +4,7 @@ from nobleflow.api.authentication import authorize_api_key
 from nobleflow.api.http.messages import Response
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
-from nobleflow.client.models import ServiceStatus
+from nobleflow.protocol.client_api import ServiceStatus
 
 routes = RouteList()
 

@@ -31,9 +31,9 @@ from nobleflow.client import (
     NobleflowError,
     StreamInterruptedError,
 )
-from nobleflow.client.models import Message
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_client_context
+from nobleflow.protocol.client_api import Message
 
 app = typer.Typer()
 

@@ -15,8 +15,8 @@ from rich.table import Table
 from nobleflow.cli.common import CommandError, escape_control_characters
 from nobleflow.cli.dev import run_until_signal
 from nobleflow.client import AsyncClient, AsyncStream, NobleflowError
-from nobleflow.client.models import Assignment
 from nobleflow.localcluster import ClusterConfig, LocalCluster
+from nobleflow.protocol.client_api import Assignment
 from nobleflow.protocol.ledger import Audit
 
 app = typer.Typer()

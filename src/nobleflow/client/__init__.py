@@ -2,9 +2,9 @@
 
 from nobleflow.client.async_client import AsyncClient
 from nobleflow.client.errors import ApiError, ClusterUnreachableError, NobleflowError, StreamInterruptedError
-from nobleflow.client.models import Assignment, Done, Receipt, Tokens, Wallet
 from nobleflow.client.stream import AsyncStream
 from nobleflow.client.sync_client import Client, Stream
+from nobleflow.protocol.client_api import Assignment, Done, Receipt, Tokens, Wallet
 
 __all__ = [
     "ApiError",

@@ -21,8 +21,16 @@ from nobleflow.client.failover import (
     RouterPool,
 )
 from nobleflow.client.hedging import HedgedReader
-from nobleflow.client.models import Assignment, AssignmentList, Cancellation, ModelList, Receipt, StreamRequest, Wallet
 from nobleflow.client.stream import AsyncStream
+from nobleflow.protocol.client_api import (
+    Assignment,
+    AssignmentList,
+    Cancellation,
+    ModelList,
+    Receipt,
+    StreamRequest,
+    Wallet,
+)
 
 DocumentT = TypeVar("DocumentT")
 

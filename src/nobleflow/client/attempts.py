@@ -12,7 +12,7 @@ from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.events import EventParser
 from nobleflow.client.failover import Failover
 from nobleflow.client.hedging import ValueT
-from nobleflow.client.models import ErrorDocument
+from nobleflow.protocol.client_api import ErrorDocument
 
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
 """What one attempt can raise; OSError includes TimeoutError. `handle_failure` decides what is final."""

@@ -11,7 +11,7 @@ from nobleflow.client.attempts import ATTEMPT_ERRORS, EventAttempt, Request, han
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader
-from nobleflow.client.models import Accepted, Done, ErrorDocument, Interrupted, Tokens
+from nobleflow.protocol.client_api import Accepted, Done, ErrorDocument, Interrupted, Tokens
 
 
 class AsyncStream:

@@ -11,8 +11,8 @@ from nobleflow.client.failover import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
 )
 from nobleflow.client.loop_thread import LoopThread
-from nobleflow.client.models import Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
 from nobleflow.client.stream import AsyncStream
+from nobleflow.protocol.client_api import Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
 
 
 class Stream:
