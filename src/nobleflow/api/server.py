@@ -16,6 +16,8 @@ from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.replies import build_path_error, convert_exception, send_response
 from nobleflow.api.routing import Handler, Request, Route, RouteTable
+from nobleflow.network.reader_batch import ReaderBatch
+from nobleflow.network.tls import build_public_server_options
 
 ROUTES = [
     route
@@ -29,7 +31,10 @@ _LISTEN_BACKLOG = 4096
 class ApiServer:
     """Implements ConnectionOwner."""
 
-    def __init__(self, context: ApiContext, extra_routes: Iterable[Route] = ()) -> None:
+    def __init__(
+        self, context: ApiContext, extra_routes: Iterable[Route] = (), reader_batch: ReaderBatch | None = None
+    ) -> None:
+        self._reader_batch = reader_batch
         self._context = context
         self._routes = RouteTable(chain(ROUTES, extra_routes))
         self.connections: dict[ClientConnection, None] = {}
@@ -50,8 +55,7 @@ class ApiServer:
             self._create_connection,
             sock=listener,
             backlog=_LISTEN_BACKLOG,
-            ssl=ssl_context,
-            ssl_handshake_timeout=self.request_timeout_seconds if ssl_context else None,
+            **build_public_server_options(ssl_context, self.request_timeout_seconds),
         )
         self._check_connections()
 
@@ -93,7 +97,7 @@ class ApiServer:
     def _create_connection(self) -> asyncio.Protocol:
         if len(self.connections) >= self._context.max_connections:
             return _RefusedConnection()
-        return ClientConnection(self)
+        return ClientConnection(self, self._reader_batch)
 
     def _check_connections(self) -> None:
         loop = asyncio.get_running_loop()

@@ -14,7 +14,7 @@ import uvloop
 from aiofastnet.selector_transport import SelectorSocketTransport  # type: ignore[import-not-found]
 
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.reader_batch import ReaderBatch
+from nobleflow.network.reader_batch import BatchedProtocol, ReaderBatch
 
 Result = TypeVar("Result")
 
@@ -37,6 +37,12 @@ class _EventLoop(uvloop.Loop):
         # aiofastnet registers a plaintext reader even if `connection_made` closed the transport.
         transport = getattr(callback, "__self__", None)
         if isinstance(transport, SelectorSocketTransport) and transport.is_closing():
+            return
+        protocol = transport.get_protocol() if isinstance(transport, aiofastnet.Transport) else None
+        if isinstance(protocol, BatchedProtocol) and protocol.reader_batch is not None:
+            protocol.reader_batch.add_reader(fd, callback)
+            self._batches[fd] = protocol.reader_batch
+            self.call_soon(callback)  # The first bytes have usually arrived with the connection.
             return
 
         # On a socket error, uvloop calls the reader once and silently drops it. If data came before the reset, that

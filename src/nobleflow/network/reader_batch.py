@@ -17,6 +17,10 @@ class ReaderBatch:
         self.is_deferred = True
         self.set_deferred(False)
 
+    @property
+    def reader_count(self) -> int:
+        return len(self._readers)
+
     def add_reader(self, fd: int, reader: Callable[[], object]) -> None:
         self._readers[fd] = reader
         self._epoll.register(fd, select.EPOLLIN)
@@ -42,3 +46,12 @@ class ReaderBatch:
             # One read can close another connection.
             if reader := get_reader(fd):
                 reader()
+
+
+class BatchedProtocol(asyncio.Protocol):
+    """Under `run_event_loop`, `reader_batch` reads this protocol's socket, from its TLS handshake on."""
+
+    __slots__ = ("reader_batch",)
+
+    def __init__(self, reader_batch: ReaderBatch | None) -> None:
+        self.reader_batch = reader_batch

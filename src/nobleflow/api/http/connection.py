@@ -12,6 +12,7 @@ from nobleflow.api.http.chunk_parser import ChunkParser
 from nobleflow.api.http.head_parser import HeadParser
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES, compute_recheck_delay
 from nobleflow.api.http.messages import HttpError, RequestHead, Response, encode_response_head
+from nobleflow.network.reader_batch import BatchedProtocol, ReaderBatch
 
 MAX_HEAD_BYTES = 64 << 10
 """The limit on an incomplete request head."""
@@ -46,7 +47,7 @@ class ConnectionObserver(Protocol):
         """`is_by_client` is False if the connection timed out, or this server closed it."""
 
 
-class ClientConnection(asyncio.Protocol):
+class ClientConnection(BatchedProtocol):
     __slots__ = (
         "_head",
         "_head_parser",
@@ -66,7 +67,8 @@ class ClientConnection(asyncio.Protocol):
         "transport",
     )
 
-    def __init__(self, owner: ConnectionOwner) -> None:
+    def __init__(self, owner: ConnectionOwner, reader_batch: ReaderBatch | None) -> None:
+        super().__init__(reader_batch)
         self._owner = owner
         self._loop = asyncio.get_running_loop()
         self._input = b""
