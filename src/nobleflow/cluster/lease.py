@@ -2,13 +2,20 @@
 
 from msgspec import Struct
 
-from nobleflow.cluster.outbox import Outbox
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.cluster.outbox import Outbox, RelayMessage
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 RENEWAL_INTERVAL_SECONDS = 0.2
 LEASE_TIMEOUT_SECONDS = 0.7
 SEARCH_INTERVAL_SECONDS = 0.05
 MAX_SEARCH_INTERVAL_SECONDS = 1.0
+_MAX_SKIPPED_SEARCHES = 3
+
+
+class Takeover(RelayMessage, tag="c_takeover"):
+    """The sender now leads a segment about which the receiver had asked in vain. It only hastens the next search."""
+
+    segment_id: SegmentId
 
 
 class SourceLease:
@@ -17,13 +24,23 @@ class SourceLease:
     A lease with the local process needs no renewal, because local messages are never lost.
     """
 
-    __slots__ = ("_confirmed_at", "_local_id", "_next_send_at", "_receipt", "_search_started_at", "source_id")
+    __slots__ = (
+        "_local_id",
+        "_next_send_at",
+        "_search_started_at",
+        "_skips_left",
+        "confirmed_at",
+        "receipt",
+        "renewal_id",
+        "source_id",
+    )
 
     def __init__(self, receipt: str, local_id: ProcessId, source_id: ProcessId | None, now: float) -> None:
         self.source_id = source_id
-        self._receipt = receipt
+        self.receipt = receipt
         self._local_id = local_id
-        self._confirmed_at = self._search_started_at = self._next_send_at = now
+        self.renewal_id = self._skips_left = 0
+        self.confirmed_at = self._search_started_at = self._next_send_at = now
 
     @property
     def is_local(self) -> bool:
@@ -31,10 +48,10 @@ class SourceLease:
 
     def confirm(self, source_id: ProcessId, now: float) -> None:
         self.source_id = source_id
-        self._confirmed_at = now
+        self.confirmed_at = now
 
     def start_search(self, now: float) -> None:
-        self.source_id = None
+        self.source_id, self._skips_left = None, 0
         self._search_started_at = self._next_send_at = now
 
     def get_search_seconds(self, now: float) -> float:
@@ -44,7 +61,7 @@ class SourceLease:
         """Also starts a search if the source has been silent for LEASE_TIMEOUT_SECONDS."""
         if self.is_local:
             return False
-        if self.source_id is not None and now - self._confirmed_at > LEASE_TIMEOUT_SECONDS:
+        if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS:
             self.start_search(now)
         return now >= self._next_send_at
 
@@ -53,6 +70,18 @@ class SourceLease:
             self._next_send_at = now + RENEWAL_INTERVAL_SECONDS
             outbox.send(self.source_id, message)
             return
+        self._skips_left = _MAX_SKIPPED_SEARCHES
+        self._schedule_search(now)
+        outbox.send_to_members(self.receipt, message)
+
+    def skip_search(self, now: float) -> bool:
+        """Leave out the repetition of a search that is due, or return False if it must be sent."""
+        if self.source_id is not None or not self._skips_left:
+            return False
+        self._skips_left -= 1
+        self._schedule_search(now)
+        return True
+
+    def _schedule_search(self, now: float) -> None:
         backoff_seconds = SEARCH_INTERVAL_SECONDS + self.get_search_seconds(now) / 8
         self._next_send_at = now + min(backoff_seconds, MAX_SEARCH_INTERVAL_SECONDS)
-        outbox.send_to_members(self._receipt, message)

@@ -8,6 +8,8 @@ from typing import Protocol, cast
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
+from nobleflow.cluster.lease import Takeover
+from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
 from nobleflow.dataplane.decoding import VocabularyTable
@@ -30,7 +32,7 @@ from nobleflow.router.core_ticks import TickSchedule, Timers
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
-from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage
+from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RenewJobGroup
 from nobleflow.scheduling.own_health import STALL_SECONDS
 from nobleflow.scheduling.penalties import PenaltyTable
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
@@ -54,7 +56,14 @@ from nobleflow.streams.service import StreamService
 from nobleflow.streams.vocabularies import VocabularyCatalog, VocabularyMessage, VocabularyStorage
 
 PeerMessage = (
-    JournalMessage | RegistryMessage | LeaderMessage | SourceMessage | ReaderMessage | VocabularyMessage | Probe
+    JournalMessage
+    | RegistryMessage
+    | LeaderMessage
+    | SourceMessage
+    | ReaderMessage
+    | VocabularyMessage
+    | Probe
+    | Takeover
 )
 
 TIMER_INTERVAL_SECONDS = 0.02
@@ -98,9 +107,11 @@ class RouterCore:
         self._ticks = TickSchedule(clock, host, lambda: self.flush(), self._write_log)
         self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush, self._find_members)
         self._reachability = Reachability(outbox, membership, lambda peer_id: self.journal.is_peer_failing(peer_id))
-        self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random)
+        self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random, info.boot_id)
         self.penalties = penalties = PenaltyTable(outbox, membership)
-        self._sessions = SessionContext(config, clock, outbox, {}, penalties, Ingress(random))
+        self._sessions = SessionContext(
+            config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), penalties, Ingress(random)
+        )
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
         )
@@ -204,7 +215,7 @@ class RouterCore:
             self._registry.handle_stall(now)
             for stream in self._streams.values():
                 stream.handoff.handle_stall(now)
-        expects_peers = bool(self._streams or self._sessions.leased_jobs)
+        expects_peers = bool(self._streams or self._sessions.leases)
         if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
@@ -358,6 +369,9 @@ class RouterCore:
                 self._vocabularies.receive_message(sender_id, message)
             elif isinstance(message, Probe):
                 self._reachability.receive_probe(sender_id, message)
+            elif isinstance(message, Takeover):
+                self._registry.handle_takeover(message.segment_id, now)
+                self._reader_registry.handle_takeover(message.segment_id, now)
             else:
                 self.journal.receive_message(sender_id, cast("JournalMessage", message))
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
@@ -22,8 +23,7 @@ class SessionContext:
     config: SchedulingConfig
     clock: Clock
     outbox: Outbox
-    leased_jobs: dict[Job, str]
-    """The jobs whose leader is remote or unknown, with the ids of their workers."""
+    leases: LeaseTable[Job]
     penalties: PenaltyTable
     ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth = field(default_factory=OwnHealth)

@@ -5,10 +5,11 @@ Each event updates what is known about a job. `advance` then derives the state a
 
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
+from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.candidates import CandidateContext, Candidates, SlotQuery
@@ -42,6 +43,7 @@ class HandoffContext(CandidateContext):
     """Returns the number of a model's workers in the whole cluster."""
     watched: dict["Handoff", None]
     """The streams that need `advance` on every timer tick."""
+    grants: GrantTable = field(default_factory=GrantTable)
 
 
 class Handoff:
@@ -192,11 +194,14 @@ class Handoff:
             return
         primary.apply_report(registry_id, report, now)
         if report.condition not in ("lost", "detached"):
-            if not self._is_committing:
-                primary.synchronize_offset(report, now, needs_tokens=self._needed_since is not None)
+            needs_tokens = self._needed_since is not None
+            is_current = not self._is_committing and primary.synchronize_offset(report, now, needs_tokens=needs_tokens)
+            grant = None
             if report.priority != self._slot_priority:
                 primary.send_classify(self._slot_priority)
-            primary.renew_lease()
+            elif is_current and primary.condition == "healthy" and registry_id != self._context.outbox.local_id:
+                grant = self._context.grants.grant_renewal(registry_id, report.renewal_id, now)
+            primary.renew_lease(grant)
 
     def _is_primary_job(self, primary: JobProxy, report: JobReport) -> bool:
         """A job without an epoch can be the primary only while that epoch has no token from another job."""
@@ -236,7 +241,9 @@ class Handoff:
         """Call it at least every 0.25 s while the stream gets no tokens."""
         local_id = self._context.outbox.local_id
         expired_before = read_at - LEASE_TIMEOUT_SECONDS
-        self._detach_jobs(lambda job: job.registry_id not in (local_id, None) and job.heard_at < expired_before, now)
+        self._detach_jobs(
+            lambda job: job.registry_id not in (local_id, None) and job.is_silent_since(expired_before), now
+        )
 
     def _detach_jobs(self, is_unreachable: Callable[[JobProxy], bool], now: float) -> None:
         for job in self._list_jobs():

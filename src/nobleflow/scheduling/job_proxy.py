@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from math import inf
 from typing import Protocol
 
+from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
@@ -85,6 +86,7 @@ class JobProxy:
         "_accept_deadline",
         "_assigned_at",
         "_assigned_connection_number",
+        "_grant",
         "_outbox",
         "_stream",
         "condition",
@@ -134,6 +136,7 @@ class JobProxy:
         self.start_offset = 0
         """Of its epoch, once it has one."""
         self._assigned_at = -inf
+        self._grant: Grant | None = None
         self._assigned_connection_number: int | None = None
 
     @property
@@ -152,6 +155,9 @@ class JobProxy:
     @property
     def has_written(self) -> bool:
         return self._stream.next_offset > self.start_offset
+
+    def is_silent_since(self, time: float) -> bool:
+        return self.heard_at < time and (self._grant is None or self._grant.renewed_at < time)
 
     def is_superseded_by(self, report: JobReport) -> bool:
         """Whether `report` comes from a later connection of this job's worker."""
@@ -186,6 +192,7 @@ class JobProxy:
         self._accept_deadline = max(self._accept_deadline, now + _ACCEPT_SECONDS)
 
     def set_condition(self, condition: Condition, now: float) -> None:
+        self._revoke_grant()
         if condition == "detached":
             self.detached_at = now
         if condition != self.condition and self.condition != "invalid":
@@ -252,20 +259,25 @@ class JobProxy:
         if now - self._assigned_at > _RESEND_INTERVAL_SECONDS:
             self.send_assign(now)
 
-    def synchronize_offset(self, report: JobReport, now: float, *, needs_tokens: bool) -> None:
-        """Assign the job on a new connection, or ask for the tokens that its registry saw and that did not arrive."""
+    def synchronize_offset(self, report: JobReport, now: float, *, needs_tokens: bool) -> bool:
+        """Assign the job on a new connection, or ask for tokens that did not arrive. Return True if neither is due."""
         is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
         if report.awaits_assign and report.connection_number != self._assigned_connection_number:
             self.send_assign(now)
         elif is_behind and needs_tokens:
             self.request_resend(now)
+        else:
+            return not report.awaits_assign
+        return False
 
     def send_classify(self, priority: Priority) -> None:
         self._send(ClassifyJob(self._stream.receipt, self.worker_id, self._stream.request.wallet_id, priority))
 
-    def renew_lease(self) -> None:
+    def renew_lease(self, grant: Grant | None = None) -> None:
+        """`grant` lasts until the next command or change of condition, after which the job must report again."""
         writer_handle = self._stream.writer_handle if self.report and self.report.epoch else 0
-        self._send(RenewJob(self._stream.receipt, self.worker_id, writer_handle))
+        self._send(RenewJob(self._stream.receipt, self.worker_id, writer_handle, grant.renewal_id if grant else 0))
+        self._grant = grant
 
     def send_stop(self) -> None:
         self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments)))
@@ -273,7 +285,14 @@ class JobProxy:
     def send_release(self) -> None:
         self._send(ReleaseJob(self._stream.receipt, self.worker_id))
 
+    def _revoke_grant(self) -> None:
+        if self._grant:
+            self.heard_at = max(self.heard_at, self._grant.renewed_at)
+            self._grant.revoke()
+            self._grant = None
+
     def _send(self, command: RelayMessage) -> None:
         """A refused job no longer exists, and a command would reach the worker's next job for this stream."""
+        self._revoke_grant()
         if self.registry_id is not None and self.refusal is None:
             self._outbox.send(self.registry_id, command)

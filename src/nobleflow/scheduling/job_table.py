@@ -23,8 +23,7 @@ class JobTable:
         job.row = self._context.ingress.add_job(job, job.row, worker.row)
         job.progress_at = now
         worker.jobs[job.receipt] = job
-        if not job.lease.is_local:
-            self._context.leased_jobs[job] = worker.worker_id
+        self._context.leases.add_lease(job.lease, job)
         if job.is_prefilling:
             self.enqueue_prefill(job, now)
         if job.holds_slot:
@@ -58,7 +57,7 @@ class JobTable:
             self._worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
         self.release_slot(job)
         del self._worker.jobs[job.receipt]
-        self._context.leased_jobs.pop(job, None)
+        self._context.leases.remove_lease(job.lease)
         job.row = self._context.ingress.jobs.release_row(job.row)
 
     def release_slot(self, job: Job) -> None:
@@ -128,5 +127,6 @@ class JobTable:
             refusal,
             job.priority,
             worker.estimates.predict_token_seconds(job.context_token_count),
+            self._context.leases.start_renewal(job.lease),
         )
         job.lease.send_renewal(self._context.outbox, report, now)

@@ -112,6 +112,15 @@ class RenewJob(RelayMessage, tag="s_renew"):
     worker_id: str
     writer_handle: int
     """Where the job's tokens go; 0 unless it is the job of the current epoch."""
+    granted_id: int = 0
+
+
+class RenewJobGroup(RelayMessage, tag="s_renew_group"):
+    renewal_ids: list[int]
+
+
+class ConfirmJobGroup(RelayMessage, tag="s_confirm_group"):
+    refused_ids: list[int]
 
 
 class ClassifyJob(RelayMessage, tag="s_classify"):
@@ -159,6 +168,7 @@ class JobReport(RelayMessage, tag="s_report"):
     priority: Priority | None = None
     seconds_per_token: float = 0.0
     """The predicted prefill time of one more context token."""
+    renewal_id: int = 0
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):
@@ -178,6 +188,15 @@ class QuarantineWorker(RelayMessage, tag="s_quarantine"):
 
 
 RegistryMessage = (
-    RequestSlot | PrepareJob | ExtendJob | AssignJob | RenewJob | ClassifyJob | StopJob | ReleaseJob | QuarantineWorker
+    RequestSlot
+    | PrepareJob
+    | ExtendJob
+    | AssignJob
+    | RenewJob
+    | ConfirmJobGroup
+    | ClassifyJob
+    | StopJob
+    | ReleaseJob
+    | QuarantineWorker
 )
-LeaderMessage = OfferSlot | JobReport | RelayRuns
+LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns

@@ -41,8 +41,8 @@ class WorkerMonitor:
         for job in worker.jobs.values():
             if now - job.progress_at > progress_timeout_seconds:
                 self._check_stall(job, now)
-            # A local lease needs no renewal, but a job that sends no tokens must still be compared with its stream.
-            if job.lease.is_local and now - job.progress_at > IDLE_JOB_SECONDS:
+            # A job that sends neither renewals nor tokens must still be compared with its stream.
+            if now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped:
                 self._jobs.send_report(job, now)
         if step_seconds is not None:
             self._judge_decode_speed(step_seconds, now)

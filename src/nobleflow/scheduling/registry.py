@@ -9,7 +9,7 @@ from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
@@ -30,6 +30,7 @@ from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
+    ConfirmJobGroup,
     ExtendJob,
     PrepareJob,
     QuarantineWorker,
@@ -169,6 +170,9 @@ class WorkerRegistry:
             if offer.worker_id or message.max_first_token_seconds is None:
                 self._context.outbox.send(sender_id, offer)
             return
+        if isinstance(message, ConfirmJobGroup):
+            self._context.leases.confirm_group(sender_id, message.refused_ids, now)
+            return
         session = self.sessions.get(message.worker_id)
         if isinstance(message, QuarantineWorker):
             ends_at = self.penalties.record_quarantine(message, now)
@@ -185,11 +189,10 @@ class WorkerRegistry:
                 session.stop_job(job, now)
         elif isinstance(message, ReleaseJob):
             if job.lease.source_id == sender_id:
-                self._search_leader(session, job, now)
+                self._search_leader(job, now)
         elif job.lease.source_id in (sender_id, None):
-            job.lease.confirm(sender_id, now)
-            if job.lease.is_local:
-                self._context.leased_jobs.pop(job, None)
+            granted_id = message.granted_id if isinstance(message, RenewJob) else 0
+            self._context.leases.confirm_lease(job.lease, sender_id, granted_id, now)
             if isinstance(message, PrepareJob):
                 session.prepare_job(job, message, now)
             elif isinstance(message, ExtendJob):
@@ -202,14 +205,19 @@ class WorkerRegistry:
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
-        for job, worker_id in list(self._context.leased_jobs.items()):
-            if job.lease.source_id == process_id:
-                self._search_leader(self.sessions[worker_id], job, now)
+        for job in self._context.leases.list_holders(process_id):
+            self._search_leader(job, now)
 
-    def _search_leader(self, session: WorkerSession, job: Job, now: float) -> None:
-        job.lease.start_search(now)
-        self._context.leased_jobs[job] = session.worker.worker_id
-        session.jobs.send_report(job, now)
+    def handle_takeover(self, segment_id: SegmentId, now: float) -> None:
+        for job in self._context.leases.list_searching_holders(segment_id):
+            self._get_session(job).jobs.send_report(job, now)
+
+    def _search_leader(self, job: Job, now: float) -> None:
+        self._context.leases.start_search(job.lease, job, now)
+        self._get_session(job).jobs.send_report(job, now)
+
+    def _get_session(self, job: Job) -> WorkerSession:
+        return self._context.ingress.workers.get_owner(job.row.worker_index)
 
     # The data plane's events.
 
@@ -224,7 +232,7 @@ class WorkerRegistry:
         for kind, handle, value in events:
             if kind >= IngressEvent.PREFILLED:
                 if job := ingress.jobs.find_owner(handle):
-                    ingress.workers.get_owner(job.row.worker_index).handle_job_event(kind, job, value, now)
+                    self._get_session(job).handle_job_event(kind, job, value, now)
             elif session := ingress.workers.find_owner(handle):
                 if kind == IngressEvent.REPORTED:
                     session.finish_report(now, has_stepped=bool(value))
@@ -258,9 +266,8 @@ class WorkerRegistry:
                 session.monitor.expire_deadlines(read_at, now)
             else:
                 self._review_session(session, value, read_at, now)
-        for job, worker_id in list(self._context.leased_jobs.items()):
-            if job.lease.is_renewal_due(now):
-                self._renew_lease(self.sessions[worker_id], job, now)
+        for job in self._context.leases.check_timeouts(now):
+            self._renew_lease(self._get_session(job), job, now)
 
     def handle_stall(self, now: float) -> None:
         """This process did not run for a while, so its workers' silence proves nothing."""
@@ -287,7 +294,8 @@ class WorkerRegistry:
         if search_seconds > _ABANDON_AFTER_SEARCH_SECONDS or (search_seconds and not job.is_prepared):
             session.stop_job(job, now)
             return
-        session.jobs.send_report(job, now)
+        if not self._context.leases.skip_renewal(job.lease, now):
+            session.jobs.send_report(job, now)
         if job.lease.source_id is not None:
             return
         is_partitioned = self._reachability.has_unreachable_member(job.receipt)

@@ -7,9 +7,28 @@ import msgspec
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.streams import StreamSummary
-from nobleflow.scheduling.messages import JobReport, LeaderMessage, OfferSlot, RelayRuns, ReleaseJob, StopJob
+from nobleflow.scheduling.messages import (
+    ConfirmJobGroup,
+    JobReport,
+    LeaderMessage,
+    OfferSlot,
+    RelayRuns,
+    ReleaseJob,
+    RenewJobGroup,
+    StopJob,
+)
 from nobleflow.scheduling.slot_holds import SlotHolds
-from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, SourceMessage, Subscribe, Unsubscribe
+from nobleflow.streams.messages import (
+    ConfirmReaderGroup,
+    Query,
+    QueryResult,
+    Refusal,
+    ReleaseReader,
+    RenewReaderGroup,
+    SourceMessage,
+    Subscribe,
+    Unsubscribe,
+)
 from nobleflow.streams.segments import SegmentTable
 from nobleflow.streams.state import ArchivedStream, decode_archived_stream
 from nobleflow.streams.subscriptions import build_update
@@ -52,6 +71,10 @@ class StreamDispatcher:
         if isinstance(message, RelayRuns):
             self._table.receive_runs(message.batch, now)
             return
+        if isinstance(message, RenewJobGroup):
+            refused_ids = self._context.handoffs.grants.renew_group(registry_id, message.renewal_ids, now)
+            self._context.outbox.send(registry_id, ConfirmJobGroup(refused_ids))
+            return
         if self._holds.receive_message(registry_id, message, now):
             return
         leader = self._streams.get(message.receipt)
@@ -62,12 +85,18 @@ class StreamDispatcher:
                 self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
             elif self._knows_every_stream(message.receipt):  # The job is of a request that was not accepted.
                 self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, 0))
-            elif registry_id == self._context.outbox.local_id:
-                self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
+            else:
+                self._table.record_search(message.receipt, registry_id)
+                if registry_id == self._context.outbox.local_id:
+                    self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
         elif not self._context.handoffs.search.receive_offer(registry_id, message, now):
             self._receive_extra_offer(registry_id, message, now)
 
     def receive_reader_message(self, process_id: ProcessId, message: SourceMessage, now: float) -> None:
+        if isinstance(message, RenewReaderGroup):
+            refused_ids = self._context.reader_grants.renew_group(process_id, message.renewal_ids, now)
+            self._context.outbox.send(process_id, ConfirmReaderGroup(refused_ids))
+            return
         leader = self._streams.get(message.receipt)
         if isinstance(message, Unsubscribe):
             if leader:
@@ -102,6 +131,7 @@ class StreamDispatcher:
         try:
             summary, read_tokens = self._read_ended_stream(message.receipt)
         except _NoCopyError:
+            self._table.record_search(message.receipt, process_id)
             if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
                 send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
             return

@@ -6,10 +6,11 @@ leadership, and a new leader builds its own from the committed state alone.
 
 import logging
 from collections.abc import Callable, Container, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
+from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterEvent, WriterTable
@@ -60,6 +61,7 @@ class LeaderContext:
     vocabularies: VocabularyCatalog
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"
+    reader_grants: GrantTable = field(default_factory=GrantTable)
 
 
 class StreamLeader:
@@ -93,7 +95,7 @@ class StreamLeader:
         self.state = state
         self.receipt = state.opening.receipt
         self._stream_index = state.opening.stream_index
-        self._subscriptions = Subscriptions(context.outbox, context.local_readers)
+        self._subscriptions = Subscriptions(context.outbox, context.reader_grants, context.local_readers)
         self._live_readers: list[tuple[ProcessId, int]] = []
         # An inherited epoch may have a backlog of any age.
         epoch_started_at = now - context.config.resume_window_seconds
@@ -222,12 +224,12 @@ class StreamLeader:
 
     def has_timeouts(self) -> bool:
         """Return whether `check_timeouts` has anything to do while tokens flow."""
-        return self._subscriptions.has_leases or self.handoff.has_timeouts
+        return self._subscriptions.has_expired_lease(self._context.clock.monotonic()) or self.handoff.has_timeouts
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         if self._vocabulary is None and self._load_vocabulary() and self.state.info and not self.is_ending:
             self._start_generation(now)
-        self._subscriptions.remove_expired(read_at)
+        self._subscriptions.check_timeouts(self.state.token_count, read_at)
         self._update_journaling(now)
         self.handoff.check_timeouts(read_at, now)
         if not self._has_consumer:
@@ -339,10 +341,12 @@ class StreamLeader:
                 self._context.outbox.send(process_id, answer)
                 return
             update = answer
-        self._context.outbox.send(process_id, update)
         sent_count = request.next_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
         is_live = not request.is_paused and sent_count >= state.token_count
-        self._subscriptions.renew(process_id, request.reader_id, now, is_live=is_live)
+        # The reader of a buffered answer must state its offset until the end.
+        if is_live and state.info and not (state.end or self.request.is_buffered):
+            update.granted_id = request.renewal_id
+        self._subscriptions.renew(process_id, update, now, is_live=is_live)
         self._caller.handle_reader(is_buffered=request.is_buffered)
         if state.info and not request.is_buffered:
             self._acknowledge_receipt()

@@ -28,6 +28,15 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     """Otherwise the answer carries only a backlog of up to SHORT_BACKLOG_TOKENS."""
     is_buffered: bool = False
     """The reader's client sees nothing before the end."""
+    renewal_id: int = 0
+
+
+class RenewReaderGroup(RelayMessage, tag="r_renew_group"):
+    renewal_ids: list[int]
+
+
+class ConfirmReaderGroup(RelayMessage, tag="r_confirm_group"):
+    refused_ids: list[int]
 
 
 class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
@@ -54,6 +63,7 @@ class ReaderUpdate(RelayMessage, tag="r_update"):
     token_count: int
     """Committed so far. A reader below this count has a backlog and asks again; others get `LiveTokens`."""
     end: StreamEnd | None
+    granted_id: int = 0
 
 
 class LiveTokens(RelayMessage, tag="r_tokens"):
@@ -81,5 +91,5 @@ class Refusal(RelayMessage, tag="r_refusal"):
     message: str
 
 
-SourceMessage = Subscribe | Unsubscribe | Query
-ReaderMessage = ReaderUpdate | LiveTokens | ReleaseReader | QueryResult | Refusal
+SourceMessage = Subscribe | Unsubscribe | RenewReaderGroup | Query
+ReaderMessage = ReaderUpdate | LiveTokens | ReleaseReader | ConfirmReaderGroup | QueryResult | Refusal

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from nobleflow.cluster.lease import SourceLease
+from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.batches import TextBatch
@@ -39,8 +40,7 @@ class ReaderContext:
     readers: dict[int, "Reader"]
     start_deadlines: dict["Reader", float]
     """The readers whose stream is not accepted yet, oldest first."""
-    leased_readers: dict["Reader", None]
-    """The readers whose source is remote or unknown."""
+    leases: LeaseTable["Reader"]
     replay_queue: ReplayQueue["Reader"]
     reader_counts: Counter[str]
     """By receipt."""
@@ -96,13 +96,13 @@ class Reader:
             self.fail(RequestError("concurrency_limit", READER_LIMIT_MESSAGE))
             return self._build_request()
         self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
-        if not self.lease.is_local:
-            self._context.leased_readers[self] = None
+        self._context.leases.add_lease(self.lease, self)
         return self._build_request()
 
     def subscribe(self, now: float) -> None:
         if self.lease is not None and not self.is_closed:
-            self.lease.send_renewal(self._context.outbox, self._build_request(), now)
+            request = self._build_request(self._context.leases.start_renewal(self.lease))
+            self.lease.send_renewal(self._context.outbox, request, now)
 
     def request_backlog_part(self, now: float) -> None:
         self._is_replay_granted = True
@@ -141,9 +141,7 @@ class Reader:
         lease = self.lease
         if lease is None or lease.source_id not in (source_id, None):
             return
-        lease.confirm(source_id, now)
-        if lease.is_local:
-            self._context.leased_readers.pop(self, None)
+        self._context.leases.confirm_lease(lease, source_id, update.granted_id, now)
         if not self.is_started:
             if update.info is None or update.info.receipt != self._receipt:
                 return
@@ -192,6 +190,7 @@ class Reader:
     def dismiss(self, message: str) -> None:
         """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
         if self.lease is not None and not self.lease.is_local:
+            self._context.leases.remove_lease(self.lease)
             self.lease = None
         if self._receipt:
             self.fail(self._context.build_unavailable_error(self._receipt, message))
@@ -200,19 +199,17 @@ class Reader:
 
     def search_source(self, now: float) -> None:
         assert self.lease is not None
-        self.lease.start_search(now)
-        self._context.leased_readers[self] = None
+        self._context.leases.start_search(self.lease, self, now)
         self.subscribe(now)
 
     # Timers.
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        is_due = self.lease.is_renewal_due(now)
-        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS or (is_due and self._should_leave_partition()):
+        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS or self._should_leave_partition():
             message = "this router cannot reach the stream's quorum; resume on another"
             self.fail(self._context.build_unavailable_error(self._receipt, message))
-        elif is_due:
+        elif not self._context.leases.skip_renewal(self.lease, now):
             self.subscribe(now)
 
     def _should_leave_partition(self) -> bool:
@@ -221,7 +218,7 @@ class Reader:
         is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
         return is_cut_off and self.is_started and self.sink.is_resumable
 
-    def _build_request(self) -> Subscribe:
+    def _build_request(self, renewal_id: int = 0) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue
         return Subscribe(
             self._receipt,
@@ -232,6 +229,7 @@ class Reader:
             is_paused,
             self._is_replay_granted,
             self.is_buffered,
+            renewal_id,
         )
 
     def _unregister(self) -> None:
@@ -243,4 +241,5 @@ class Reader:
         self._context.start_deadlines.pop(self, None)
         self._context.readers.pop(self.reader_id, None)
         self._context.replay_queue.remove_reader(self)
-        self._context.leased_readers.pop(self, None)
+        if self.lease is not None:
+            self._context.leases.remove_lease(self.lease)

@@ -6,15 +6,17 @@ from dataclasses import dataclass
 from itertools import count, takewhile
 from random import Random
 
+from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
+    ConfirmReaderGroup,
     LiveTokens,
     Query,
     QueryResult,
@@ -22,6 +24,7 @@ from nobleflow.streams.messages import (
     ReaderUpdate,
     Refusal,
     ReleaseReader,
+    RenewReaderGroup,
 )
 from nobleflow.streams.reader import (
     KEEPALIVE_CHECK_SECONDS,
@@ -47,12 +50,22 @@ class _PendingQuery:
 
 
 class ReaderRegistry:
-    def __init__(self, clock: Clock, outbox: Outbox, reachability: Reachability, random: Random) -> None:
+    def __init__(self, clock: Clock, outbox: Outbox, reachability: Reachability, random: Random, boot_id: int) -> None:
         self._clock = clock
         self._outbox = outbox
         self.readers: dict[int, Reader] = {}
+        self.leases: LeaseTable[Reader] = LeaseTable(outbox, RenewReaderGroup, boot_id)
         self._context = ReaderContext(
-            clock, outbox, reachability, ReaderTable(random), self.readers, {}, {}, ReplayQueue(), Counter(), {}
+            clock,
+            outbox,
+            reachability,
+            ReaderTable(random),
+            self.readers,
+            {},
+            self.leases,
+            ReplayQueue(),
+            Counter(),
+            {},
         )
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
@@ -84,6 +97,8 @@ class ReaderRegistry:
     def receive_message(self, source_id: ProcessId, message: ReaderMessage, now: float) -> None:
         if isinstance(message, LiveTokens):
             self._context.outputs.write_tokens(message.batch)
+        elif isinstance(message, ConfirmReaderGroup):
+            self.leases.confirm_group(source_id, message.refused_ids, now)
         elif isinstance(message, QueryResult):
             if query := self._queries.pop(message.request_id, None):
                 query.callback(message.summary, source_id)
@@ -109,14 +124,17 @@ class ReaderRegistry:
             self._outbox.request_flush()
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
-        for reader in list(self._context.leased_readers):
-            if reader.lease and reader.lease.source_id == process_id:
-                reader.search_source(now)
+        for reader in self.leases.list_holders(process_id):
+            reader.search_source(now)
+
+    def handle_takeover(self, segment_id: SegmentId, now: float) -> None:
+        for reader in self.leases.list_searching_holders(segment_id):
+            reader.subscribe(now)
 
     def check_timeouts(self, now: float) -> None:
         if self._context.replay_queue.is_due(now):
             self._outbox.request_flush()
-        for reader in list(self._context.leased_readers):
+        for reader in self.leases.check_timeouts(now):
             reader.renew_lease(now)
         self._repeat_closes(now)
         if now >= self._next_silence_check_at:

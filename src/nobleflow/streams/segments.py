@@ -7,11 +7,12 @@ from typing import Protocol
 
 import numpy as np
 
+from nobleflow.cluster.lease import Takeover
 from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.ledger import ReserveResult, WithdrawReservation
 from nobleflow.streams.leader import LeaderContext, StreamLeader
 from nobleflow.streams.messages import LiveTokens
@@ -45,6 +46,8 @@ class Segment:
         self.token_listeners: dict[StreamLeader, None] = {}
         """The leaders that wait for tokens to commit."""
         self.intents: dict[int, Intent] = {}
+        self.searcher_ids: set[ProcessId] = set()
+        """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
         self._lost_leadership_count = 0
         self.is_forced = False
@@ -117,6 +120,9 @@ class Segment:
                 StreamLeader(self._table.context, self, stream).start()
         for intent in self.intents.values():
             self.withdraw_intent(intent)
+        for process_id in sorted(self.searcher_ids):
+            self._table.context.outbox.send(process_id, Takeover(self.segment_id))
+        self.searcher_ids.clear()
 
     def stop_leading(self) -> None:
         self.is_leading = self.accepts_streams = self._is_closing = False
@@ -189,6 +195,12 @@ class SegmentTable:
             segment = self.segments[segment_id] = Segment(segment_id, next(self._segment_numbers), self)
             self._segments_by_number[segment.number] = segment
         return segment
+
+    def record_search(self, receipt: str, process_id: ProcessId) -> None:
+        """Tell that process if this one takes over the stream's segment."""
+        segment_id = parse_receipt(receipt).segment_id
+        if segment_id in self.segments or self.journal.get_log_position(segment_id):
+            self.get_segment(segment_id).searcher_ids.add(process_id)
 
     def list_led_segments(self) -> list[Segment]:
         return [segment for segment in self.segments.values() if segment.is_leading]

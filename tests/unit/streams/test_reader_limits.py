@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.dataplane.decoding import VocabularyTable
@@ -36,7 +37,7 @@ class Process:
         self._outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
         reachability = Reachability(self._outbox, FakeMembership(), lambda _: False)
         clock = SimpleNamespace(monotonic=lambda: self.now)
-        self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0))
+        self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0), boot_id=1)
         self._streams: dict[str, StreamInfo] = {}
 
     def open_reader(self, wallet_id: str, stream_index: int, token_count: int) -> SimpleNamespace:
@@ -87,10 +88,12 @@ def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> N
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
     outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
-    subscriptions = Subscriptions(outbox, {})
+    subscriptions = Subscriptions(outbox, GrantTable(), {})
     for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
-        subscriptions.renew(PROCESSES[1 + reader_id % 2].process_id, reader_id, 0.0, is_live=True)
-    [[refusal]] = outbox.take_batches().values()
+        subscriptions.renew(
+            PROCESSES[1 + reader_id % 2].process_id, ReaderUpdate(reader_id, None, None, 0, None), 0.0, is_live=True
+        )
+    [refusal] = [item for batch in outbox.take_batches().values() for item in batch if type(item) is not ReaderUpdate]
     assert (refusal.request_id, refusal.code) == (MAX_READERS_PER_RECEIPT, "concurrency_limit")
     assert len(subscriptions.list_live_readers()) == MAX_READERS_PER_RECEIPT
 

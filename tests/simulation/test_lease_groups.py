@@ -1,0 +1,155 @@
+"""A relayed stream costs no messages of its own while nothing changes, and every lost message is still repeated."""
+
+from collections import Counter
+
+import pytest
+
+from nobleflow.cluster.lease import Takeover
+from nobleflow.scheduling.messages import AssignJob, JobReport, RelayRuns, StopJob
+from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Subscribe, Unsubscribe
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+ANSWER_LENGTH = 199
+
+
+def start_relayed_stream():
+    """The leader, the worker and the reader are on three routers."""
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[1], decode_tokens_per_second=20)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=ANSWER_LENGTH)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    client.connect(cluster.routers[2])
+    cluster.advance_time(1)
+    return cluster, client
+
+
+def intercept_messages(cluster, should_drop=lambda message: False):
+    """Return the counts of the types that processes send to each other from now on."""
+    counts = Counter()
+    for process in cluster.list_processes():
+
+        def send_messages(process_id, messages, send=process.send_messages):
+            counts.update(map(type, messages))
+            send(process_id, [message for message in messages if not should_drop(message)])
+
+        process.send_messages = send_messages
+    return counts
+
+
+def drop_first_message(cluster, is_match):
+    """Return a list that will hold the dropped message."""
+    dropped = []
+    intercept_messages(cluster, lambda message: not dropped and is_match(message) and not dropped.append(message))
+    return dropped
+
+
+def test_flowing_stream_sends_no_renewal_of_its_own():
+    cluster, client = start_relayed_stream()
+    counts = intercept_messages(cluster)
+
+    cluster.advance_time(4)
+
+    assert len(client.token_ids) > 90 and counts[RelayRuns] and counts[LiveTokens]
+    assert counts[JobReport] == counts[Subscribe] == 0
+
+
+@pytest.mark.parametrize(
+    "is_match",
+    [
+        lambda message: isinstance(message, RelayRuns) and message.batch.view_arrays()[0][-1].finish_code,
+        lambda message: isinstance(message, ReaderUpdate) and message.end,
+        lambda message: isinstance(message, StopJob),
+    ],
+    ids=["last_run", "end", "stop"],
+)
+def test_stream_ends_although_one_of_its_last_messages_is_lost(is_match):
+    cluster, client = start_relayed_stream()
+    dropped = drop_first_message(cluster, is_match)
+
+    cluster.run_until(lambda: dropped)
+    cluster.advance_time(1.5)
+
+    assert client.end == ("stop", ANSWER_LENGTH)
+    assert not any(len(process.core._sessions.ingress.jobs) for process in cluster.list_processes())
+
+
+def test_reader_gets_a_lost_run_that_no_other_follows():
+    cluster, client = start_relayed_stream()
+    dropped = drop_first_message(cluster, lambda message: isinstance(message, LiveTokens))
+    intercept_messages(cluster, lambda message: isinstance(message, RelayRuns | LiveTokens) and dropped)
+
+    cluster.advance_time(0.9)
+
+    assert dropped and len(client.token_ids) == cluster.query_stream(client.receipt).token_count
+
+
+def test_billing_stops_although_the_unsubscribe_is_lost():
+    cluster, client = start_relayed_stream()
+    dropped = drop_first_message(cluster, lambda message: isinstance(message, Unsubscribe))
+    client.disconnect()
+
+    cluster.advance_time(2.6)
+    token_count = cluster.query_stream(client.receipt).token_count
+    cluster.advance_time(2)
+
+    assert dropped and cluster.query_stream(client.receipt).token_count == token_count < ANSWER_LENGTH
+
+
+def test_stream_continues_although_the_request_for_a_resend_is_lost():
+    cluster, client = start_relayed_stream()
+    client.disconnect()
+    cluster.advance_time(1)
+    token_count = len(client.token_ids)
+    dropped = drop_first_message(cluster, lambda message: isinstance(message, AssignJob))
+
+    client.connect(cluster.routers[2])
+    cluster.advance_time(0.5)
+
+    assert dropped and len(client.token_ids) > token_count + 20
+
+
+def test_many_searches_are_repeated_rarely_and_all_end_with_the_takeover():
+    cluster = SimulatedCluster().start()
+    for _ in range(10):
+        cluster.add_worker(slot_count=20, prefill_tokens_per_second=1e6, decode_tokens_per_second=10)
+    cluster.advance_time(1.5)
+    clients = [cluster.open_stream(answer_length=ANSWER_LENGTH) for _ in range(150)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    for router in cluster.routers:
+        router.kill()
+    for router in cluster.routers:
+        router.start()
+    replica_sets = [process.core.journal._replica_set for process in cluster.list_processes()]
+    for replica_set in replica_sets:
+        replica_set.can_apply = lambda replica: False
+    cluster.advance_time(5)
+    counts = intercept_messages(cluster)
+    cluster.advance_time(2)
+    assert counts[JobReport] < 2 * 2 * len(clients)
+
+    for replica_set in replica_sets:
+        del replica_set.can_apply
+    cluster.run_until(lambda: counts[Takeover], step_seconds=0.01)
+    cluster.advance_time(0.25)
+
+    tables = [process.core._sessions.leases for process in cluster.list_processes()]
+    assert all(lease.source_id is not None for table in tables for lease in table.ungrouped)
+
+
+def test_openers_lead_their_segments_again_after_a_restart_of_all_routers():
+    cluster = SimulatedCluster().start(6)
+    clients = [cluster.open_stream(router=router, answer_length=ANSWER_LENGTH) for router in cluster.routers]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    for client in clients:
+        client.disconnect()
+    cluster.advance_time(5)
+    for router in cluster.routers:
+        router.kill()
+    for router in cluster.routers:
+        router.start()
+
+    cluster.advance_time(3)
+
+    assert [list(process.core._streams) for process in cluster.list_processes()] == [[c.receipt] for c in clients]
