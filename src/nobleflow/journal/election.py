@@ -6,7 +6,7 @@ from zlib import crc32
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import VoteReply, VoteRequest
 from nobleflow.journal.recovery import Votes, has_election_quorum
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.identifiers import ProcessId, get_segment_members
 
 if TYPE_CHECKING:
     from nobleflow.journal.replica import Replica
@@ -133,9 +133,14 @@ class Election:
     def _is_ranking(self) -> bool:
         return self._ranking_deadline is not None and self._clock.now < self._ranking_deadline
 
-    def _get_rank(self, process_id: ProcessId) -> tuple[int, ProcessId]:
-        """The ranking differs between segments, so that both followers share the segments of a failed leader."""
-        return crc32(self._replica.segment_id + process_id.to_bytes(5)), process_id
+    def _get_rank(self, process_id: ProcessId) -> tuple[bool, int, ProcessId]:
+        """The opener is first, which keeps the leaders balanced after a restart of all routers.
+
+        The order of the others differs between segments, so that both followers share those of a failed leader.
+        """
+        segment_id = self._replica.segment_id
+        is_opener = process_id == get_segment_members(segment_id)[0]
+        return is_opener, crc32(segment_id + process_id.to_bytes(5)), process_id
 
     def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool) -> None:
         replica = self._replica
