@@ -46,4 +46,4 @@ class LoadShedder:
         elif self.stream_limit > 1.5 * stream_count:
             self.stream_limit = inf
         else:
-            self.stream_limit *= 1.01
+            self.stream_limit = 1.01 * max(self.stream_limit, stream_count)

@@ -7,11 +7,11 @@ from nobleflow.router.core_load import LoadShedder
 STREAM_COUNT = 1000
 
 
-def record_seconds(shedder, seconds, utilization, lag_seconds):
+def record_seconds(shedder, seconds, utilization, lag_seconds, stream_count=STREAM_COUNT):
     for _ in range(4 * seconds):
         for _ in range(4):
             shedder.record_timer_lag(lag_seconds)
-        shedder.record_utilization(utilization, STREAM_COUNT)
+        shedder.record_utilization(utilization, stream_count)
 
 
 @pytest.mark.parametrize(("utilization", "lag_seconds"), [(1.0, 0.03), (0.3, 0.2)], ids=["saturated", "starved"])
@@ -22,6 +22,16 @@ def test_overload_limits_streams_until_it_ends(utilization, lag_seconds):
 
     record_seconds(shedder, 20, 0.7, 0.002)
     assert shedder.stream_limit == inf
+
+
+def test_limit_from_before_the_readers_returned_ends_with_the_saturation():
+    shedder = LoadShedder()
+    record_seconds(shedder, 3, 1.0, 0.1, stream_count=10)
+    record_seconds(shedder, 1, 1.0, 0.1)
+
+    record_seconds(shedder, 2, 0.7, 0.002)
+
+    assert shedder.stream_limit > STREAM_COUNT
 
 
 def test_busy_process_that_keeps_up_and_one_long_pause_shed_nothing():
