@@ -2,6 +2,7 @@
 
 from collections import Counter
 from random import Random
+from statistics import mean
 
 import pytest
 from msgspec.structs import replace
@@ -178,17 +179,20 @@ def test_slot_for_a_newcomer_survives_changes_of_the_pools(change, router_index)
     assert count_outcomes(send_in_sequence(cluster, 3)) == {"stop": 3}
 
 
-def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
-    cluster = create_cluster()
+@pytest.mark.parametrize("seed", range(3))
+def test_wallet_below_its_share_keeps_many_streams_against_a_flood(seed):
+    cluster = create_cluster(seed=seed)
     RequestLoops(cluster, 50, answer_length=8)
     cluster.advance_time(1)
     other = RequestLoops(cluster, 10, wallet_id=OTHER_WALLET_ID, answer_length=8)
 
-    cluster.advance_time(12)
+    open_counts = []
+    for _ in range(120):
+        cluster.advance_time(0.1)
+        open_counts.append(other.count_open_streams())
 
-    outcomes = count_outcomes(other.clients)
-    # Each loop's fourth answer ends at about 12 s, so the count includes the streams that are still open.
-    assert outcomes["stop"] + other.count_open_streams() >= 50 and not outcomes["overloaded"]
+    # The loops pause between requests, and their first requests wait for the flood's streams to end.
+    assert mean(open_counts) >= 8.25 and not count_outcomes(other.clients)["overloaded"]
 
 
 def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares():
