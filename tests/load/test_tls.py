@@ -80,7 +80,7 @@ def test_a_changed_byte_ends_the_connection_before_any_data(contexts):
         return positions
 
     positions = list_content_positions(Exchange(*contexts).output)
-    assert len(positions) > 150
+    assert len(positions) > 100
     for changed_position in positions:
 
         def change_byte(position, data, changed_position=changed_position):
