@@ -9,6 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from nobleflow.dataplane.kernels import (
+    Bytes,
     Integers,
     Words,
     compile_allocating_helper,
@@ -41,6 +42,7 @@ class Event(Row):
 
 
 RUN_DTYPE = Run.dtype
+RUN_BYTES = RUN_DTYPE.itemsize
 EVENT_DTYPE = Event.dtype
 
 
@@ -73,9 +75,11 @@ def build_text_batch(target: int, offset: int, token_ids: Sequence[int], texts: 
 
 def split_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> Iterator[tuple[int, RunBatch]]:
     """Yield one batch for each distinct value in `groups`, which has one item per run."""
-    for group in dict.fromkeys(groups.tolist()):
-        group_runs, group_token_ids = _select_runs(groups, runs, token_ids, group)
-        yield group, RunBatch(bytearray(group_runs.tobytes()), bytearray(group_token_ids.tobytes()))
+    group_ends, sorted_runs, sorted_ids = _sort_runs(groups, runs, token_ids)
+    run_view, id_view, run_start, id_start = sorted_runs.data, sorted_ids.data, 0, 0
+    for group, run_end, id_end in group_ends.tolist():
+        yield group, RunBatch(bytearray(run_view[run_start:run_end]), bytearray(id_view[id_start:id_end]))
+        run_start, id_start = run_end, id_end
 
 
 def list_events(events: Sequence[Event]) -> list[tuple[int, int, int]]:
@@ -105,15 +109,31 @@ def append_event(events: Sequence[Event], event_count: int, kind: int, handle: i
     return event_count + 1
 
 
+@compile_allocating_helper
+def list_distinct_values(values: Integers) -> Integers:
+    """Keep the order of first occurrence. The values name processes or segments, so few are distinct."""
+    distinct_values, count = np.empty(len(values), np.int64), 0
+    for value in values:
+        index = 0
+        while index < count and distinct_values[index] != value:
+            index += 1
+        distinct_values[index], count = value, max(count, index + 1)
+    return distinct_values[:count]
+
+
 @compile_kernel
-def _select_runs(groups: Integers, runs: Sequence[Run], token_ids: Words, group: int) -> tuple[Any, Words]:
-    selected_runs, selected_ids = create_runs(len(runs)), np.empty(len(token_ids), np.uint32)
-    run_count = id_count = start = 0
-    for index in range(len(runs)):
-        end = start + int(runs[index].token_count)
-        if groups[index] == group:
-            selected_runs[run_count] = runs[index]
-            run_count += 1
-            id_count = copy_items(selected_ids, id_count, token_ids, start, end)
-        start = end
-    return selected_runs[:run_count], selected_ids[:id_count]
+def _sort_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> tuple[Integers, Bytes, Words]:
+    """Return a row for each group, with its value and its ends in the other two arrays, which are runs and ids."""
+    distinct_groups = list_distinct_values(groups)
+    group_ends = np.empty((len(distinct_groups), 3), np.int64)
+    sorted_runs, sorted_ids = create_runs(len(runs)), np.empty(len(token_ids), np.uint32)
+    run_count = id_count = 0
+    for row, group in enumerate(distinct_groups):
+        end = 0
+        for index in range(len(runs)):
+            start, end = end, end + int(runs[index].token_count)
+            if groups[index] == group:
+                sorted_runs[run_count] = runs[index]
+                run_count, id_count = run_count + 1, copy_items(sorted_ids, id_count, token_ids, start, end)
+        group_ends[row, 0], group_ends[row, 1], group_ends[row, 2] = group, run_count * RUN_BYTES, id_count
+    return group_ends, sorted_runs.view(np.uint8), sorted_ids

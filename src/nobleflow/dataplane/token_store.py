@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from nobleflow.dataplane.batches import Run, RunBatch, TextBatch, create_runs, set_run
+from nobleflow.dataplane.batches import RUN_BYTES, Run, RunBatch, TextBatch, create_runs, list_distinct_values, set_run
 from nobleflow.dataplane.decoding import MAX_PENDING_BYTES, VocabularyTable, decode_entry, get_entry_size
 from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
 from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Row, Table, TableRow, define_row, view_rows
@@ -66,7 +66,9 @@ class TokenStore:
         return len(self._logs) + len(self._subscriptions)
 
     def create_log(self) -> LogRow:
-        return self._logs.allocate_row([])
+        log = self._logs.allocate_row([])
+        log.start, log.capacity = self._arena.allocate_region(_INITIAL_CAPACITY)
+        return log
 
     def release_log(self, log: LogRow) -> LogRow:
         """Return a detached copy of the row, which keeps the counts but has no tokens."""
@@ -82,15 +84,14 @@ class TokenStore:
 
     def reserve_capacity(self, log: LogRow, token_count: int) -> None:
         if token_count > log.capacity:
-            min_size = max(token_count, _INITIAL_CAPACITY)
-            log.start, log.capacity = self._arena.grow_region(log.start, log.token_count, min_size)
+            log.start, log.capacity = self._arena.grow_region(log.start, log.token_count, token_count)
 
     def append_runs(self, batch: RunBatch, log_indexes: Integers) -> None:
         """`log_indexes` has the row of each stream index. A run that does not continue its log is a leader's defect."""
         runs, token_ids = batch.view_arrays()
         index = 0
         while (index := _append_runs(runs, token_ids, index, log_indexes, self._logs.rows, self._arena.items)) >= 0:
-            run = Run.from_buffer(batch.runs, index * Run.dtype.itemsize)
+            run = Run.from_buffer(batch.runs, index * RUN_BYTES)
             log = self._logs.get_row(int(log_indexes[run.target]))
             self.reserve_capacity(log, run.offset + run.token_count)
 
@@ -118,8 +119,7 @@ class TokenStore:
     def list_deliveries(self, batch: RunBatch, log_indexes: Integers) -> Iterator[tuple[ProcessId, TextBatch]]:
         """Yield the text of the runs that were just appended, for each process that has subscribed readers."""
         spans = _list_spans(view_rows(Run, batch.runs), log_indexes, self._logs.rows, self._subscriptions.rows)
-        for process_id in dict.fromkeys(spans["process_id"].tolist()):
-            yield process_id, self._decode_spans(spans, process_id, self._arena.items)
+        return self._decode_spans(spans, self._arena.items)
 
     def read_text(
         self, token_ids: Words, vocabulary: Vocabulary, first_decoded_offset: int, reader_handle: int, offsets: range
@@ -127,11 +127,18 @@ class TokenStore:
         """Return the text of a part of any stream's `token_ids`."""
         first_entry = self._vocabularies.get_first_entry(vocabulary)
         span = Span(0, reader_handle, 0, offsets.start, len(offsets), first_entry, first_decoded_offset)
-        return self._decode_spans(view_rows(Span, bytearray(span)), 0, token_ids)
+        [(_, batch)] = self._decode_spans(view_rows(Span, bytearray(span)), token_ids)
+        return batch
 
-    def _decode_spans(self, spans: Sequence[Span], process_id: ProcessId, token_ids: Words) -> TextBatch:
-        arrays = _decode_spans(spans, process_id, token_ids, self._vocabularies.boundaries, self._vocabularies.data)
-        return TextBatch(*[bytearray(array.tobytes()) for array in arrays])
+    def _decode_spans(self, spans: Sequence[Span], token_ids: Words) -> Iterator[tuple[ProcessId, TextBatch]]:
+        table = self._vocabularies
+        batch_ends, runs, ids, text_ends, text = _decode_spans(spans, token_ids, table.boundaries, table.data)
+        run_start = token_start = text_start = 0
+        for process_id, run_end, token_end, text_end in batch_ends.tolist():
+            tokens = slice(token_start, token_end)
+            columns = runs.data[run_start:run_end], ids.data[tokens], text_ends.data[tokens]
+            yield process_id, TextBatch(*map(bytearray, (*columns, text.data[text_start:text_end])))
+            run_start, token_start, text_start = run_end, token_end, text_end
 
 
 @compile_kernel
@@ -189,30 +196,32 @@ def _find_context_offset(span: Span, token_ids: Words, boundaries: Words) -> int
 
 @compile_kernel
 def _decode_spans(
-    spans: Sequence[Span], process_id: int, token_ids: Words, boundaries: Words, data: Bytes
-) -> tuple[Any, Words, Words, Bytes]:
-    """Return the fields of the TextBatch of the spans of `process_id`."""
-    run_count = token_count = byte_count = 0
-    for span in spans:
-        if span.process_id == process_id:
-            run_count, token_count = run_count + 1, token_count + span.token_count
-            for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
-                byte_count += get_entry_size(
-                    boundaries, span.first_entry + get_item(token_ids, span.stream_start + offset)
-                )
-    runs, text = create_runs(run_count), np.empty(3 * byte_count, np.uint8)
+    spans: Sequence[Span], token_ids: Words, boundaries: Words, data: Bytes
+) -> tuple[Integers, Bytes, Words, Words, Bytes]:
+    """Return the fields of each process's TextBatch, concatenated, after a row with each process's id and its ends."""
+    process_ids, token_count, byte_count = np.empty(len(spans), np.int64), 0, 0
+    for index, span in enumerate(spans):
+        process_ids[index], token_count = span.process_id, token_count + span.token_count
+        for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
+            byte_count += get_entry_size(boundaries, span.first_entry + get_item(token_ids, span.stream_start + offset))
+    process_ids = list_distinct_values(process_ids)
+    batch_ends = np.empty((len(process_ids), 4), np.int64)
+    runs, text = create_runs(len(spans)), np.empty(3 * byte_count, np.uint8)
     output_ids, text_ends = np.empty(token_count, np.uint32), np.empty(token_count, np.uint32)
     run_count = token_count = size = 0
-    for span in spans:
-        if span.process_id != process_id:
-            continue
-        set_run(runs[run_count], span.reader_handle, 0, span.offset, span.token_count, 0)
-        run_count, pending = run_count + 1, 0
-        for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
-            token_id = get_item(token_ids, span.stream_start + offset)
-            pending, end = decode_entry(boundaries, data, span.first_entry + token_id, pending, text, size)
-            if offset >= span.offset:
-                size = text_ends[token_count] = end
-                output_ids[token_count] = token_id
-                token_count += 1
-    return runs, output_ids, text_ends, text[:size]
+    for row, process_id in enumerate(process_ids):
+        text_start = size
+        for span in spans:
+            if span.process_id != process_id:
+                continue
+            set_run(runs[run_count], span.reader_handle, 0, span.offset, span.token_count, 0)
+            run_count, pending = run_count + 1, 0
+            for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
+                token_id = get_item(token_ids, span.stream_start + offset)
+                pending, end = decode_entry(boundaries, data, span.first_entry + token_id, pending, text, size)
+                if offset >= span.offset:
+                    size, text_ends[token_count], output_ids[token_count] = end, end - text_start, token_id
+                    token_count += 1
+        batch_ends[row, 0], batch_ends[row, 1] = process_id, run_count * RUN_BYTES
+        batch_ends[row, 2], batch_ends[row, 3] = token_count, size
+    return batch_ends, runs.view(np.uint8), output_ids, text_ends, text
