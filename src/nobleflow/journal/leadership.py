@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass
+from math import inf
 from typing import TYPE_CHECKING
 
 from nobleflow.journal.interface import Member
@@ -33,6 +34,7 @@ class Progress:
     acknowledged_index: int
     """The start of the send window. It moves backward when the follower loses its disk."""
     reply_time: float
+    entries_sent_time: float = -inf
     counted_index: int = 0
     """The highest index that the follower acknowledged while it was not recovering (restart rule 2)."""
     is_probing: bool = False
@@ -150,9 +152,11 @@ class Leadership:
         if self.is_transfer_requested:
             self._transfer_leadership()
 
-    def send_heartbeats(self) -> None:
+    def send_heartbeats(self, min_silence_seconds: float = 0.0) -> None:
+        """Skip the followers that were sent entries and have replied, both within `min_silence_seconds`."""
         for peer_id, progress in self._followers.items():
-            self._send_append(peer_id, progress, [])
+            if self._context.clock.now - min(progress.entries_sent_time, progress.reply_time) >= min_silence_seconds:
+                self._send_append(peer_id, progress, [])
 
     def check_followers(self) -> None:
         now, timeout_seconds = self._context.clock.now, self._context.config.election_timeout_seconds
@@ -196,7 +200,9 @@ class Leadership:
 
     def _send_append(self, peer_id: ProcessId, progress: Progress, entries: list[Entry]) -> None:
         previous_index = progress.next_index - 1
-        progress.next_index += len(entries)
+        if entries:
+            progress.next_index += len(entries)
+            progress.entries_sent_time = self._context.clock.now
         message = Append(
             *self._replica.get_envelope(),
             previous_index,

@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 FORCED_TERM_STEP = 1 << 32
 """Elections never reach this term. Each `force_leadership` moves to the next multiple, plus the member's index."""
+_HEARTBEAT_SILENCE_SHARE = 0.1
+"""Of the election timeout. Entries that were sent more recently stand in for a periodic heartbeat."""
 
 
 class Replica:
@@ -144,7 +146,7 @@ class Replica:
         if self.leadership is not None:
             self.leadership.check_followers()
         if self.leadership is not None:
-            self.leadership.send_heartbeats()
+            self.leadership.send_heartbeats(_HEARTBEAT_SILENCE_SHARE * self.context.config.election_timeout_seconds)
         self.election.repeat_vote_requests()
         self.query_terms()
 
