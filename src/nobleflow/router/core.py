@@ -1,7 +1,6 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections.abc import Callable, Mapping, Sequence
-from math import inf
 from random import Random
 from typing import Protocol, cast
 
@@ -18,7 +17,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
-from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.messages import Append, JournalMessage
 from nobleflow.journal.storage import Storage, StorageCompletion
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
@@ -32,7 +31,7 @@ from nobleflow.router.core_ticks import TickSchedule, Timers
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
-from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RenewJobGroup
+from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
 from nobleflow.scheduling.own_health import STALL_SECONDS
 from nobleflow.scheduling.penalties import PenaltyTable
 from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
@@ -160,7 +159,7 @@ class RouterCore:
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
-        self._workers_read_at = -inf
+        self._has_local_runs = False
         self._stream_check_count = 0
         self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
 
@@ -172,6 +171,8 @@ class RouterCore:
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
         self._dispatch_messages(sender_id, messages)
+        if any(type(message) is Append and message.entries for message in messages):
+            self._ticks.record_entries(sender_id)
         self._send_messages()
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
@@ -190,27 +191,31 @@ class RouterCore:
 
     def flush(self) -> None:
         """One tick: a single batch of reports, a single entry per segment and a single frame per peer."""
-        if self._ticks.tick_seconds:
-            self._workers_read_at = self._clock.monotonic()
+        now = self._clock.monotonic()
+        if tick_seconds := self._ticks.tick_seconds:
             self._host.read_worker_sockets()
         self._registry.parse_reports()
         self._reader_registry.request_backlogs()
         self._deliver_local_messages()
-        self._table.propose_entries()
-        if self._ticks.tick_seconds:
-            self.journal.send_entries()
-        else:
-            self.journal.flush()
+        if tick_seconds and now + tick_seconds / 2 >= self._checked_at + self.get_timer_interval():
+            self._check_timeouts(now)
+        self._propose_entries()
         self._send_messages()
 
     def check_timeouts(self) -> None:
-        """Call it every TIMER_INTERVAL_SECONDS.
+        """Call it once per `get_timer_interval`. A process with ticks checks in those, after reading its workers."""
+        if not self._ticks.tick_seconds:
+            self._check_timeouts(self._checked_at)
+            self._send_messages()
 
-        Timers can run before pending input is read, so a peer is judged by the time of the previous call.
-        """
+    def get_timer_interval(self) -> float:
+        return max(self._ticks.tick_seconds, TIMER_INTERVAL_SECONDS)
+
+    def _check_timeouts(self, workers_read_at: float) -> None:
+        """Timers can run before pending input is read, so a peer is judged by the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
         self._checked_at = now
-        self._shedder.record_timer_lag(now - read_at - TIMER_INTERVAL_SECONDS)
+        self._shedder.record_timer_lag(now - read_at - self.get_timer_interval())
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
             for stream in self._streams.values():
@@ -225,7 +230,7 @@ class RouterCore:
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
             self._publish_load()
-        self._registry.check_timeouts(self._workers_read_at if self._ticks.tick_seconds else read_at, now)
+        self._registry.check_timeouts(workers_read_at, now)
         self._reader_registry.check_timeouts(now)
         for handoff in list(self._handoffs.watched):
             handoff.advance(now)
@@ -239,7 +244,7 @@ class RouterCore:
             self._check_streams(read_at, now)
         if self._drain:
             self._drain.advance(now)
-        self._send_messages()
+        self._deliver_local_messages()
 
     def report_cpu_utilization(self, ratio: float) -> None:
         self._shedder.record_utilization(ratio, len(self._reader_registry.readers))
@@ -315,6 +320,14 @@ class RouterCore:
 
     # Internals.
 
+    def _propose_entries(self) -> None:
+        self._has_local_runs = False
+        self._table.propose_entries()
+        if self._ticks.tick_seconds:
+            self.journal.send_entries()
+        else:
+            self.journal.flush()
+
     def _write_log(self) -> None:
         self.journal.flush()
         self._send_messages()
@@ -358,6 +371,7 @@ class RouterCore:
         now = self._clock.monotonic()
         for message in messages:
             if isinstance(message, LeaderMessage):
+                self._has_local_runs |= type(message) is RelayRuns and sender_id == self._info.process_id
                 self._dispatcher.receive_worker_message(sender_id, message, now)
             elif isinstance(message, ReaderMessage):
                 self._reader_registry.receive_message(sender_id, message, now)
@@ -386,5 +400,8 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
+        if self._has_local_runs:
+            # Between ticks, the registry releases tokens only for a stream that has stalled, so they do not wait.
+            self._propose_entries()
         for process_id, messages in self._outbox.take_batches().items():
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

@@ -37,14 +37,14 @@ def guard_methods(target: Target) -> Target:
 
 
 class _GuardedObject:
-    __slots__ = ("_target",)
-
     def __init__(self, target: object) -> None:
         self._target = target
 
     def __getattr__(self, name: str) -> Any:
         value = getattr(self._target, name)
-        return partial(call_core, value) if callable(value) else value
+        if callable(value):
+            value = self.__dict__[name] = partial(call_core, value)
+        return value
 
 
 def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

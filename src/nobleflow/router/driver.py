@@ -20,8 +20,8 @@ from nobleflow.network.reader_batch import ReaderBatch
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
-from nobleflow.router.core import TIMER_INTERVAL_SECONDS, PeerMessage, RouterCore
-from nobleflow.router.core_ticks import compute_timer_delay
+from nobleflow.router.core import PeerMessage, RouterCore
+from nobleflow.router.core_ticks import compute_tick_delay
 from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
@@ -30,6 +30,8 @@ from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
+TIMER_LEAD_SECONDS = 0.005
+"""How long before a tick the periodic work runs, so that the tick proposes the requests that it accepts."""
 
 
 class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
@@ -99,7 +101,8 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        self._loop.call_later(compute_timer_delay(time.time(), TIMER_INTERVAL_SECONDS), self.check_timeouts)
+        delay_seconds = compute_tick_delay(time.time() + TIMER_LEAD_SECONDS, self.core.get_timer_interval())
+        self._loop.call_later(delay_seconds, self.check_timeouts)
         now = time.monotonic()
         sample_time, sample_cpu_seconds = self._utilization_sample
         if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
@@ -109,7 +112,6 @@ class Driver:
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
         self.membership.check_timeouts()
-        # This is shortly before the flush that proposes the new requests.
         self.client_accepts.accept_connections(is_busy=self.worker_sockets.is_deferred)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:

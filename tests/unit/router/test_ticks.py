@@ -1,0 +1,78 @@
+import heapq
+from itertools import count
+
+import pytest
+
+from nobleflow.router.core_ticks import TickSchedule
+
+TICK_MILLISECONDS = 40
+FIRST_LEADER_ID, SECOND_LEADER_ID = 1, 2
+
+
+class Process:
+    """Each flush proposes an entry. Times are in milliseconds."""
+
+    def __init__(self):
+        self.write_times = []
+        self._now = 0.0
+        self._timers, self._sequence_numbers = [], count()
+        self.schedule = TickSchedule(self, self, lambda: self.schedule.request_write(), self._record_write)
+        self.schedule.tick_seconds = TICK_MILLISECONDS / 1000
+        self.schedule.request_flush()
+
+    def time(self):
+        return self._now
+
+    monotonic = time
+
+    def call_later(self, delay_seconds, callback):
+        heapq.heappush(self._timers, (self._now + delay_seconds, next(self._sequence_numbers), callback))
+
+    def run_until(self, milliseconds):
+        while self._timers and self._timers[0][0] <= milliseconds / 1000:
+            self._now, _, callback = heapq.heappop(self._timers)
+            callback()
+        self._now = milliseconds / 1000
+
+    def receive_entries(self, milliseconds, leader_id):
+        self.run_until(milliseconds)
+        self.schedule.request_write()
+        self.schedule.record_entries(leader_id)
+
+    def _record_write(self):
+        self.write_times.append(round(self._now * 1000))
+
+
+@pytest.mark.parametrize(
+    ("arrival_times", "expected_write_times"),
+    [
+        ((82, 85), [85, 130]),
+        ((77, 83), [83, 130]),
+        ((77, 78), [80, 130]),
+        ((82, 95), [90, 95, 130]),
+        ((82,), [90, 130]),
+        ((), [90, 120]),
+    ],
+    ids=["on_time", "one_early", "both_early", "one_late", "one_silent", "both_silent"],
+)
+def test_write_waits_for_the_leaders_of_the_previous_tick(arrival_times, expected_write_times):
+    process = Process()
+    process.receive_entries(42, FIRST_LEADER_ID)
+    process.receive_entries(43, SECOND_LEADER_ID)
+
+    for milliseconds, leader_id in zip(arrival_times, (FIRST_LEADER_ID, SECOND_LEADER_ID), strict=False):
+        process.receive_entries(milliseconds, leader_id)
+    process.run_until(135)
+
+    assert process.write_times == [40, 42, 43, *expected_write_times]
+
+
+def test_write_that_waits_for_a_leader_is_not_lost_when_the_process_becomes_idle():
+    process = Process()
+    process.receive_entries(42, FIRST_LEADER_ID)
+    process.run_until(81)
+
+    process.schedule.tick_seconds = 0.0
+    process.run_until(100)
+
+    assert process.write_times == [40, 42, 90]
