@@ -52,8 +52,8 @@ def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, An
     error = context.get("exception")
     # aiofastnet reports a connection that is lost during the TLS handshake with a class, not an instance.
     if not isinstance(error, Exception) or isinstance(error, OSError):
-        logger.debug("connection failed", extra={"reason": context["message"]})
+        logger.debug("connection failed", extra={"reason": context.get("message", "")})
     elif "future" in context or "protocol" in context:
-        logger.error("connection failed", exc_info=error, extra={"reason": context["message"]})
+        logger.error("connection failed", exc_info=error, extra={"reason": context.get("message", "")})
     else:
-        stop_process(error, context["message"])
+        stop_process(error, context.get("message", ""))
