@@ -1,6 +1,6 @@
 """Measures for how long each fault of a ledger node stops admission. Needs root, for namespaces and loop devices.
 
-Usage: python benchmarks/ledger_failover.py [--trials 5] [--operations-per-second 8000] [FAULT ...]
+Usage: python -m benchmarks.ledger_failover [--trials 5] [--operations-per-second 8000] [FAULT ...]
 
 Each fault gets a fresh cluster. A trial injects the fault under load, undoes it 6 s later and waits until the node is
 a synchronous standby again. It reports the longest gap between acknowledged reservations that began during the fault
@@ -20,7 +20,7 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.event_loop import run_event_loop

@@ -1,6 +1,6 @@
 """Injects overlapping random faults into the ledger nodes, also during their recovery. Needs root.
 
-Usage: python benchmarks/ledger_fault_soak.py DIRECTORY [--seed 1] [--rounds 10]
+Usage: python -m benchmarks.ledger_fault_soak DIRECTORY [--seed 1] [--rounds 10]
 
 In each round at most one disk loses data. After it, the cluster must recover by itself. At the end the ledger must
 hold exactly what it acknowledged.
@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from nobleflow.bench.ledger_failover import LedgerLoad, wait_until_fully_replicated
+from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.disk import DiskState
 from nobleflow.network.event_loop import run_event_loop

@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
+from benchmarks.ledger_load import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.node.certificates import write_certificates

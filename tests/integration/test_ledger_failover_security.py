@@ -7,7 +7,7 @@ import aiohttp
 import asyncpg
 import pytest
 
-from nobleflow.bench.ledger_failover import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
+from benchmarks.ledger_load import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
 from nobleflow.localcluster import LocalCluster

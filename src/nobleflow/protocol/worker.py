@@ -276,17 +276,6 @@ def read_protocol_version(data: bytes) -> int:
     return msgspec.msgpack.decode(data, type=_AnyHello).protocol_version
 
 
-def decode_worker_frame(data: bytes | bytearray | memoryview) -> WorkerFrame:
-    """Raise ValueError or RecursionError if `data` is malformed."""
-    if not data or data[0] != REPORT_TAG:
-        frame: ControlFrame = decode_control_frame(data)
-        return frame
-    try:
-        return _decode_report(data)
-    except (struct.error, IndexError):
-        raise ValueError("a report is truncated or has an unknown finish code") from None
-
-
 def _encode_report(report: Report) -> bytes:
     data = REPORT_HEADER.pack(
         REPORT_TAG,
@@ -304,22 +293,3 @@ def _encode_report(report: Report) -> bytes:
             run.handle, kind, FINISH_REASONS.index(run.finish_reason), token_count, epoch, run.offset
         ) + struct.pack(f"<{token_count}I", *run.token_ids)
     return data
-
-
-def _decode_report(data: bytes | bytearray | memoryview) -> Report:
-    _, step_count, step_microseconds, ping_sequence, ping_delay_microseconds = REPORT_HEADER.unpack_from(data)
-    report = Report([], step_count, step_microseconds / 1e6, [], ping_sequence, ping_delay_microseconds / 1e6)
-    position = REPORT_HEADER.size
-    while position < len(data):
-        handle, kind, finish_code, token_count, epoch, offset = ITEM_HEADER.unpack_from(data, position)
-        token_ids = list(struct.unpack_from(f"<{token_count}I", data, position + ITEM_HEADER.size))
-        position += ITEM_HEADER.size + 4 * token_count
-        if kind == TOKENS_KIND:
-            report.runs.append(JobRun(handle, epoch, offset, token_ids, FINISH_REASONS[finish_code]))
-        elif kind == EARLY_TOKENS_KIND:
-            report.runs.append(JobRun(handle, 0, offset, token_ids, FINISH_REASONS[finish_code], epoch))
-        elif kind == PREFILL_KIND:
-            report.prefills.append(PrefillProgress(handle, offset))
-        else:
-            raise ValueError(f"a report's item has the unknown {kind=}")
-    return report

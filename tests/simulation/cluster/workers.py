@@ -3,11 +3,12 @@
 from random import Random
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.worker import REPORT_TAG, decode_router_frame, decode_worker_frame, encode_frame
+from nobleflow.protocol.worker import REPORT_TAG, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
+from tests.worker_frames import decode_worker_frame
 
 MAX_JITTER_SECONDS = 0.015
 

@@ -6,8 +6,9 @@ from hypothesis import strategies as st
 
 from nobleflow.dataplane.ingress import Ingress, IngressEvent, JobRow
 from nobleflow.dataplane.liveness import compute_ping_sequence
-from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, decode_worker_frame, encode_frame
+from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, encode_frame
 from tests.unit.dataplane.support import list_runs
+from tests.worker_frames import decode_worker_frame
 
 LEADER_ID, WRITER_HANDLE, HANDLE, EPOCH = 5, 77, 3, 2
 

@@ -20,12 +20,12 @@ from nobleflow.protocol.worker import (
     Prepare,
     Report,
     Welcome,
-    decode_worker_frame,
     encode_frame,
 )
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
+from tests.worker_frames import decode_worker_frame
 
 ROUTER_URLS = ["ws://a", "ws://b", "ws://c"]
 

@@ -18,8 +18,9 @@ from nobleflow.protocol.identifiers import (
     matches_wallet,
     parse_receipt,
 )
-from nobleflow.protocol.worker import decode_worker_frame, encode_frame
+from nobleflow.protocol.worker import encode_frame
 from tests.unit.worker.support import FakeWorker
+from tests.worker_frames import decode_worker_frame
 
 FUZZ_SETTINGS = settings(derandomize=True, database=None, deadline=None, max_examples=300)
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
