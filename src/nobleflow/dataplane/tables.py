@@ -93,7 +93,11 @@ def reserve_memory(size_bytes: int) -> mmap.mmap:
 class Table(Generic[TableRowType, Owner]):
     def __init__(self, row_type: type[TableRowType], random: Random) -> None:
         self._row_type = row_type
-        self._memory = reserve_memory(MAX_ROWS * ctypes.sizeof(row_type))
+        self._row_bytes = ctypes.sizeof(row_type)
+        self._free_row = bytes(self._row_bytes)
+        self._memory = reserve_memory(MAX_ROWS * self._row_bytes)
+        self._views = [row_type.from_buffer(self._memory)]
+        """By index. Creating one costs more than most uses of it."""
         self._all_rows = view_rows(row_type, self._memory)
         self._owners: list[Owner | None] = [None]
         self._free_indexes: list[int] = []
@@ -107,36 +111,32 @@ class Table(Generic[TableRowType, Owner]):
 
     def allocate_row(self, owner: Owner, detached_row: TableRowType | None = None) -> TableRowType:
         """Return a row with a new handle, and otherwise with zeros or the fields of `detached_row`."""
-        if not self._free_indexes:
-            self._free_indexes.append(len(self._owners))
-            self._owners.append(None)
-            self.rows = self._all_rows[: len(self._owners)]
-        index = self._free_indexes.pop()
+        index = self._free_indexes.pop() if self._free_indexes else self._append_row()
         self._owners[index] = owner
         self._serial_number += 1
-        row = self.get_row(index)
         if detached_row is not None:
-            ctypes.memmove(ctypes.addressof(row), ctypes.addressof(detached_row), ctypes.sizeof(row))
+            self._memory[index * self._row_bytes : (index + 1) * self._row_bytes] = detached_row
+        row = self._views[index]
         row.handle = self._serial_number * MAX_ROWS + index
         return row
 
     def get_row(self, index: int) -> TableRowType:
-        return self._row_type.from_buffer(self._memory, index * ctypes.sizeof(self._row_type))
+        return self._views[index]
 
     def release_row(self, row: TableRowType) -> TableRowType:
         """Free `row`, and return a detached copy for its owner to keep in its place."""
         copy = self._row_type.from_buffer_copy(row)
-        if row.handle:
-            self._owners[row.handle & INDEX_MASK] = None
-            self._free_indexes.append(row.handle & INDEX_MASK)
-            ctypes.memset(ctypes.addressof(row), 0, ctypes.sizeof(row))
+        if index := row.handle & INDEX_MASK:
+            self._owners[index] = None
+            self._free_indexes.append(index)
+            self._memory[index * self._row_bytes : (index + 1) * self._row_bytes] = self._free_row
         copy.handle = 0
         return copy
 
     def find_owner(self, handle: int) -> Owner | None:
         """Return None if `handle` is stale."""
         index = handle & INDEX_MASK
-        return self._owners[index] if index < len(self._owners) and self.get_row(index).handle == handle else None
+        return self._owners[index] if index < len(self._owners) and self._views[index].handle == handle else None
 
     def get_owner(self, handle: int) -> Owner:
         """`handle`, or the index in it, must be current."""
@@ -149,6 +149,13 @@ class Table(Generic[TableRowType, Owner]):
 
     def get_column(self, name: str) -> NDArray[Any]:
         return cast("NDArray[Any]", self.rows)[name]
+
+    def _append_row(self) -> int:
+        index = len(self._owners)
+        self._owners.append(None)
+        self._views.append(self._row_type.from_buffer(self._memory, index * self._row_bytes))
+        self.rows = self._all_rows[: index + 1]
+        return index
 
 
 class Arena:
