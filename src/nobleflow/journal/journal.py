@@ -235,7 +235,7 @@ class Journal:
         """Send new entries, start one write for all segments, and replay a slice of any backlog."""
         self.send_entries()
         self._write_ahead_log.start_write()
-        if replicas := [replica for replica in self._replicas.values() if replica.applied_index < replica.commit_index]:
+        if replicas := list(filter(self._replica_set.is_apply_due, self._replicas.values())):
             self._replica_set.replay_entries(replicas)
 
     def send_entries(self) -> None:
@@ -255,8 +255,9 @@ class Journal:
         if context.clock.now >= self._heartbeat_time:
             interval_seconds = context.config.election_timeout_seconds / HEARTBEATS_PER_ELECTION_TIMEOUT
             self._heartbeat_time = context.clock.now + interval_seconds
-            for replica in self._replicas.values():
+            for replica in list(self._replicas.values()):
                 replica.send_periodic_messages()
+                self._replica_set.apply_eagerly(replica)
         for replica in self._replicas.values():
             if replica.leadership is None:
                 replica.election.check_timeout()

@@ -16,6 +16,8 @@ from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
+FOLLOWER_APPLY_COUNT = 12
+"""A serving follower applies entries in groups of up to this many. See journal/cpu-per-request.md."""
 MAX_EAGER_APPLY_COUNT = 16
 """A longer backlog is replayed by `flush`, a slice at a time."""
 REPLAY_SLICE_SECONDS = 0.004
@@ -68,11 +70,19 @@ class ReplicaSet:
         """Only a leader must go on while the archive queue is behind."""
         return replica.get_unapplied_count() > 0 and (replica.leadership is not None or not self._store.is_congested())
 
+    def is_apply_due(self, replica: Replica) -> bool:
+        """While entries keep coming, the newest is uncommitted. A heartbeat that commits it ends the group."""
+        is_following = replica.leadership is None and replica.leader_id is not None and replica.close_notice is None
+        is_deferrable = is_following and replica.commit_index < replica.log.last_index and replica.is_serving()
+        return replica.commit_index - replica.applied_index >= (FOLLOWER_APPLY_COUNT if is_deferrable else 1)
+
     def apply_eagerly(self, replica: Replica) -> None:
         if (roster := replica.excluding_roster) is not None:
             self.send_roster(replica.segment_id, roster, roster.member_ids)
             self._store.leave_segment(replica.segment_id, roster)
             self.remove_replica(replica)
+            return
+        if not self.is_apply_due(replica):
             return
         if replica.get_unapplied_count() <= MAX_EAGER_APPLY_COUNT:
             while self.can_apply(replica):
