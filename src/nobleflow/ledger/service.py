@@ -31,8 +31,9 @@ from nobleflow.protocol.ledger import (
 BATCH_INTERVAL_SECONDS = 0.02
 """The least time between the starts of two batches. An idle service commits at once."""
 SMALL_BATCH_SIZES = range(4, 64)
-SMALL_BATCH_DELAY_SECONDS = 0.03
-"""Fixed costs dominate a small batch, so it waits for more operations. A lone sequential caller never does."""
+SMALL_BATCH_INTERVAL_SECONDS = 0.05
+"""Fixed costs dominate a small batch, so the next one starts later. A lone sequential caller never waits for that."""
+READ_SECONDS = 0.001
 MAX_BATCH_BYTES = 256 * 1024
 """A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
 PROMOTION_POLL_SECONDS = 0.05
@@ -146,12 +147,13 @@ class LedgerService:
             while True:
                 await self._has_work.wait()
                 start_time = time.monotonic()
-                await self._commit_requests()
+                operation_count = await self._commit_requests()
                 if not self._requests:
                     self._has_work.clear()
-                await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
-                if sum(len(request.items) for request in self._requests) in SMALL_BATCH_SIZES:
-                    await asyncio.sleep(SMALL_BATCH_DELAY_SECONDS)
+                if operation_count in SMALL_BATCH_SIZES and not self._requests:
+                    await self._pause_links(start_time + SMALL_BATCH_INTERVAL_SECONDS)
+                else:
+                    await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
             self._is_active = False
             if retention_task:
@@ -160,8 +162,20 @@ class LedgerService:
                 request = self._requests.popleft()
                 request.session.send_response(request.request_id, None)
 
-    async def _commit_requests(self) -> None:
-        """Commit and answer the oldest requests. They stay in the queue until then."""
+    async def _pause_links(self, deadline: float) -> None:
+        """Read the requests that arrive until `deadline` in one wake-up. See journal/cpu-per-request.md."""
+        links = [session.link for session in self._sessions]
+        for link in links:
+            link.set_reading(False)
+        try:
+            await asyncio.sleep(max(0.0, deadline - READ_SECONDS - time.monotonic()))
+        finally:
+            for link in links:
+                link.set_reading(True)
+        await asyncio.sleep(READ_SECONDS)
+
+    async def _commit_requests(self) -> int:
+        """Commit and answer the oldest requests, which stay in the queue until then. Return their operation count."""
         requests: list[_QueuedRequest] = []
         byte_count = 0
         for request in self._requests:
@@ -176,6 +190,7 @@ class LedgerService:
             self._requests.popleft()
             request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]
             request.session.send_response(request.request_id, request_results, self._writer.revocation_count)
+        return len(operations)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:

@@ -76,6 +76,11 @@ class Link(asyncio.Protocol):
         if not self._is_closing:
             self._transport.write(_HEADER.pack(len(payload)) + payload)
 
+    def set_reading(self, is_reading: bool) -> None:
+        """While it is off, frames wait in the socket and do not wake the process."""
+        if not self._transport.is_closing():
+            (self._transport.resume_reading if is_reading else self._transport.pause_reading)()
+
     def get_write_buffer_size(self) -> int:
         return self._transport.get_write_buffer_size()
 
