@@ -82,6 +82,7 @@ class LedgerClient:
         self._endpoints = [_Endpoint(self, address, link_options) for address in addresses]
         self._on_revocations = on_revocations
         self._queue = CallQueue()
+        self._futures: set[asyncio.Future[Any]] = set()
         self._active_endpoint: _Endpoint | None = None
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
@@ -119,6 +120,7 @@ class LedgerClient:
         future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
         lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.urgent_calls
         call = self._submit(lane, operation, lambda result: None if future.done() else future.set_result(result))
+        self._futures.add(future)
         try:
             async with asyncio.timeout(timeout_seconds):
                 result = await future
@@ -127,6 +129,7 @@ class LedgerClient:
             raise LedgerUnavailableError(f"the ledger did not answer within {timeout_seconds} s ({statuses})") from None
         finally:
             call.cancel()
+            self._futures.remove(future)
         if isinstance(result, OperationError):
             raise LedgerError(result)
         return result
@@ -165,6 +168,12 @@ class LedgerClient:
             self._queue.requeue_calls()
             self._active_endpoint = None
             self._waiting_since = self._waiting_since or time.monotonic()
+
+    def fail_executions(self, message: str) -> None:
+        """Raise in each `execute` that waits. Reservations and settlements are repeated regardless."""
+        for future in self._futures:
+            if not future.done():
+                future.set_exception(LedgerUnavailableError(message))
 
     def handle_results(self, request_id: int, results: Sequence[object], revocation_sequence: int) -> None:
         calls = self._queue.complete_request(request_id)
@@ -265,7 +274,14 @@ class _Endpoint:
             self._link.close()
 
     def receive_frame(self, payload: bytes) -> None:
-        response = _decode_response(payload)
+        try:
+            response = _decode_response(payload)
+        except msgspec.DecodeError as error:
+            reason = f"the ledger at {self.address} runs another release; upgrade the ledger ({error})"
+            self._client.fail_executions(reason)
+            if self._link:
+                self._link.abort(reason)
+            return
         is_probe = response.request_id == _PROBE.request_id
         if is_probe:
             self._probe_time = None

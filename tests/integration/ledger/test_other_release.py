@@ -1,0 +1,40 @@
+import msgspec
+import pytest
+
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.network.link import serve_links
+from nobleflow.protocol.ledger import Audit, LedgerRequest, Settle, SettleResult
+from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve
+from tests.support import wait_until
+
+
+class ScriptedService:
+    """Answers every operation with `result`."""
+
+    def __init__(self, result):
+        self.result = result
+
+    def accept_link(self, link):
+        self._link = link
+        return self
+
+    def receive_frame(self, payload):
+        request = msgspec.msgpack.decode(payload, type=LedgerRequest)
+        self._link.send_frame(msgspec.msgpack.encode([request.request_id, [self.result] * len(request.operations), 0]))
+
+    def handle_close(self):
+        pass
+
+
+async def test_undecodable_answer_fails_a_command_but_not_a_settlement(allocate_port):
+    service, port, results = ScriptedService(["result_of_another_release"]), allocate_port(), []
+    server = await serve_links("127.0.0.1", port, LINK_OPTIONS, service.accept_link)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        client.settle(Settle(build_reserve().receipt, 0, None, 0), results.append)
+
+        with pytest.raises(LedgerUnavailableError, match="upgrade the ledger"):
+            await client.execute(Audit(), timeout_seconds=None)
+
+        service.result = SettleResult("settled")
+        assert await wait_until(lambda: results) == [service.result]
+    server.close()
