@@ -122,7 +122,7 @@ async def measure_resume(directory: Path, options: argparse.Namespace) -> None:
             )
         async with run_load(cluster, LoadPlan(worker_count=2, slot_count=1, decode_tokens_per_second=20_000)):
             answers = await generate_answers(cluster, 1, 600, 1) | dict([next(iter(long_answers.items()))])
-            answers |= await generate_answers(cluster, 1, 131_000, 1)
+            answers |= await generate_answers(cluster, 1, 130_000, 1)
         single_receipts = list(answers)
         answers |= long_answers
         async with run_load(cluster, OBSERVER_LOAD) as load:
@@ -165,6 +165,7 @@ async def measure_prompts(directory: Path, options: argparse.Namespace) -> None:
     prompts = {
         "850 ids": {"prompt_token_ids": random.choices(range(128_000), k=850)},
         "32000 ids": {"prompt_token_ids": random.choices(range(128_000), k=LONG_TOKEN_COUNT)},
+        "97000 ids": {"prompt_token_ids": random.choices(range(128_000), k=97_000)},
         "32000 as text": {"messages": [{"role": "user", "content": " the" * LONG_TOKEN_COUNT}]},
     }
     async with start_cluster(directory, 4) as (cluster, session), run_load(cluster, OBSERVER_LOAD) as load:
