@@ -87,6 +87,15 @@ In the simulator with 32 slots, turning off one part at a time:
 | No newcomer slot | 0 | 30 | 0 of 50 | 62 and 50 |
 | None of the three | 29 | 30 | 257 of 289 | 72 and 40 |
 
+Levels alone counted all wallets without a slot as one. The independent check ran four wallets with one stream each beside
+a flood, and 56 of their 74 requests got 429: whenever two of their streams ended together, the flood took one of the slots.
+A pool now also remembers up to 16 wallets that were refused in the last 5 s, or whose last stream ended in the last second,
+and a wallet with more than an equal share leaves a slot for each. In the simulator, eight such wallets then got no 429 once
+the flood's first streams had ended, and the flood kept 21 to 24 of the 32 slots. Until then they share the newcomer's slot.
+
+That flood paid nothing: it closed each non-streaming request before its end. Such a caller has received nothing, so the
+share of worker time is the only limit on it.
+
 What the tests found in the first version:
 - Twelve 30,000-token prompts reached every worker, because the exchange of a slot for an idle worker was not subject
   to the share. Once it was, the other wallet still waited behind them in its local pool. A pool now declines a slot

@@ -12,6 +12,9 @@ from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.worker_state import WorkerState
 
 _DEMAND_MEMORY_SECONDS = 5.0
+_RETURN_SECONDS = 1.0
+"""A wallet whose last stream has ended may ask again within this time."""
+_MAX_WAITING_WALLETS = 16
 _FULL_WEIGHT_PREFILL_SECONDS = 1.0
 """A prefill occupies its whole worker. A shorter one counts in proportion, so a burst of short prompts stays light."""
 _DOMINANT_SHARE = 0.1
@@ -31,6 +34,10 @@ class WalletShares:
         """With their workers and predicted seconds."""
         self._requests: dict[int, tuple[str, float]] = {}
         """The wallet of the latest request at each level of usage, and when to forget it. Levels grow by sqrt(2)."""
+        self._waiting_until: dict[str, float] = {}
+        """The latest wallets that want a slot and hold none."""
+        self._last_request_at = 0.0
+        self._job_count = 0
         self._heaviest_wallet_id: str | None = None
         """None until a denial needs it."""
 
@@ -41,6 +48,8 @@ class WalletShares:
     def add_job(self, job: Job, worker: WorkerState) -> None:
         usage = self._usages.setdefault(job.wallet_id, _Usage())
         usage.slot_count += 1
+        self._job_count += 1
+        self._waiting_until.pop(job.wallet_id, None)
         if self._heaviest_wallet_id is not None:
             heaviest = self._usages.get(self._heaviest_wallet_id)
             if heaviest is None or usage.slot_count > heaviest.slot_count:
@@ -56,8 +65,16 @@ class WalletShares:
         usage = self._usages[job.wallet_id]
         usage.prefill_weights.pop(job, None)
         usage.slot_count -= 1
+        self._job_count -= 1
         if not usage.slot_count:
             del self._usages[job.wallet_id]
+            self._record_waiting_wallet(job.wallet_id, self._last_request_at + _RETURN_SECONDS)
+
+    def _record_waiting_wallet(self, wallet_id: str, until: float) -> None:
+        self._waiting_until.pop(wallet_id, None)
+        self._waiting_until[wallet_id] = until
+        if len(self._waiting_until) > _MAX_WAITING_WALLETS:
+            del self._waiting_until[next(iter(self._waiting_until))]
 
     def refresh_heaviest_wallet(self) -> None:
         """`add_job` follows a wallet that rises, but not one that is overtaken as its streams end."""
@@ -79,10 +96,19 @@ class WalletShares:
 
     def record_request(self, wallet_id: str, usage: float, now: float) -> None:
         self._requests[int(2 * log2(1 + usage))] = wallet_id, now + _DEMAND_MEMORY_SECONDS
+        self._last_request_at = now
+        if not usage:
+            self._record_waiting_wallet(wallet_id, now + _DEMAND_MEMORY_SECONDS)
 
     def count_lighter_wallets(self, wallet_id: str, usage: float, now: float) -> int:
-        """Count the other wallets that asked lately and use at least one slot less, at most one for each level."""
+        """Count the other wallets that asked lately and use at least one slot less, at most one for each level.
+
+        A wallet with more than an equal share of the jobs must leave a slot for every waiting wallet.
+        """
         recent_ids = {id_ for id_, expires_at in self._requests.values() if now < expires_at and id_ != wallet_id}
+        if usage * (len(self._waiting_until) + 1) > self._job_count:
+            self._waiting_until = {id_: until for id_, until in self._waiting_until.items() if now < until}
+            recent_ids.update(self._waiting_until)
         return sum(self.compute_usage(id_) + 1 <= usage for id_ in recent_ids)
 
     def get_dominant_usage(self, slot_count: int) -> float:
