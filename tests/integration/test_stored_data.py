@@ -91,22 +91,22 @@ async def test_surplus_process_takes_nothing_new_and_leaves_with_its_last_segmen
     assert not any("router process exited" in router.read_log() for router in cluster.routers)
 
 
-async def test_status_fails_while_a_segment_lacks_its_members_although_all_routers_run(
-    start_probe: ProbeFactory,
-) -> None:
+async def test_surplus_process_whose_directory_is_lost_returns_for_its_segments(start_probe: ProbeFactory) -> None:
     probe = await start_probe(processes_per_router=2, worker_count=1)
     cluster = probe.cluster
     stream, _ = await start_stream_on_process(probe, 1)
     await stream.disconnect()
-    await cluster.kill(cluster.routers[1:])
-    for router in cluster.routers[1:]:
-        shutil.rmtree(router.data_directory / "process-1")
+    await cluster.kill(cluster.routers)
+    shutil.rmtree(cluster.routers[2].data_directory)
+    for router in cluster.routers:
         set_process_count(router, 1)
         await cluster.restart(router)
-    await cluster.wait_until_ready(cluster.routers[1:])
 
-    status = await run_json_command(cluster, "status", expected_code=4)
-    assert status["totals"]["unavailable_segment_count"] == 1
+    resumed = probe.resume_stream(stream.receipt)
+    await resumed.wait_for_new_tokens(len(stream.token_ids) + 1)
+    assert resumed.token_ids[: len(stream.token_ids)] == stream.token_ids
+    await cluster.wait_until_ready()
+    await wait_for_healthy_status(probe)
 
 
 async def test_damaged_router_id_is_checked_against_the_journal_and_repaired(probe: Probe) -> None:

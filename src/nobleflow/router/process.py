@@ -52,7 +52,7 @@ from nobleflow.router.process_status import (
     build_segment_health,
     read_resident_bytes,
 )
-from nobleflow.router.retirement import wait_for_retirement
+from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
 from nobleflow.router.security import load_security
 from nobleflow.router.supervisor import EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
@@ -157,6 +157,8 @@ class RouterProcess:
         # Huge pages would make the unused part of every TLS connection's buffers resident.
         if self._security.public_server_context is None:
             background_tasks.append(asyncio.create_task(maintain_huge_pages()))
+        if self._process_index == 0:
+            background_tasks.append(asyncio.create_task(restore_lost_processes(config, self._driver.membership)))
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()

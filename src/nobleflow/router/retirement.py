@@ -4,8 +4,12 @@ import asyncio
 
 from nobleflow.cluster.interface import MembershipView, ProcessLoad
 from nobleflow.journal.journal import Journal
+from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
+from nobleflow.router.config import RouterConfig
+from nobleflow.router.data_directory import DataDirectory
 
 CHECK_INTERVAL_SECONDS = 0.5
+_RESTORATION_INTERVAL_SECONDS = 2.0
 QUIET_CHECK_COUNT = 10
 """Spans two rounds of the markers with which peers tell an old or empty disk its segments."""
 
@@ -19,6 +23,21 @@ class RetiringMembership:
 
     def publish_load(self, load: ProcessLoad) -> None:
         pass
+
+
+async def restore_lost_processes(config: RouterConfig, membership: MembershipView) -> None:
+    """Have the supervisor start each surplus process that peers remember and this disk lacks, once.
+
+    After a crash of their other members, its segments need its vote, even from an empty disk.
+    """
+    directory = DataDirectory(config.data_dir, config.router_id)
+    started_indexes = set(directory.list_process_indexes(config.processes))
+    while True:
+        await asyncio.sleep(_RESTORATION_INTERVAL_SECONDS)
+        own_ids = (peer.info.process_id for peer in membership.list_peers() if peer.info.router_id == config.router_id)
+        for process_index in {process_id % MAX_PROCESSES_PER_ROUTER for process_id in own_ids} - started_indexes:
+            started_indexes.add(process_index)
+            directory.get_process_directory(process_index).mkdir(exist_ok=True)
 
 
 async def wait_for_retirement(journal: Journal, membership: MembershipView) -> None:

@@ -34,8 +34,8 @@ def run_router(config: RouterConfig) -> int:
             create_listener(config.host, port, reserved_descriptors=0).close()
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
         stop_timeout_seconds = config.drain_timeout_seconds + config.drain_answer_timeout_seconds + EXIT_TIMEOUT_SECONDS
-        process_indexes = directory.list_process_indexes(config.processes)
-        return Supervisor(process_indexes, partial(_run_process, config), stop_timeout_seconds).run()
+        list_indexes = partial(directory.list_process_indexes, config.processes)
+        return Supervisor(list_indexes, partial(_run_process, config), stop_timeout_seconds).run()
 
 
 def _run_process(config: RouterConfig, process_index: int) -> int:

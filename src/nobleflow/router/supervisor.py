@@ -16,7 +16,7 @@ from nobleflow.network.forking import fork_child
 
 EXIT_CONFIG_ERROR = 2
 EXIT_RETIRED = 3
-"""The process is no longer needed, and is not restarted."""
+"""The process is no longer needed, and has removed its directory."""
 MIN_RESTART_INTERVAL_SECONDS = 1.0
 
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -27,14 +27,18 @@ logger = logging.getLogger(__name__)
 
 class Supervisor:
     def __init__(
-        self, process_indexes: Iterable[int], run_process: Callable[[int], int], stop_timeout_seconds: float
+        self,
+        list_process_indexes: Callable[[], Iterable[int]],
+        run_process: Callable[[int], int],
+        stop_timeout_seconds: float,
     ) -> None:
         """`run_process` runs in a child with the process index. It unblocks SIGTERM and returns the exit code."""
+        self._list_process_indexes = list_process_indexes
         self._run_process = run_process
         self._stop_timeout_seconds = stop_timeout_seconds
         self._children: dict[int, BaseProcess] = {}
         self._restarted_indexes: set[int] = set()
-        self._next_start_times = dict.fromkeys(process_indexes, 0.0)
+        self._next_start_times: dict[int, float] = {}
 
     def run(self) -> int:
         """Return the exit code after a stop signal, or after a configuration error at a child's first start."""
@@ -57,8 +61,8 @@ class Supervisor:
 
     def _start_missing_children(self) -> None:
         now = time.monotonic()
-        for process_index, start_time in self._next_start_times.items():
-            if process_index not in self._children and now >= start_time:
+        for process_index in self._list_process_indexes():
+            if process_index not in self._children and now >= self._next_start_times.get(process_index, 0):
                 self._next_start_times[process_index] = now + MIN_RESTART_INTERVAL_SECONDS
                 self._children[process_index] = fork_child(partial(self._run_child, process_index))
 
@@ -74,10 +78,8 @@ class Supervisor:
     def _reap_children(self) -> list[tuple[int, int]]:
         """Return the index and exit code of each child that has exited without retiring."""
         exits = [(index, child.exitcode) for index, child in self._children.items() if child.exitcode is not None]
-        for process_index, exit_code in exits:
+        for process_index, _ in exits:
             self._children.pop(process_index).close()
-            if exit_code == EXIT_RETIRED:
-                del self._next_start_times[process_index]
         return [(index, exit_code) for index, exit_code in exits if exit_code != EXIT_RETIRED]
 
     def _drain_children(self) -> int:
