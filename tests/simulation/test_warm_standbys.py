@@ -110,7 +110,8 @@ def test_standby_is_shed_before_a_request_is_refused(standby_slot_count, expecte
     assert len(finish_stream(cluster, client)) == 1
 
 
-def test_standbys_start_while_the_fleet_loses_workers_and_then_stop():
+@pytest.mark.parametrize(("is_silent", "max_delay_seconds"), [(False, 1.5), (True, 3.5)])
+def test_standbys_start_while_the_fleet_loses_workers_and_then_stop(is_silent, max_delay_seconds):
     cluster = create_cluster(warm_standbys="during_losses")
     start_stream(cluster)
     remote_workers = [cluster.add_worker(router=cluster.routers[1]) for _ in range(4)]
@@ -118,13 +119,70 @@ def test_standbys_start_while_the_fleet_loses_workers_and_then_stop():
     assert not list_standbys(cluster)
 
     for worker in remote_workers[1:]:
-        worker.drop()
-    cluster.advance_time(1.5)
+        worker.drop(is_silent=is_silent)
+    cluster.advance_time(max_delay_seconds)
     assert len(list_standbys(cluster)) == 1
 
     cluster.advance_time(45)
     start_stream(cluster)
     assert not list_standbys(cluster)
+
+
+@pytest.mark.parametrize(
+    ("warm_standbys", "standby_slot_count", "expected_standby_count"),
+    [("during_losses", 1, 1), ("during_losses", 0, 0), ("never", 1, 0)],
+)
+def test_calm_fleet_uses_only_standby_slots(warm_standbys, standby_slot_count, expected_standby_count):
+    cluster = create_cluster(warm_standbys=warm_standbys, standby_slot_count=standby_slot_count)
+    start_stream(cluster)
+    assert len(list_standbys(cluster)) == expected_standby_count
+
+
+@pytest.mark.parametrize(("warm_standbys", "expects_remote_streams"), [("always", True), ("during_losses", False)])
+def test_fuller_pool_shares_its_new_streams_only_while_standbys_need_slots(warm_standbys, expects_remote_streams):
+    cluster = create_cluster(worker_count=0, warm_standbys=warm_standbys)
+    for router in cluster.routers:
+        cluster.add_worker(router=router, slot_count=60, decode_tokens_per_second=200)
+    cluster.advance_time(2)
+    local_worker, *remote_workers = cluster.workers
+
+    for _ in range(55):
+        open_stream(cluster, prompt_length=20)
+        cluster.advance_time(0.2)
+
+    assert local_worker.agent.used_slot_count >= 39
+    assert any(worker.agent.jobs for worker in remote_workers) == expects_remote_streams
+
+
+def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
+    cluster = create_cluster(worker_count=0, warm_standbys="never")
+    fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000, slot_count=2)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=2500)
+    for router in 2 * cluster.routers[1:]:
+        cluster.add_worker(router=router)
+    cluster.advance_time(2)
+
+    assert start_stream(cluster, prompt_length=6000)[1] is fast_worker
+    assert start_stream(cluster, prompt_length=6000)[1] is not fast_worker
+
+
+@pytest.mark.parametrize(("lost_worker_count", "expects_fast_worker"), [(0, True), (4, False)])
+def test_short_handoff_in_a_burst_leaves_the_fast_worker_free(lost_worker_count, expects_fast_worker):
+    cluster = create_cluster(worker_count=1, warm_standbys="never")
+    client, worker = start_stream(cluster, prompt_length=700)
+    fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)
+    _, *idle_workers = [cluster.add_worker(router=cluster.routers[0]) for _ in range(1 + lost_worker_count)]
+    for router in 8 * cluster.routers[1:]:
+        cluster.add_worker(router=router, prefill_tokens_per_second=400)
+    cluster.advance_time(1)
+    for idle_worker in idle_workers:
+        idle_worker.drop()
+    cluster.advance_time(0.1)
+    worker.drop()
+
+    _, second = finish_stream(cluster, client)
+
+    assert (second.worker_id == fast_worker.worker_id) == expects_fast_worker
 
 
 def test_replacement_prefills_while_a_detached_worker_may_return():

@@ -16,8 +16,8 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
     preemptible_slot_count: int = 0
     used_slot_count: int = 0
     slot_count: int = 0
-    lost_worker_count: int = 0
-    """The workers that have left lately."""
+    loss_score: float = 0.0
+    """The number of workers that have left lately, each weighted by how recently."""
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):

@@ -4,7 +4,7 @@ from nobleflow.dataplane.kernels import compile_helper
 from nobleflow.dataplane.tables import Int32, TableRow, define_row
 from nobleflow.protocol.worker import REPORT_INTERVAL_SECONDS
 
-MIN_MARGIN_SECONDS = 0.06
+MIN_MARGIN_SECONDS = 0.025
 MAX_MARGIN_SECONDS = 2.0
 
 _STEP_TOLERANCE = 1.1

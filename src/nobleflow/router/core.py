@@ -117,7 +117,7 @@ class RouterCore:
         self._remote_pools = RemotePoolCache(membership)
         self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
-        self._standbys = StandbyAllocator(config, info.process_id, self._registry, self._remote_pools)
+        self._standbys = StandbyAllocator(config, info.process_id, self._registry)
         self._handoffs = HandoffContext(
             config, outbox, self._search, penalties, self._standbys, self._registry.count_workers, {}
         )
@@ -351,7 +351,7 @@ class RouterCore:
             segment.close_if_settled()
         self._adapt_batching()
         self._registry.slots.review_pools(self._remote_pools, now)
-        for model in self._standbys.list_active_models(now):
+        for model in self._standbys.list_active_models():
             self._standbys.start_standbys(model, [stream.handoff.standby for stream in self._streams.values()], now)
         self._publish_load()
         if now >= self._next_rebalance_at:

@@ -28,8 +28,8 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     early_decode: bool = True
     """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
     warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
-    """When a second worker prefills the streams whose handoff would be slow."""
-    warm_standby_seconds: PositiveSeconds = 0.6
+    """When a second worker prefills the streams whose handoff would be slow. Only `never` leaves standby slots idle."""
+    warm_standby_seconds: PositiveSeconds = 0.55
     """A stream gets a warm standby from this prefill time on the fastest workers. Long typical prompts raise it."""
     usual_loss_share_per_minute: Share = 0.005
     """The share of workers that leave in a minute on a calm day. Clearly more losses start warm standbys."""
@@ -37,15 +37,15 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Place new streams by predicted time to first token, and apply max_interference_seconds."""
     slow_worker_replacement: bool = True
     """Replace a live worker that has become far slower than its pool."""
-    reserve_share: Share = 0.015
-    """The share of workers, fastest prefill first, that new streams use last."""
+    reserve_share: Share = 0.007
+    """The share of workers, quickest for a long handoff first, that new streams use last."""
     headroom_share: Share = 0.03
     """The share of slots that admission leaves free for handoffs."""
     fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.65
     """The shortest stall at which a late worker is replaced. Less cuts stalls and costs more volunteers their pay."""
     handoff_target_seconds: PositiveSeconds = 0.3
     """A handoff takes the slowest worker that is predicted to respond within this time."""
-    comparison_threshold_seconds: PositiveSeconds = 0.7
+    comparison_threshold_seconds: PositiveSeconds = 0.47
     """If a handoff is predicted to take longer, a few other pools are asked for a quicker worker."""
     max_interference_seconds: PositiveSeconds = 0.2
     """The longest prefill chunk that a job should impose on a worker's other streams."""

@@ -19,16 +19,29 @@ _FAST_SHARE = 0.2
 _DISRUPTIVE_PREFILL_SECONDS = 4.0
 _EVICTION_SECONDS = 0.1
 """Makes a handoff prefer an idle slot to that of a warm standby."""
+_BURST_TARGET_FACTOR = 3.0
+"""When many workers leave at once, the handoff target rises by this factor, to save the fast ones for long contexts."""
+_BURST_MIN_SCORE = 2.0
+_BURST_SHARE = 0.02
+"""The rise begins at the pool's loss score of `_BURST_MIN_SCORE`, and is complete after this share of its workers."""
 
 # A new stream minimizes the square of its time to first token plus these prices, in square seconds.
 _SPEED_PRICE = 2.25
 """For all slots of a worker with the pool's median speed. It keeps fast workers free for long prompts."""
-_LOAD_PRICE = 0.6
-"""For each job that the worker has."""
-_EVICTION_PRICE = 0.7
+_STREAM_PRICE = 0.2
+_STANDBY_PRICE = 1.0
+"""For each stream and each warm standby that the worker has."""
+_STANDBY_DELAY_PRICE = 3.0
+"""Times the delay of a standby's prefill, times the stall that its stream risks meanwhile."""
+_EVICTION_PRICE = 1.0
 """Times the square of the evicted standby's prefill work over the typical one."""
-_RESERVE_PRICE = 10.0
+_RESERVE_PRICE = 20.0
+_LAST_QUICK_SLOT_PRICE = 15.0
+"""A quick worker can take a handoff beside its streams only if it has a slot."""
+_QUICK_WORKER_SLOWNESS = 1.2
 _MAX_RELATIVE_SPEED = 8.0
+_MAX_SPEED_EXPONENT = 2.0
+"""With long typical prompts, speed is scarcer than slots, and the longest contexts' standbys need it too."""
 
 
 def select_worker(
@@ -37,7 +50,12 @@ def select_worker(
     # The worker with the least cost may exceed a competitor's max_first_token_seconds although another meets it.
     is_competitor = request.priority == Priority.OPTIONAL and request.max_first_token_seconds is not None
     if is_competitor or (request.priority == Priority.HANDOFF and config.predictive_handoff):
-        return _select_replacement(_list_candidates(pool.workers, request), request.context_token_count, config, now)
+        burst_ratio = (pool.losses.compute_score(now) - _BURST_MIN_SCORE) / (1 + _BURST_SHARE * len(pool.workers))
+        target_seconds = config.handoff_target_seconds * (1 + (_BURST_TARGET_FACTOR - 1) * min(max(burst_ratio, 0), 1))
+        workers = [worker for worker in pool.workers if worker.free_slot_count]
+        return _select_replacement(workers, request, target_seconds, now, is_slow=False) or _select_replacement(
+            workers, request, target_seconds, now, is_slow=True
+        )
     if not config.interference_limit:
         candidates = _list_candidates(pool.workers, request)
         return random.choices(candidates, [worker.free_slot_count for worker in candidates])[0] if candidates else None
@@ -85,18 +103,26 @@ def _list_candidates(workers: Sequence[WorkerState], request: RequestSlot) -> li
 
 
 def _select_replacement(
-    candidates: Sequence[WorkerState], context_token_count: int, config: SchedulingConfig, now: float
+    workers: Sequence[WorkerState], request: RequestSlot, target_seconds: float, now: float, *, is_slow: bool
 ) -> WorkerState | None:
-    """Return the slowest worker that meets the handoff target, which saves the fast ones for long contexts.
+    """Return the slowest worker that meets `target_seconds`, which saves the fast ones for long contexts.
 
-    If none meets it, return the one with the earliest first token.
+    If none meets it, return the one with the earliest first token. Most workers are ruled out by their speed.
     """
-
-    def rank_worker(worker: WorkerState) -> tuple[float, float]:
-        seconds = max(worker.predict_first_token_seconds(context_token_count, now), config.handoff_target_seconds)
-        return seconds + _EVICTION_SECONDS * (worker.idle_slot_count <= 0), -worker.estimates.seconds_per_work
-
-    return min(candidates, key=rank_worker, default=None)
+    token_count = request.context_token_count
+    work = compute_prefill_work(token_count)
+    target_seconds = min(target_seconds, request.max_first_token_seconds or inf)
+    fast_workers = [worker for worker in workers if work * worker.estimates.seconds_per_work < target_seconds]
+    best_worker, best_rank = None, (inf, 0.0)
+    for worker in (*reversed(fast_workers), *workers):
+        seconds_per_work = worker.estimates.seconds_per_work
+        if (max(work * seconds_per_work, target_seconds), -seconds_per_work) >= best_rank:
+            continue
+        seconds = max(worker.predict_first_token_seconds(token_count, now), target_seconds)
+        rank = seconds + _EVICTION_SECONDS * (worker.idle_slot_count <= 0), -seconds_per_work
+        if rank < best_rank and worker.is_slow == is_slow and is_eligible(worker, request):
+            best_worker, best_rank = worker, rank
+    return best_worker
 
 
 def _select_first_worker(
@@ -107,21 +133,27 @@ def _select_first_worker(
     median_seconds_per_work = pool.median_seconds_per_work
     prefill_scale = pool.compute_prefill_scale()
     price_scale, disruptive_seconds = prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * prefill_scale
+    speed_exponent = min(prefill_scale, _MAX_SPEED_EXPONENT)
 
     best_worker, best_cost = None, inf
     for worker in workers:
         estimates, stream_count = worker.estimates, worker.stream_count
         prefill_seconds = work * estimates.seconds_per_work
         relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
-        price = _SPEED_PRICE * relative_speed * (stream_count + 1) / worker.slot_count
-        price += _LOAD_PRICE * (stream_count + worker.standby_count)
+        price = _SPEED_PRICE * relative_speed**speed_exponent * (stream_count + 1) / worker.slot_count
+        price += _STREAM_PRICE * stream_count + _STANDBY_PRICE * worker.standby_count
         if prefill_seconds * prefill_seconds + price_scale * price >= best_cost or not worker.free_slot_count:
             continue
         seconds = estimates.round_trip_seconds + prefill_seconds
         if worker.prefilling_jobs:
             seconds += worker.predict_queue_seconds(now)
+            if worker.standby_count:
+                risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work
+                price += _STANDBY_DELAY_PRICE * prefill_seconds * risked_seconds / price_scale
         if prefill_seconds > disruptive_seconds:
             seconds += stream_count * (prefill_seconds - disruptive_seconds)
+        if estimates.seconds_per_work < _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work:
+            price += _LAST_QUICK_SLOT_PRICE * (worker.free_slot_count == 1 and stream_count > 0)
         price += _RESERVE_PRICE * worker.is_in_reserve
         if worker.standby_count and worker.idle_slot_count <= 0:
             evicted_work = compute_prefill_work(worker.find_shortest_standby().context_token_count)

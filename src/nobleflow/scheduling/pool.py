@@ -1,14 +1,18 @@
 """The workers of one model that are connected to this process, and their free slots."""
 
+from collections.abc import Mapping
 from math import inf
 
 from nobleflow.cluster.interface import PoolLoad
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
 from nobleflow.protocol.generation import compute_prefill_work
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.fair_share import WalletShares
 from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.load_sharing import LoadSharing
+from nobleflow.scheduling.losses import LossMonitor
 from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.worker_state import WorkerState
@@ -20,7 +24,8 @@ _GOSSIP_SECONDS = 1.5
 _TYPICAL_WORK_SAMPLE_COUNT = 200
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
-LOSS_WINDOW_SECONDS = 10.0
+_LONG_HANDOFF_SECONDS = 0.5
+"""The reserve is chosen for a context that the quick workers prefill in this time."""
 
 
 class WorkerPool:
@@ -29,7 +34,7 @@ class WorkerPool:
         self.context_tokens = context_tokens
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
-        self.slot_count = 0
+        self.slot_count = self.standby_slot_count = 0
         self.free_slot_count = 0
         self.standby_count = 0
         self.used_slot_count = 0
@@ -52,11 +57,15 @@ class WorkerPool:
         self.typical_prefill_work = 500.0
         """The geometric mean over recent new streams, which a few huge prompts barely move."""
         self._first_prefills: dict[Job, WorkerState] = {}
-        self._lost_at: dict[str, float] = {}
+        self.losses = LossMonitor(config.usual_loss_share_per_minute)
+        self.needs_standbys = False
+        """Whether warm standbys may take ordinary slots."""
+        self.load_sharing = LoadSharing()
 
     def add_worker(self, worker: WorkerState) -> None:
         self.workers.append(worker)
         self.slot_count += worker.slot_count
+        self.standby_slot_count += worker.standby_slot_count
         self.update_free_slots(worker)
         if len(self.workers) == 1:
             self.rank_workers()
@@ -64,10 +73,17 @@ class WorkerPool:
     def remove_worker(self, worker: WorkerState) -> None:
         self.workers.remove(worker)
         self.slot_count -= worker.slot_count
+        self.standby_slot_count -= worker.standby_slot_count
         self.free_slot_count -= worker.free_slot_count
 
-    def record_loss(self, worker_id: str, now: float) -> None:
-        self._lost_at[worker_id] = now
+    def review_fleet(self, remote_loads: Mapping[ProcessId, PoolLoad], now: float) -> None:
+        """Decide whether the streams need standbys, and whether other pools have more room for them."""
+        local_load, mode = self.get_load(now), self._config.warm_standbys
+        loads = [local_load, *remote_loads.values()]
+        score, worker_count = sum(load.loss_score for load in loads), sum(load.worker_count for load in loads)
+        is_losing_workers = self.losses.update_alarm(score, worker_count, now)
+        self.needs_standbys = mode == "always" or (mode == "during_losses" and is_losing_workers)
+        self.load_sharing.compare_pools(local_load, remote_loads if self.needs_standbys else {})
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
         ratio = compute_prefill_work(job.context_token_count) / self.typical_prefill_work
@@ -132,7 +148,6 @@ class WorkerPool:
         return self.fleet_keeps_newcomer_slot and (has_new_worker or not self.has_larger_open_pool)
 
     def get_load(self, now: float) -> PoolLoad:
-        self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < LOSS_WINDOW_SECONDS}
         return PoolLoad(
             len(self.workers),
             self.free_slot_count,
@@ -140,22 +155,28 @@ class WorkerPool:
             self.count_preemptible_slots(Priority.HANDOFF),
             self.used_slot_count,
             self.slot_count,
-            len(self._lost_at),
+            self.losses.compute_score(now),
         )
+
+    def _select_reserve(self) -> None:
+        reserve_count = int(len(self.workers) * self._config.reserve_share)
+        work = _LONG_HANDOFF_SECONDS * self.compute_prefill_scale() / self.quick_seconds_per_work
+        fast_workers = [worker for worker in self.workers if worker.estimates.is_prefill_measured][: 4 * reserve_count]
+        fast_workers.sort(key=lambda w: w.estimates.round_trip_seconds + work * w.estimates.seconds_per_work)
+        reserve = set(fast_workers[:reserve_count])
+        for worker in self.workers:
+            worker.is_in_reserve = worker in reserve
 
     def rank_workers(self) -> None:
         """Choose the reserve, and the step time that counts as slow, from the speeds measured so far."""
         self.list_first_prefills()
         if not self.workers:
             return
-        reserve_count = int(len(self.workers) * self._config.reserve_share)
         fastest_first = self.workers
         fastest_first.sort(key=lambda worker: worker.estimates.seconds_per_work)
         self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
         self.quick_seconds_per_work = fastest_first[int(len(fastest_first) * _QUICK_SHARE)].estimates.seconds_per_work
-        for worker in fastest_first:
-            worker.is_in_reserve = reserve_count > 0 and worker.estimates.is_prefill_measured
-            reserve_count -= worker.is_in_reserve
+        self._select_reserve()
         if self._config.slow_worker_replacement:
             step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
             median_seconds = step_times[(len(step_times) - 1) // 2]

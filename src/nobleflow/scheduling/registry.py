@@ -27,6 +27,7 @@ from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.frame_dispatcher import FrameDispatcher
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.job import Job
+from nobleflow.scheduling.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
@@ -110,7 +111,7 @@ class WorkerRegistry:
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         if not keeps_jobs and not self.slots.is_draining:
-            session.pool.record_loss(session.worker.worker_id, self._context.clock.monotonic())
+            session.pool.losses.record_loss(session.worker.worker_id, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
@@ -250,6 +251,8 @@ class WorkerRegistry:
         row = session.worker.row
         if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
             self.close_session(session, keeps_jobs=False)
+        elif row.is_silent and read_at - row.heard_at > SILENT_LOSS_SECONDS:
+            session.pool.losses.record_loss(session.worker.worker_id, now)
 
     # Timers.
 

@@ -28,7 +28,7 @@ from nobleflow.scheduling.prompt_caches import CacheScopes
 from nobleflow.scheduling.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
-_CHUNK_FACTORS = {Priority.HANDOFF: 1.25, Priority.STANDBY: 0.75}
+_HANDOFF_CHUNK_FACTOR = 1.25
 
 
 class ProtocolError(Exception):
@@ -161,7 +161,8 @@ class WorkerSession:
         job.may_use_standby_slot = job.is_standby
         config = self._context.config
         if config.interference_limit:
-            job.max_chunk_seconds = config.max_interference_seconds * _CHUNK_FACTORS.get(request.priority, 1.0)
+            factor = _HANDOFF_CHUNK_FACTOR if request.priority == Priority.HANDOFF else 1.0
+            job.max_chunk_seconds = config.max_interference_seconds * factor
         self.jobs.add_job(job, now)
         self._evict_standbys(now)
 

@@ -86,6 +86,12 @@ class SlotAllocator:
         pool.affinity.record_turn(request, worker.worker_id, pool.slot_count)
         return offer
 
+    def select_emptier_pool(self, request: RequestSlot) -> ProcessId | None:
+        """Return the process to ask before this one for a new stream's slot, if any."""
+        pool = self._pools[request.model]
+        process_id = pool.load_sharing.select_pool(self._random)
+        return None if process_id is None or pool.affinity.find_previous_turn(request) else process_id
+
     def preempt_first_prefill(self, request: RequestSlot, now: float) -> bool:
         """Free a slot for a handoff that found none: a wait before the first token is not a stall in an answer."""
         pool = self._find_pool(request)
@@ -111,6 +117,7 @@ class SlotAllocator:
         for model, pool in self._pools.items():
             pool.shares.refresh_heaviest_wallet()
             loads = remote_pools.get_pools(model).loads
+            pool.review_fleet(loads, now)
             fleet_slot_count = pool.slot_count + sum(load.slot_count for load in loads.values())
             pool.fleet_keeps_newcomer_slot = round(fleet_slot_count * self._config.headroom_share) > 0
             pool.has_larger_open_pool = any(

@@ -76,7 +76,11 @@ class SlotHolds:
 
     def start_hold(self, request: RequestSlot, now: float) -> None:
         hold = self.holds[request.receipt] = Hold(request, now + MAX_WAIT_SECONDS)
-        self._start_round(hold, now)
+        process_id = self._allocator.select_emptier_pool(request)
+        if process_id is None or process_id in self._silent_process_ids:
+            self._start_round(hold, now)
+        else:
+            self._ask_pool(hold, process_id, now)
 
     def take_slot(self, receipt: str) -> tuple[ProcessId, OfferSlot] | None:
         """Hand the slot over to the caller, or return None while there is none."""
@@ -147,11 +151,14 @@ class SlotHolds:
         if offer.worker_id is not None:
             self._use_offer(hold, local_id, offer, now)
         elif process_id is not None:
-            hold.registry_id, hold.deadline = process_id, now + _OFFER_TIMEOUT_SECONDS
-            hold.denials[process_id] = None
-            self._outbox.send(process_id, request)
+            self._ask_pool(hold, process_id, now)
         else:
             self._finish_round(hold, {offer.denial, *hold.denials.values()}, now)
+
+    def _ask_pool(self, hold: Hold, process_id: ProcessId, now: float) -> None:
+        hold.registry_id, hold.deadline = process_id, now + _OFFER_TIMEOUT_SECONDS
+        hold.denials[process_id] = None
+        self._outbox.send(process_id, hold.request)
 
     def _advertises_free_slot(self, model: str, process_id: ProcessId) -> bool:
         load = self._remote_pools.get_pools(model).loads[process_id]

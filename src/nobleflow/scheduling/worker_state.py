@@ -4,6 +4,7 @@ from math import inf
 
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.tables import RowField
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.detector import FailureDetector
@@ -13,6 +14,7 @@ from nobleflow.scheduling.messages import Condition
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
 _COMMIT_SECONDS = 0.03
+_MAX_TOP_UP_TOKENS = 300
 _PING_ORDER_SECONDS = 0.05
 """A ping that is sent this long after another frame surely follows it."""
 
@@ -117,6 +119,14 @@ class WorkerState:
 
     def find_shortest_standby(self) -> Job:
         return min((job for job in self.jobs.values() if job.is_standby), key=lambda job: job.context_token_count)
+
+    def sum_unready_standby_work(self) -> float:
+        """Return the prefill work of the contexts whose warm standby lacks more than a top-up."""
+        return sum(
+            compute_prefill_work(job.context_token_count)
+            for job in self.prefilling_jobs
+            if job.is_standby and job.context_token_count - job.prefill_position > _MAX_TOP_UP_TOKENS
+        )
 
     def count_usable_slots(self) -> int:
         """Those of warm standbys are included."""

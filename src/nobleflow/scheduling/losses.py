@@ -1,0 +1,45 @@
+"""Decides whether the fleet loses workers unusually fast. journal/warm-standbys.md has its delays and false alarms."""
+
+from math import exp, inf, sqrt
+
+SILENT_LOSS_SECONDS = 2.0
+"""A worker that is silent for this long counts as lost. Few network outages last longer."""
+
+_DECAY_SECONDS = 4.0
+_MEMORY_SECONDS = 15.0
+"""A worker counts once in this time, although it may first be silent and then be disconnected."""
+_START_DEVIATIONS = 3.0
+_CONTINUE_DEVIATIONS = 2.0
+_SCORE_MARGIN = 0.5
+"""The upper tail of a small Poisson count is longer than its deviation suggests."""
+_MIN_START_SCORE = 2.0
+"""It takes three workers, or two at the same time."""
+_HOLD_SECONDS = 15.0
+
+
+class LossMonitor:
+    """A pool's score is the number of workers that it has lost, each with a weight that decays with the loss's age."""
+
+    def __init__(self, usual_loss_share_per_minute: float) -> None:
+        self._usual_score_per_worker = usual_loss_share_per_minute / 60 * _DECAY_SECONDS
+        self._lost_at: dict[str, float] = {}
+        self._alarm_ends_at = -inf
+
+    def record_loss(self, worker_id: str, now: float) -> None:
+        self._lost_at.setdefault(worker_id, now)
+
+    def compute_score(self, now: float) -> float:
+        self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < _MEMORY_SECONDS}
+        return sum(exp((time - now) / _DECAY_SECONDS) for time in self._lost_at.values())
+
+    def update_alarm(self, fleet_score: float, fleet_worker_count: int, now: float) -> bool:
+        """Return whether the alarm is raised. A small fleet needs a larger excess over its usual score."""
+        usual_score = fleet_worker_count * self._usual_score_per_worker
+        deviation = sqrt(usual_score / 2)
+        if now < self._alarm_ends_at:
+            min_score = usual_score + _CONTINUE_DEVIATIONS * deviation + _SCORE_MARGIN
+        else:
+            min_score = max(_MIN_START_SCORE, usual_score + _START_DEVIATIONS * deviation + _SCORE_MARGIN)
+        if fleet_score >= min_score:
+            self._alarm_ends_at = now + _HOLD_SECONDS
+        return now < self._alarm_ends_at
