@@ -28,6 +28,8 @@ _DETACHED_PROGRESS_TIMEOUT_SECONDS = 4.5
 """The same if the primary has reconnected since its last token. With the search, it ends within 15 s."""
 _BLOCKED_GRACE_SECONDS = 30.0
 """How long a BLOCKED stream waits for its primary when no other worker is free, plus the slowest prefill."""
+_LOSS_FENCE_FACTOR = 0.9
+"""While the fleet loses workers, a silent one is less likely to return."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
 _IDLE_WORKER_SLOWNESS = 3
@@ -366,7 +368,8 @@ class Handoff:
             return -inf
         if fence is Fence.AFTER_DELAY:
             stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
-            return max(candidate.ready_at, stalled_since + config.fence_delay_seconds)
+            factor = _LOSS_FENCE_FACTOR if self._context.standbys.is_losing_workers(self._stream.request.model) else 1.0
+            return max(candidate.ready_at, stalled_since + factor * config.fence_delay_seconds)
         return candidate.ready_at
 
     def _propose_assignment(self, successor: JobProxy, state: State, now: float) -> None:

@@ -58,6 +58,7 @@ class WorkerPool:
         """The geometric mean over recent new streams, which a few huge prompts barely move."""
         self._first_prefills: dict[Job, WorkerState] = {}
         self.losses = LossMonitor(config.usual_loss_share_per_minute)
+        self.is_losing_workers = False
         self.needs_standbys = False
         """Whether warm standbys may take ordinary slots."""
         self.load_sharing = LoadSharing()
@@ -81,8 +82,8 @@ class WorkerPool:
         local_load, mode = self.get_load(now), self._config.warm_standbys
         loads = [local_load, *remote_loads.values()]
         score, worker_count = sum(load.loss_score for load in loads), sum(load.worker_count for load in loads)
-        is_losing_workers = self.losses.update_alarm(score, worker_count, now)
-        self.needs_standbys = mode == "always" or (mode == "during_losses" and is_losing_workers)
+        self.is_losing_workers = self.losses.update_alarm(score, worker_count, now)
+        self.needs_standbys = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
         self.load_sharing.compare_pools(local_load, remote_loads if self.needs_standbys else {})
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:

@@ -8,7 +8,7 @@ from nobleflow.scheduling.candidates import MIN_GAIN_SECONDS, CandidateContext, 
 from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import Priority, RequestSlot
 
-_MAX_LAG_SECONDS = 0.15
+_MAX_LAG_SECONDS = 0.08
 """A standby is extended once the tokens that it lacks would take this long to prefill."""
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""

@@ -16,7 +16,7 @@ from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.scheduling.worker_state import WorkerState
 
-_STANDBY_SLOT_THRESHOLD_FACTOR = 0.55
+_STANDBY_SLOT_THRESHOLD_FACTOR = 0.42
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
 _AMPLE_IDLE_SHARE = 0.07
 _AMPLE_SPARE_SHARE = 0.1
@@ -31,8 +31,9 @@ _WEIGHT_PER_STALL_SECOND = 1.5
 _HARMLESS_STALL_SECONDS = 0.55
 """The weight grows with the time beyond this that the quick workers would need for the context."""
 _ROUND_TRIP_PRICE = 3.0
-_SPEED_PRICE = 0.55
 _ORDINARY_SLOT_PRICE = 1.0
+_SPEED_PRICE = 0.55
+"""For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
 
 
 class StandbySeeker(Protocol):
@@ -56,6 +57,10 @@ class StandbyAllocator:
         if self._config.warm_standbys == "never" or self._registry.slots.is_draining:
             return []
         return [model for model, pool in self._registry.pools.items() if pool.needs_standbys or pool.standby_slot_count]
+
+    def is_losing_workers(self, model: str) -> bool:
+        pool = self._registry.pools.get(model)
+        return pool is not None and pool.is_losing_workers
 
     def start_standbys(self, model: str, seekers: Collection[StandbySeeker], now: float) -> None:
         """Serve the longest contexts first. Call it a few times a second."""
@@ -113,7 +118,7 @@ def _select_standby(
     best_worker, best_cost = None, inf
     for worker in workers:
         seconds_per_work = worker.estimates.seconds_per_work
-        price = speed_price / seconds_per_work + (0.0 if worker.has_free_standby_slot else _ORDINARY_SLOT_PRICE)
+        price = 0.0 if worker.has_free_standby_slot else _ORDINARY_SLOT_PRICE + speed_price / seconds_per_work
         if price + weight * max(0.0, work * seconds_per_work - wait_seconds) >= best_cost:
             continue
         unprotected_seconds = _predict_ready_seconds(worker, request.context_token_count, now) - wait_seconds

@@ -188,9 +188,16 @@ class WorkerState:
                 queue_seconds -= estimates.predict_prefill_seconds(
                     preempted.prefill_position, preempted.context_token_count
                 )
-            wait_seconds = max(wait_seconds, queue_seconds)
+            wait_seconds = max(wait_seconds + self._predict_standby_chunk_wait(now), queue_seconds)
         # The epoch is granted after the worker accepts, so a short prefill waits for a second round trip.
         return max(wait_seconds + prefill_seconds, 2 * estimates.round_trip_seconds + _COMMIT_SECONDS)
+
+    def _predict_standby_chunk_wait(self, now: float) -> float:
+        """A warm standby's prefill yields only between chunks. Return the wait of a job that is sent now."""
+        row, job = self.row, self.prefilling_jobs[0]
+        if not (job.is_standby and job.is_accepted and row.reported_step_seconds):
+            return 0.0
+        return (row.prefill_progress_at - now - row.round_trip_seconds) % row.reported_step_seconds
 
     def predict_assign_seconds(self, job: Job, now: float) -> float:
         if not job.is_prefilling:

@@ -73,7 +73,7 @@ def test_report_moves_the_deadlines_and_its_echo_measures_the_round_trip():
     registry.worker.used_slot_count = 1
     registry.receive_reports(Report([], 1, 1.0, [], compute_ping_sequence(9.9), 0.06))
     registry.receive_reports(Report([], 1, 1.0), now=10.5)
-    worker, margin_seconds = registry.worker, 0.06 + 4 * 0.02
+    worker, margin_seconds = registry.worker, 0.025 + 4 * 0.02
     measured = worker.round_trip_seconds, worker.report_deadline, worker.step_deadline
     assert measured == pytest.approx((0.04, 10.6 + margin_seconds, 11.2 + margin_seconds), abs=0.001)
 
