@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--client-count", type=int, default=80, help="concurrent users of one load process")
         command.add_argument("--final-read-delay-seconds", type=float, default=0, help="tests the retention")
-    local.add_argument("--commit", default="HEAD")
+    local.add_argument("--commit", default="HEAD", help="empty for the importable package, as without a repository")
     local.add_argument("--ledger", choices=["sqlite", "postgres"], default="postgres")
     local.add_argument("--routers", type=int, default=3)
     local.add_argument("--processes", type=int, default=1, help="processes of each router")

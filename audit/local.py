@@ -25,6 +25,9 @@ def build_isolated_command(arguments: list[str]) -> list[str]:
 
 def run_in_namespaces(options: argparse.Namespace) -> int:
     """Extract options.commit, then repeat this command in new namespaces with that source on PYTHONPATH."""
+    if not options.commit:
+        options.output_directory.mkdir(parents=True)
+        return subprocess.run(build_isolated_command(sys.argv[1:]), check=False).returncode
     commit = subprocess.check_output(["git", "rev-parse", "--short", options.commit], cwd=REPOSITORY, text=True).strip()
     source_directory = options.output_directory / f"source-{commit}"
     source_directory.mkdir(parents=True)
