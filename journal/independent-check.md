@@ -89,8 +89,8 @@ because early tokens are generated before they have one. `doctor` still detects 
 | 8 | ad43c6a | The headroom was 3% of all declared slots. Thirty quarantined workers of 64 slots made it exceed a correct worker's 12, and 19 of 40 requests got 429 while that worker was idle. | It counts usable slots: 0 of 40. |
 | 9 | 3549e3b | Only the largest pool kept the newcomer's slot. Rebalancing moved one worker, a flood of 15,000-token streams took the slot, and another wallet got 429 on 60 of 60 requests. The first run of the same scenario had served all 60. | The [rule](admission.md#fairness) follows the free slot. |
 | 10 | f22c13d | After `stream.close()` without `max_tokens`, a wallet of 1,234 credits got 402 for a message sent 0 or 0.7 s later, and was served after 3 s. | Fixed in 6497b41, and the scenario passed at f233f1c. |
-| 11 | dc05657 | Twelve workers declared 20 tokens/s of prefill and never wrote. Nine 1,500-token prompts moved to the correct worker only two at a time, although it had 12 slots, and the last waited 72 s. Declaring 1 token/s gave the same. | Open: `workers.DeclaresSlowPrefill` fails. |
-| 12 | dc05657, seed 103 | After a segment's outage of about 16 s, one stream passed through four correct workers in 12 ms, at one offset. No token or charge was wrong. | Open. Probably a new primary whose early tokens are overdue counts as late. |
+| 11 | dc05657 | Twelve workers declared 20 tokens/s of prefill and never wrote. Nine 1,500-token prompts moved to the correct worker only two at a time, although it had 12 slots, and the last waited 72 s. Declaring 1 token/s gave the same. | Fixed in d765d30. At 871bd27 the longest wait was 8.4 s. |
+| 12 | dc05657, seed 103 | After a segment's outage of about 16 s, one stream passed through four correct workers in 12 ms, at one offset. No token or charge was wrong. | Fixed in 83b5efa: a candidate's wait for its epoch counted as lateness. The same seed at 871bd27 had no such handoff in 5,806 streams. |
 
 | Run | Commit | Result |
 |---|---|---|
@@ -105,6 +105,44 @@ because early tokens are generated before they have one. `doctor` still detects 
 Two lies cannot be refuted, and the scenarios stay outside them. A worker may claim that a prompt of 7,780 bytes fills a
 context of 8,192 tokens, and end with `length` after three: routers do not tokenize. And each epoch may begin with 256
 valid ids at once, so two such workers can finish a 400-token answer. Both are charged and paid like any poor answer.
+
+## Reading the source
+
+All 57 scenarios passed at 871bd27, and so did the random faults. A checker who had written none of the code then read
+it with two questions: what does a leader know that the journal does not, and which number can a worker or a wallet
+choose? Each suspicion became an input for real processes. The first four inputs all failed.
+
+| | Commit | What happened | Afterwards |
+|---|---|---|---|
+| 13 | 871bd27 | A new leader did not know that a worker was preempted. After a graceful drain, one stream was interrupted beside that idle worker, and 3 of 3 because their slots were lent. The simulator and this judge both missed it, since they counted no worker as free that had held an epoch. | Fixed in ab17d27 by the `UNREAD` record. Both now count a preempted worker. |
+| 14 | 871bd27 | Two workers on each router listed 256 invented jobs in `hello`. Those inflated the headroom, and 40 of 40 requests got 429 beside an idle worker. | Fixed in ab17d27: 0 of 40. |
+| 15 | 871bd27 | A drain or a kill 0.5 s after a Stop button lost the cancellation, and the whole wallet stayed reserved. | Fixed in ab17d27 |
+| 16 | ab17d27 | Invented jobs still searched for their leaders. With 0, 6, 18 and 36 such workers, three routers used 0.5, 0.9, 1.7 and 2.5 cores, and other streams stalled for 0.13, 0.25, 1.04 and 1.85 s. | F16 |
+| 17 | ab17d27 | A wallet that closed non-streaming requests shortly before their end held 30 of 32 slots and paid nothing. Four wallets with one stream each got 429 on 56 of 74 requests. | F17 |
+| 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | F18 |
+| 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | F19 |
+| 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | F20 |
+| 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | F21 |
+
+| Tried without a finding | Commit | Result |
+|---|---|---|
+| 120 workers that mix well-formed lies about handles, epochs, offsets, prefill positions and the jobs in `hello` | ab17d27 | 496 of 496 streams completed with exact charges. The longest stall was 5.7 s. |
+| Mutated, split and pipelined HTTP requests | 934890e | About 25,000 responses, none with status 500, and no defect in a log |
+| The changelog's upgrade from e756016 with `pip`, under load: TLS, three PostgreSQL nodes, three routers of two processes | 871bd27 | Streams that were open continued. Workers of either release exit when they meet the other's routers, which the changelog now says. |
+| Then the runbook on that cluster: restart, add, retire a live and a dead router, two routers left, all five rotations, reissue, payouts, an empty ledger node | 871bd27 | Together with the upgrade, 944 of 944 streams completed, read the same again under their idempotency keys, and were charged exactly. |
+| Then a restore from `pg_basebackup`, and `segment force-close` | 871bd27 | As documented. The forced leader also committed, and so charged, 45 readable tokens that had lacked a quorum. |
+| The web page in Chromium, with 300 ms of latency and a real 2-minute ledger outage | 871bd27 | Reload, Back after a preemption, double click, a killed and a paused router, four refusals, selection and warnings all behaved as documented. The ledger's outage is named after 7 s. |
+
+No unit was run under systemd, and no prompt cache or real model was tried again.
+
+### Review of changed tests
+
+| Change | As strict as before? |
+|---|---|
+| A preempted worker that continues is paid for both epochs (c894137, a41367b) | It keeps promise 4: no other worker held an epoch, so this one was not replaced, and the tokens are its own. But the judge believed the router's `cause`. The new check `preemption` requires a stream that could lack a reader or a token. The benchmark's checker still believes it, and assumes it once the stream has expired. |
+| The Stop button's test (6497b41) | Stricter: it keeps the old delay and adds two. |
+| The simulator's restored checks (e7a9a2f) | 400 seeds and the 10 s rule are back. Still excused, as the manual allows: a free answer within 1 s of a router fault, and a worker that moved before its assignment. The six seeds that once failed are gone, because the scenarios changed. |
+| The admission tests wait for balanced pools (2ad520e) | Yes: no assertion changed. |
 
 ## What failed in the check itself
 
