@@ -117,12 +117,12 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | 13 | 871bd27 | A new leader did not know that a worker was preempted. After a graceful drain, one stream was interrupted beside that idle worker, and 3 of 3 because their slots were lent. The simulator and this judge both missed it, since they counted no worker as free that had held an epoch. | Fixed in ab17d27 by the `UNREAD` record. Both now count a preempted worker. |
 | 14 | 871bd27 | Two workers on each router listed 256 invented jobs in `hello`. Those inflated the headroom, and 40 of 40 requests got 429 beside an idle worker. | Fixed in ab17d27: 0 of 40. |
 | 15 | 871bd27 | A drain or a kill 0.5 s after a Stop button lost the cancellation, and the whole wallet stayed reserved. | Fixed in ab17d27 |
-| 16 | ab17d27 | Invented jobs still searched for their leaders. With 0, 6, 18 and 36 such workers, three routers used 0.5, 0.9, 1.7 and 2.5 cores, and other streams stalled for 0.13, 0.25, 1.04 and 1.85 s. | F16 |
-| 17 | ab17d27 | A wallet that closed non-streaming requests shortly before their end held 30 of 32 slots and paid nothing. Four wallets with one stream each got 429 on 56 of 74 requests. | F17 |
-| 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | F18 |
-| 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | F19 |
-| 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | F20 |
-| 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | F21 |
+| 16 | ab17d27 | Invented jobs still searched for their leaders. With 0, 6, 18 and 36 such workers, three routers used 0.5, 0.9, 1.7 and 2.5 cores, and other streams stalled for 0.13, 0.25, 1.04 and 1.85 s. | Further jobs search ever less often. With 36 workers: 1.1 cores and 0.27 s. |
+| 17 | ab17d27 | A wallet that closed non-streaming requests shortly before their end held 30 of 32 slots and paid nothing. Four wallets with one stream each got 429 on 56 of 74 requests. | df6734e leaves a slot for each waiting wallet: 2 of 16 got 429 once the flood's first streams had ended, and 45 of 52 before. The flood still pays nothing. |
+| 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | Fixed in 36b3352 |
+| 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | Fixed in d07f8e3: 12 of 12 complete. |
+| 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | Open |
+| 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | Open |
 
 | Tried without a finding | Commit | Result |
 |---|---|---|
