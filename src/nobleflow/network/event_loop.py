@@ -65,6 +65,12 @@ class _EventLoop(uvloop.Loop):
             return True
         return bool(super().remove_reader(fd))
 
+    def run_reader(self, fd: int) -> None:
+        if batch := self._batches.get(fd):
+            batch.run_reader(fd)
+        elif (reference := self._readers.get(fd)) and (reader := reference()):
+            reader()
+
     def move_reader(self, fd: int, batch: ReaderBatch) -> None:
         if (reference := self._readers.get(fd)) and (reader := reference()):
             self.remove_reader(fd)
@@ -81,6 +87,13 @@ def move_descriptor_reader(fd: int, batch: ReaderBatch) -> None:
     loop = asyncio.get_running_loop()
     assert isinstance(loop, _EventLoop)
     loop.move_reader(fd, batch)
+
+
+def run_descriptor_reader(fd: int) -> None:
+    """Call the reader of `fd` now, if it has one, and not only after the next poll."""
+    loop = asyncio.get_running_loop()
+    assert isinstance(loop, _EventLoop)
+    loop.run_reader(fd)
 
 
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:

@@ -29,6 +29,9 @@ class ReaderBatch:
         del self._readers[fd]
         self._epoll.unregister(fd)
 
+    def run_reader(self, fd: int) -> None:
+        self._readers[fd]()
+
     def set_deferred(self, is_deferred: bool) -> None:
         """While the batch is not deferred, it reads as data arrives."""
         if is_deferred and not self.is_deferred:

@@ -179,11 +179,14 @@ class RouterProcess:
         )
         if tls_context:
             # A client gets no token before its stream has a leader and a worker.
-            worker_socket = worker_queue = HandshakeQueue(worker_socket, HANDSHAKE_TIMEOUT_SECONDS)
+            worker_socket = worker_queue = HandshakeQueue(
+                worker_socket, HANDSHAKE_TIMEOUT_SECONDS, self._awaits_election, admits_newest_first=True
+            )
             client_socket = HandshakeQueue(
                 client_socket,
                 self._config.request_timeout_seconds,
                 is_deferred=lambda: worker_queue.queued_count > 0 or self._awaits_takeover(),
+                admits_newest_first=False,
             )
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
         await self._api_server.start(client_socket, tls_context)
@@ -197,6 +200,10 @@ class RouterProcess:
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
+
+    def _awaits_election(self) -> bool:
+        """An election needs many passes of the event loop, which must therefore be short."""
+        return self._core.journal.get_statistics().leaderless_segment_count > 0
 
     def _awaits_takeover(self) -> bool:
         journal = self._core.journal
