@@ -61,10 +61,11 @@ class _Reader:
             stream = self._client.create_stream(
                 model=SIMULATED_MODEL.name, prompt_token_ids=[1], max_tokens=READER_ANSWER_TOKENS, ignore_eos=True
             )
+            counted_reconnects = 0
             try:
                 async for _ in stream:
-                    self._reconnect_count += stream.reconnect_count
-                    stream.reconnect_count = 0
+                    self._reconnect_count += stream.reconnect_count - counted_reconnects
+                    counted_reconnects = stream.reconnect_count
                     self._update_stall()
                     self._last_token_at = time.monotonic()
             except NobleflowError as error:

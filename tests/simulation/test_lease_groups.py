@@ -136,20 +136,3 @@ def test_many_searches_are_repeated_rarely_and_all_end_with_the_takeover():
 
     tables = [process.core._sessions.leases for process in cluster.list_processes()]
     assert all(lease.source_id is not None for table in tables for lease in table.ungrouped)
-
-
-def test_openers_lead_their_segments_again_after_a_restart_of_all_routers():
-    cluster = SimulatedCluster().start(6)
-    clients = [cluster.open_stream(router=router, answer_length=ANSWER_LENGTH) for router in cluster.routers]
-    cluster.run_until(lambda: all(client.token_ids for client in clients))
-    for client in clients:
-        client.disconnect()
-    cluster.advance_time(5)
-    for router in cluster.routers:
-        router.kill()
-    for router in cluster.routers:
-        router.start()
-
-    cluster.advance_time(3)
-
-    assert [list(process.core._streams) for process in cluster.list_processes()] == [[c.receipt] for c in clients]

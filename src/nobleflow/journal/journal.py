@@ -158,6 +158,13 @@ class Journal:
             return None
         return replica.leader_id
 
+    def awaits_election(self) -> bool:
+        return any(replica.leader_id is None for replica in self._replicas.values())
+
+    def awaits_takeover(self) -> bool:
+        """Return whether a segment has no leader, or streams wait for this process to replay one that it leads."""
+        return self.awaits_election() or any(replica.is_replay_urgent() for replica in self._replicas.values())
+
     def list_open_segments(self) -> list[SegmentId]:
         return list(self._replicas)
 

@@ -26,7 +26,7 @@ from nobleflow.journal.messages import (
 from nobleflow.journal.recovery import Recovery
 from nobleflow.journal.roster import Roster
 from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +85,9 @@ class Replica:
         if self.leadership is not None:
             return self.leadership.count_serving_members()
         return 0 if self.leader_id is None else self._serving_count
+
+    def is_replay_urgent(self) -> bool:
+        return self.leadership is not None and not self.leadership.is_announced
 
     def is_forced(self) -> bool:
         return self.log.term >= FORCED_TERM_STEP
@@ -203,6 +206,9 @@ class Replica:
         self.leadership.append_entry(EntryKind.NO_OP)
         if self._recovery is not None:
             self._finish_recovery(self.leadership.first_index)
+            # After a restart of all routers, the one that stopped last has the longest log of every segment.
+            if not self.is_forced():
+                self.leadership.preferred_leader_id = get_segment_members(self.segment_id)[0]
         self._serving_index = min(self._serving_index, self.leadership.first_index)
         self._log_event("segment leadership acquired")
 

@@ -94,7 +94,7 @@ class ReplicaSet:
     def replay_entries(self, replicas: list[Replica]) -> None:
         """Apply entries for a bounded time: led segments first, then the newest."""
         start_time, slice_seconds = self._clock.monotonic(), REPLAY_SLICE_SECONDS
-        if any(replica.leadership is not None and not replica.leadership.is_announced for replica in replicas):
+        if any(replica.is_replay_urgent() for replica in replicas):
             # Its streams are stalled, so the replay gets as much time as all other work, which is mostly their retries.
             slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
         deadline = start_time + slice_seconds

@@ -178,14 +178,15 @@ class RouterProcess:
             for port in (self._config.port, self._config.worker_port)
         )
         if tls_context:
-            # A client gets no token before its stream has a leader and a worker.
+            # An election needs many short passes of the loop, and a client's first token needs a leader and a worker.
+            journal = self._core.journal
             worker_socket = worker_queue = HandshakeQueue(
-                worker_socket, HANDSHAKE_TIMEOUT_SECONDS, self._awaits_election, admits_newest_first=True
+                worker_socket, HANDSHAKE_TIMEOUT_SECONDS, journal.awaits_election, admits_newest_first=True
             )
             client_socket = HandshakeQueue(
                 client_socket,
                 self._config.request_timeout_seconds,
-                is_deferred=lambda: worker_queue.queued_count > 0 or self._awaits_takeover(),
+                is_deferred=lambda: worker_queue.queued_count > 0 or journal.awaits_takeover(),
                 admits_newest_first=False,
             )
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
@@ -200,14 +201,6 @@ class RouterProcess:
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
-
-    def _awaits_election(self) -> bool:
-        """An election needs many passes of the event loop, which must therefore be short."""
-        return self._core.journal.get_statistics().leaderless_segment_count > 0
-
-    def _awaits_takeover(self) -> bool:
-        journal = self._core.journal
-        return any(journal.get_leader(segment_id) is None for segment_id in journal.list_open_segments())
 
     async def _serve_segments(self) -> int:
         logger.info("router process started to keep its segments", extra={"pid": os.getpid()})
