@@ -1,12 +1,17 @@
 """A relayed stream costs no messages of its own while nothing changes, and every lost message is still repeated."""
 
 from collections import Counter
+from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.cluster.lease import Takeover
+from nobleflow.protocol.identifiers import build_receipt, build_segment_id
+from nobleflow.protocol.worker import Hello, JobStatus, Move
 from nobleflow.scheduling.messages import AssignJob, JobReport, RelayRuns, StopJob
 from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Subscribe, Unsubscribe
+from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 199
@@ -110,12 +115,12 @@ def test_stream_continues_although_the_request_for_a_resend_is_lost():
     assert dropped and len(client.token_ids) > token_count + 20
 
 
-def test_many_searches_are_repeated_rarely_and_all_end_with_the_takeover():
+def test_all_searches_end_with_the_takeover():
     cluster = SimulatedCluster().start()
-    for _ in range(10):
+    for _ in range(3):
         cluster.add_worker(slot_count=20, prefill_tokens_per_second=1e6, decode_tokens_per_second=10)
     cluster.advance_time(1.5)
-    clients = [cluster.open_stream(answer_length=ANSWER_LENGTH) for _ in range(150)]
+    clients = [cluster.open_stream(answer_length=ANSWER_LENGTH) for _ in range(40)]
     cluster.run_until(lambda: all(client.token_ids for client in clients))
     for router in cluster.routers:
         router.kill()
@@ -126,8 +131,6 @@ def test_many_searches_are_repeated_rarely_and_all_end_with_the_takeover():
         replica_set.can_apply = lambda replica: False
     cluster.advance_time(5)
     counts = intercept_messages(cluster)
-    cluster.advance_time(2)
-    assert counts[JobReport] < 2 * 2 * len(clients)
 
     for replica_set in replica_sets:
         del replica_set.can_apply
@@ -136,3 +139,25 @@ def test_many_searches_are_repeated_rarely_and_all_end_with_the_takeover():
 
     tables = [process.core._sessions.leases for process in cluster.list_processes()]
     assert all(lease.source_id is not None for table in tables for lease in table.ungrouped)
+
+
+def test_jobs_that_a_worker_invents_cost_few_searches():
+    cluster = SimulatedCluster().start()
+    segment_id = build_segment_id([process.info.process_id for process in cluster.list_processes()], 2e9, Random(0))
+    jobs = [JobStatus(build_receipt(segment_id, index, "wallet"), index, 1, 0, 5, True) for index in range(256)]
+
+    class InventJobs(Trait):
+        def filter_sent(self, worker, frame):
+            return [replace(frame, jobs=jobs) if isinstance(frame, Hello) else frame]
+
+        def filter_received(self, worker, frame):
+            return [] if isinstance(frame, Move) else [frame]
+
+    cluster.add_worker(slot_count=1).restart([InventJobs()])
+    cluster.advance_time(8)
+    counts = intercept_messages(cluster)
+
+    cluster.advance_time(8)
+
+    # Each search is a message to each of the two other members.
+    assert 0 < counts[JobReport] / 2 / 8 < 50

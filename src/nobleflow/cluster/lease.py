@@ -26,12 +26,13 @@ class SourceLease:
 
     __slots__ = (
         "_local_id",
-        "_next_send_at",
         "_search_started_at",
         "_skips_left",
         "confirmed_at",
+        "next_send_at",
         "receipt",
         "renewal_id",
+        "search_slowdown",
         "source_id",
     )
 
@@ -40,7 +41,9 @@ class SourceLease:
         self.receipt = receipt
         self._local_id = local_id
         self.renewal_id = self._skips_left = 0
-        self.confirmed_at = self._search_started_at = self._next_send_at = now
+        self.search_slowdown = 1.0
+        """Multiplies the intervals between searches, until a source answers."""
+        self.confirmed_at = self._search_started_at = self.next_send_at = now
 
     @property
     def is_local(self) -> bool:
@@ -48,11 +51,12 @@ class SourceLease:
 
     def confirm(self, source_id: ProcessId, now: float) -> None:
         self.source_id = source_id
-        self.confirmed_at = now
+        self.confirmed_at, self.search_slowdown = now, 1.0
+        self.next_send_at = min(self.next_send_at, now + RENEWAL_INTERVAL_SECONDS)
 
     def start_search(self, now: float) -> None:
         self.source_id, self._skips_left = None, 0
-        self._search_started_at = self._next_send_at = now
+        self._search_started_at = self.next_send_at = now
 
     def get_search_seconds(self, now: float) -> float:
         return 0.0 if self.source_id is not None else now - self._search_started_at
@@ -63,11 +67,11 @@ class SourceLease:
             return False
         if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS:
             self.start_search(now)
-        return now >= self._next_send_at
+        return now >= self.next_send_at
 
     def send_renewal(self, outbox: Outbox, message: Struct, now: float) -> None:
         if self.source_id is not None:
-            self._next_send_at = now + RENEWAL_INTERVAL_SECONDS
+            self.next_send_at = now + RENEWAL_INTERVAL_SECONDS
             outbox.send(self.source_id, message)
             return
         self._skips_left = _MAX_SKIPPED_SEARCHES
@@ -84,4 +88,4 @@ class SourceLease:
 
     def _schedule_search(self, now: float) -> None:
         backoff_seconds = SEARCH_INTERVAL_SECONDS + self.get_search_seconds(now) / 8
-        self._next_send_at = now + min(backoff_seconds, MAX_SEARCH_INTERVAL_SECONDS)
+        self.next_send_at = now + self.search_slowdown * min(backoff_seconds, MAX_SEARCH_INTERVAL_SECONDS)

@@ -104,7 +104,11 @@ class LeaseTable(Generic[Holder]):
             self._next_group_renewal_at = now + RENEWAL_INTERVAL_SECONDS
             for source_id, group in self._groups.items():
                 self._outbox.send(source_id, self._build_group_renewal(list(group.members)))
-        return [holder for lease, holder in self.ungrouped.items() if lease.is_renewal_due(now)]
+        return [
+            holder
+            for lease, holder in self.ungrouped.items()
+            if (lease.source_id is not None or now >= lease.next_send_at) and lease.is_renewal_due(now)
+        ]
 
     def skip_renewal(self, lease: SourceLease, now: float) -> bool:
         """Return whether a due renewal is left out, because too many leases are searching."""

@@ -9,6 +9,9 @@ from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Prio
 from nobleflow.scheduling.pool import WorkerPool
 from nobleflow.scheduling.worker_state import WorkerState
 
+_FULL_RATE_SEARCH_COUNT = 8
+"""A worker can invent the jobs of its `Hello`, so those beyond this count search for their leaders ever less often."""
+
 
 class JobTable:
     __slots__ = ("_context", "_pool", "_worker")
@@ -23,6 +26,8 @@ class JobTable:
         job.row = self._context.ingress.add_job(job, job.row, worker.row)
         job.progress_at = now
         worker.jobs[job.receipt] = job
+        if job.is_restored:
+            job.lease.search_slowdown = max(1, len(worker.jobs) / _FULL_RATE_SEARCH_COUNT)
         self._context.leases.add_lease(job.lease, job)
         if job.is_prefilling:
             self.enqueue_prefill(job, now)
