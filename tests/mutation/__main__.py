@@ -25,7 +25,7 @@ IGNORED_TESTS = ["tests/unit/bench", "tests/unit/checker", "tests/unit/client", 
 TIMEOUT_SECONDS = 1200
 
 
-def run_tests(mutant):
+def run_tests(mutant, first_test_file=None):
     """Return the first test that fails with `mutant`, if any. Raise ValueError if the tests cannot judge it."""
     with tempfile.TemporaryDirectory(prefix="nobleflow-mutant-") as directory:
         package_copy = Path(shutil.copytree(PACKAGE_DIRECTORY, Path(directory) / "nobleflow"))
@@ -38,7 +38,9 @@ def run_tests(mutant):
         options += [f"--ignore={path}" for path in IGNORED_TESTS]
         # The compiled kernels of each copy go into its own directory.
         environment = {"PYTHONPATH": directory, "XDG_CACHE_HOME": directory}
-        result = run_module("pytest", *options, *SIMULATION_TESTS, "tests/unit", **environment)
+        result = run_module("pytest", *options, first_test_file, **environment) if first_test_file else None
+        if result is None or result.returncode != 1:
+            result = run_module("pytest", *options, *SIMULATION_TESTS, "tests/unit", **environment)
     if result.returncode == 0:
         return None
     if result.returncode == 1 and (failure := re.search(r"^FAILED (\S+)", result.stdout, re.MULTILINE)):
@@ -58,10 +60,10 @@ def run_module(*arguments, **environment):
     )
 
 
-def judge_mutant(mutant):
+def judge_mutant(mutant, first_test_file):
     """Return the outcome, in capitals if it fails the check, and its detail."""
     try:
-        failed_test = run_tests(mutant)
+        failed_test = run_tests(mutant, first_test_file)
     except (ValueError, subprocess.TimeoutExpired) as error:
         return "INVALID", str(error)
     if mutant.survival_reason:
@@ -81,7 +83,10 @@ def main():
     parser = argparse.ArgumentParser("python -m tests.mutation", description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="names of mutants, such as 'billing.*'")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--previous-output", type=Path, help="try first the test file that killed each mutant then")
     options = parser.parse_args()
+    previous_output = options.previous_output.read_text() if options.previous_output else ""
+    first_test_files = dict(re.findall(r"^killed +(\S+) +(\S+?)::", previous_output, re.MULTILINE))
     mutants = load_mutants()
     if unknown := [pattern for pattern in options.patterns if not any(fnmatch(name, pattern) for name in mutants)]:
         parser.error(f"no mutant matches {unknown}")
@@ -91,7 +96,9 @@ def main():
     outcome_counts = Counter()
     with ThreadPoolExecutor(options.processes) as executor:
         baseline = executor.submit(run_tests, None)
-        names = {executor.submit(judge_mutant, mutant): name for name, mutant in selected.items()}
+        names = {
+            executor.submit(judge_mutant, mutant, first_test_files.get(name)): name for name, mutant in selected.items()
+        }
         if failed_test := baseline.result():
             executor.shutdown(cancel_futures=True)
             sys.exit(f"{failed_test} fails without a defect, so it would seem to kill every mutant")
