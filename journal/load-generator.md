@@ -27,7 +27,7 @@ Early decoding, chunk limits and standbys were added to the agent while this was
 The module is a separate package, so the product's wheel stays pure Python. There is no fallback without it: that
 would be the old generator, kept beside the new one.
 
-## Results
+## Results of the first native version
 
 A 32-vCPU AMD EPYC virtual machine that ran nothing else. `evening-peak` at scale 0.072 with answers of median 540 and at
 most 1,200 tokens, which shortens the drain: 167,000 to 170,000 tokens/s. Three alternating runs of each variant, with
@@ -50,7 +50,7 @@ at 41,500 tokens/s (scale 0.018), once per variant, in rotated order. Cells are 
 | Slowest | 16.1 / 41.4 | 22.1 / 47.6, invalid: late 6.7% of the time | 15.7 / 38.5 |
 
 **Four cores drive a router's share validly, with TLS too, on all but the slowest machine. The limits of 12 and 16 µs hold only
-on the fastest.** The next steps would be native prefill steps and a TLS library with a cheaper handshake.
+on the fastest.**
 
 The estimate of 8 to 9 was too low. In a profile with TLS, the kernel takes 32%, Python and its libraries 26%, OpenSSL 22%,
 the module 10% and libc 9%. Each shorter prefill chunk is one more event in Python. A client's side of a handshake took
@@ -92,6 +92,86 @@ isolated: on loopback a router's write pays for waking its reader, and the new g
 The 516 against 463 streams after a drop looked like a defect, because the handoffs were equal. Eight more pairs of runs
 gave 642 against 661, with stalls of 0.30 / 1.28 and 0.32 / 1.22 s. Their histories have the same three kinds of handoff
 without a stall sample, in similar numbers: slow readers, finished jobs, and jobs lost before their assignment.
+
+## The second native version: TLS and cache misses
+
+With TLS, a storm and a slow machine, the first version was invalid at 37,000 tokens/s per process. After a router's death
+it also distorted what it measured: each process owed hundreds of handshakes at 2 ms each.
+
+These runs use `game-release` shortened to 60 s, with answers of at most 1,200 tokens and the storm and the burst inside a window
+of 28 s. Scale 0.0333 gives 74,000 tokens/s, on two load processes. One slow 8-vCPU virtual machine ran one build of the routers,
+with the variants in turn. The first three rows ran under `perf` and `py-spy`.
+
+| Variant | µs per token | Late, % of the time | Longest lag, ms |
+|---|---|---|---|
+| TLS, first version | 24.2, 23.2, 25.8 | 7.7, 3.2, 32: invalid | 76 to 254 |
+| With the TLS client below | 18.8, 21.1 | 0.19, 1.1 | 41, 77 |
+| With all changes | **15.3, 16.4, 17.0** | 0.05 to 0.09 | 38 to 53 |
+| Plaintext, first version, while the machine was slower still | 20.2, 18.5, 18.7 | 0.02 to 0.31 | 25 to 97 |
+| Plaintext, with all changes, alternating with it | 17.9, 15.9, 14.3 | 0.00 to 0.06 | 22 to 30 |
+| TLS, one of three routers killed, first version | 29.6 | 27: invalid | 583 |
+| The same with all changes, on a later build with another HTTP server | 18.9 | 1.8 | 60 |
+| TLS, all routers killed and restarted, with all changes | 20.4 | 6.1: invalid in so short a window | 189 |
+
+The killed router's streams had a stall p99 of 5.5 s under the first version, and 1.6 s under the second.
+
+A machine of ordinary speed, with five routers and seeds 1, 2 and 3. All runs were valid, and none was late for over 0.13% of the time.
+
+| Variant | µs per token |
+|---|---|
+| TLS | **14.5, 14.2, 13.5** |
+| TLS without `MADV_COLLAPSE`, alternating with it | 15.4, 14.9, 13.8 |
+| Plaintext | **14.4, 13.6, 12.3** |
+
+**The limit of 16 µs with TLS holds on this machine, and nearly on the slow one. That of 12 µs in plaintext holds on neither.**
+
+### TLS
+
+| Option | Outcome |
+|---|---|
+| libssl, verifying each chain only once | No gain, as above. The likely cause: OpenSSL 3.0 still decodes the certificate and looks up every algorithm. |
+| Resumed sessions | Not built. The server would skip its signature. |
+| Another library | Not built. `make test` would have to install a second TLS stack. |
+| **A TLS 1.3 client of 580 lines on libcrypto** | Chosen. OpenSSL's share of the profile fell from 20% to 8.6%. It does only what a benchmark's routers need. |
+
+It decodes and verifies each certificate chain once, and checks the signature and `Finished` of every handshake. A process uses one
+X25519 key for all its connections, which saves the server nothing. The tests run it against OpenSSL's server with split and changed bytes.
+
+### Cache misses
+
+The rest of the profile was flat, and its top entries were first touches of cold objects. These changes were measured only together:
+3.4 and 4.1 µs with TLS, 2.3 to 4.4 in plaintext. The shares are from profiles before and after.
+
+| Change | Share of the CPU time |
+|---|---|
+| A timing wheel instead of one heap; a timer and its closure in one allocation; prefetching the next timer's and socket's objects | `run_until` 2.7% to 0.6%; the module 13% to 10% |
+| One cipher context for all connections, given its key for each record | libcrypto 8.6% to 6.8% |
+| Prompts drawn and encoded natively | A client's start 7% to 2% |
+| A job's tokens in arrays, drawn natively, and 1,024 steps lent instead of 128 | Drawing 2.6% to under 0.7%; recalling steps 1.7% to 0.9% |
+
+What remains with TLS is the kernel (43%), Python (33%), the module (10%), libcrypto (7%) and libc (5%).
+I expected native prefill steps to be the largest gain. All of Python's steps take 10%, those of the plain workers included, and over half
+of that is lending and recalling. Native prefill would save about half of it for a second copy of the chunk rules, and was not built.
+Neither were native ping echoes and a native digest of `Prepare`, at about 3% each. The garbage collector was already off.
+
+### The figures did not change
+
+The plaintext runs above, with seeds 1, 2 and 3. Prompts and answers have other ids than before, from the same distribution.
+
+| Figure | First version | Second |
+|---|---|---|
+| Accepted streams; none interrupted, no violation | 8,090, 7,910, 7,999 | 8,090, 7,910, 7,998 |
+| Added latency p50, ms | 49, 47, 47 | 48, 46, 45 |
+| Added latency p99, ms | 101, 93, 92 | 93, 89, 86 |
+| First token p50, s | 1.16, 1.10, 1.06 | 1.14, 1.09, 1.06 |
+| Unaffected stall p99, s | 0.28, 0.26, 0.26 | 0.26, 0.26, 0.25 |
+| Burst stall p50, s (about 105 streams each) | 0.55, 0.47, 0.42 | 0.58, 0.46, 0.42 |
+| Handoffs after the burst | 110, 106, 102 | 114, 105, 103 |
+| Mean stream duration, s | 17.06, 16.87, 16.72 | 16.98, 16.88, 16.76 |
+| Discarded worker time, % | 8.2, 7.4, 6.9 | 8.2, 7.4, 7.6 |
+| Server µs per token | 39.7, 37.0, 36.2 | 39.8, 35.2, 32.5 |
+
+The added latency includes the generator's own lag, which fell. The machine became quicker during these runs, which favors the second.
 
 ## Decisions
 
@@ -142,5 +222,8 @@ a core for its 1 ms tick.
   found every finished client still in memory, in a cycle through its fired timer. A timer now drops its callback when it fires.
 - A refused job was recorded without its prompt digest, and the checker reported it as a wrong prompt in the first run.
 - Slow readers would prolong each drain by up to 167 s (2,000 tokens at 12 a second). They now catch up after `duration_s`.
+- Simulated workers never told their agent that TCP had connected, so it dialed a second router beside a busy one, which a real
+  worker does not. They also opened the socket only after all injected round trips, so a dead router's refusal took two or
+  three round trips instead of one. They now connect in the first.
 - Routers began to pad chunk sizes with zeros. The native parser refused those, so Python parsed every event: correct
   results, and an invalid run. A test now feeds it a real router's bytes.

@@ -154,7 +154,7 @@ async def test_websocket_delays_messages_of_every_length_and_keeps_their_order(r
     path = NetworkPath(reactor.timer_queue, rtt_seconds=0.2, mean_jitter_seconds=0.02, seed=1)
     for _ in range(2):
         received = []
-        websocket = WebSocket(reactor.poller, path, received.append, received.append, received.append)
+        websocket = WebSocket(reactor.poller, path, received.append, received.append, received.append, Mock())
         websocket.connect(endpoint)
         websocket.write(UPGRADE_REQUEST)
         assert (await wait_until(received.copy))[0].startswith(b"HTTP/1.1 101")

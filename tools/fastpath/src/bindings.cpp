@@ -130,14 +130,11 @@ void bind_worker_network(nb::module_& module) {
       .def("clear_report_log", [](NetworkPath& path) { path.report_log.clear(); });
   nb::class_<WebSocket, Socket>(module, "WebSocket")
       .def(nb::new_([](std::shared_ptr<Poller> poller, std::shared_ptr<NetworkPath> path, nb::callable handle_response,
-                       nb::callable handle_message, nb::callable handle_close,
-                       std::function<void()> handle_tcp_connected) {
-             WebSocket::Listener listener{wrap_bytes_callback(handle_response), wrap_bytes_callback(handle_message),
-                                          handle_close, std::move(handle_tcp_connected)};
-             return std::make_shared<WebSocket>(std::move(poller), std::move(path), std::move(listener));
-           }),
-           "poller"_a, "path"_a, "handle_response"_a, "handle_message"_a, "handle_close"_a,
-           "handle_tcp_connected"_a = nb::none())
+                       nb::callable handle_message, nb::callable handle_close, nb::callable handle_tcp_connected) {
+        WebSocket::Listener listener{wrap_bytes_callback(handle_response), wrap_bytes_callback(handle_message),
+                                     handle_close, wrap_callback(handle_tcp_connected)};
+        return std::make_shared<WebSocket>(std::move(poller), std::move(path), std::move(listener));
+      }))
       .def("send_message",
            [](WebSocket& socket, nb::bytes message) { socket.send_message(std::string(view_bytes(message))); })
       .def("send_close", &WebSocket::send_close);
@@ -161,12 +158,10 @@ void bind_steady_worker(nb::module_& module) {
   nb::class_<ReportPolicy>(module, "ReportPolicy").def(nb::init<double, double, double, double>());
   nb::class_<StepPlan>(module, "StepPlan").def(nb::init<uint64_t, double, double, size_t>());
   nb::class_<SteadyJob>(module, "SteadyJob")
-      .def("__init__",
-           [](SteadyJob* job, uint8_t handle, uint32_t epoch, uint32_t offset, nb::bytes token_ids) {
-             const auto ids = view_values<uint32_t>(token_ids);
-             new (job) SteadyJob{handle, epoch, offset, {ids.begin(), ids.end()}};
-           })
-      .def(nb::init<uint8_t, uint32_t, uint32_t, std::vector<uint32_t>>());
+      .def("__init__", [](SteadyJob* job, uint8_t handle, uint32_t epoch, uint32_t offset, nb::bytes token_ids) {
+        const auto ids = view_values<uint32_t>(token_ids);
+        new (job) SteadyJob{handle, epoch, offset, {ids.begin(), ids.end()}};
+      });
   nb::class_<SteadyWorker>(module, "SteadyWorker")
       .def(nb::new_([](std::shared_ptr<TimerGroup> timers, nb::handle destination, ReporterState reporter,
                        ReportPolicy policy, StepPlan steps, std::vector<SteadyJob> jobs) {

@@ -16,7 +16,7 @@ class WebSocket : public Socket {
     std::function<void(const std::string&)> handle_response;
     std::function<void(const std::string&)> handle_message;
     std::function<void(const std::string&)> handle_close;
-    std::function<void()> handle_tcp_connected;  // Optional.
+    std::function<void()> handle_tcp_connected;
   };
 
   WebSocket(std::shared_ptr<Poller> poller, std::shared_ptr<NetworkPath> path, Listener listener);
@@ -27,7 +27,7 @@ class WebSocket : public Socket {
   void send_close();
 
  private:
-  bool awaits_tcp_connection() const override { return listener_->handle_tcp_connected != nullptr; }
+  bool awaits_tcp_connection() const override { return true; }
   void handle_tcp_connected() override;
   void handle_data(std::string_view data) override;
   void handle_close(int error_number) override;
