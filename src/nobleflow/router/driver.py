@@ -14,9 +14,9 @@ from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
-from nobleflow.network.accept_batch import AcceptBatch
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.reader_batch import ReaderBatch
+from nobleflow.network.request_batch import RequestBatch
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
@@ -63,7 +63,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self.client_accepts = AcceptBatch()
+        self.request_batch = RequestBatch(hold_seconds=0.06)
         self.worker_sockets = ReaderBatch()
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred
@@ -112,7 +112,7 @@ class Driver:
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
         self.membership.check_timeouts()
-        self.client_accepts.accept_connections(is_busy=self.worker_sockets.is_deferred)
+        self.request_batch.read_requests()
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)

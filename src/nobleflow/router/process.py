@@ -141,7 +141,7 @@ class RouterProcess:
             self._core.penalties,
             self._list_process_indexes,
         )
-        self._api_server = ApiServer(self._api_context, admin_api.list_routes())
+        self._api_server = ApiServer(self._api_context, admin_api.list_routes(), self._driver.request_batch.sockets)
 
     async def serve(self) -> int:
         config, loop = self._config, asyncio.get_running_loop()
@@ -177,6 +177,7 @@ class RouterProcess:
             create_listener(self._config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
             for port in (self._config.port, self._config.worker_port)
         )
+        client_listener = client_socket
         if tls_context:
             # An election needs many short passes of the loop, and a client's first token needs a leader and a worker.
             journal = self._core.journal
@@ -191,8 +192,7 @@ class RouterProcess:
             )
         worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
         await self._api_server.start(client_socket, tls_context)
-        if not tls_context:  # A handshake's round trips would separate the requests again.
-            self._driver.client_accepts.add_listener(client_socket)
+        self._driver.request_batch.add_listener(client_listener)
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
         await self._drain_requested.wait()
@@ -217,7 +217,7 @@ class RouterProcess:
     async def _drain(self, worker_server: asyncio.Server | None) -> bool:
         """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
         logger.info("drain started")
-        self._driver.client_accepts.disable()
+        self._driver.request_batch.disable()
         try:
             async with asyncio.timeout(self._config.drain_timeout_seconds):
                 await asyncio.sleep(self._config.drain_delay_seconds)
