@@ -4,9 +4,11 @@ from nobleflow.dataplane.kernels import compile_helper
 from nobleflow.dataplane.tables import Int32, TableRow, define_row
 from nobleflow.protocol.worker import REPORT_INTERVAL_SECONDS
 
-MIN_MARGIN_SECONDS = 0.025
+MIN_MARGIN_SECONDS = 0.06
+"""A steady round trip says nothing about scheduling delays on the worker's machine."""
 MAX_MARGIN_SECONDS = 2.0
 
+_BASE_MARGIN_SECONDS = 0.025
 _STEP_TOLERANCE = 1.1
 _FALSE_ALARM_DECAY_PER_PING = 0.994
 _PING_SEQUENCE_MODULUS = 1 << 30
@@ -72,7 +74,7 @@ def expect_step(worker: WorkerRow, step_seconds: float, now: float) -> None:
 
 @compile_helper
 def update_margin(worker: WorkerRow) -> None:
-    jitter_seconds = MIN_MARGIN_SECONDS + 4 * worker.deviation_seconds
+    jitter_seconds = max(_BASE_MARGIN_SECONDS + 4 * worker.deviation_seconds, MIN_MARGIN_SECONDS)
     worker.margin_seconds = min(jitter_seconds + worker.false_alarm_seconds, MAX_MARGIN_SECONDS)
 
 
