@@ -73,10 +73,11 @@ inside a character. The stall in seconds, cold and warm alternately:
 | 0.4 s, at least 32 tokens | 2.32, 2.62, 2.40, 2.51 | 1.02, 1.33, 0.94, 1.37 |
 | Five times a batch's fixed cost, at least 32 tokens | 2.10, 2.17, 2.31 | 1.06, 1.31, 1.02 |
 | The same, at least 64 tokens (chosen) | 2.15, 2.13, 2.28 | 1.10, 1.04, 1.00 |
+| The same, later, with a top-up after 0.08 s of lag instead of 0.15 | 3.13, 2.14, 2.40 | 0.26, 0.52, 0.29 |
 
 The first row looked like a success until the server's log showed that the standby had prefilled only two thirds of the
 context, in chunks of about 35 tokens. A longer prompt would have gained little. With longer chunks it is ready in time.
-The second that remains is its top-up: fewer than 64 tokens cost about 30 ms each here, half as much as decoding them.
+The second that remained was its top-up: fewer than 64 tokens cost about 30 ms each here, half as much as decoding them.
 Evaluating cached tokens again to fill a batch of 64 might halve it. That was not built, because it suits only this CPU
 build.
 
