@@ -80,14 +80,14 @@ def check_wallets(cluster, streams):
 
 def check_clients(cluster, streams):
     requests = {stream.receipt: stream.request for stream in streams}
-    cancelled_receipts = {stream.receipt for stream in streams if stream.end.reason == "cancelled"}
+    cut_receipts = {stream.receipt for stream in streams if stream.end.reason in ("cancelled", "abandoned")}
     for client in cluster.clients:
         for response in client.responses:
             assert requests.get(response.receipt, client.request) == client.request, f"{client.request} got another's"
         if client.error:
-            # An SDK's repeat of a chat completion is a new request if closing the first one cancelled it.
+            # An SDK's repeat of a chat completion is a new request if the first one was cancelled or abandoned.
             may_repeat = client.request.is_sdk and client.request.api == "chat" and not client.request.idempotency_key
-            is_new_request = client.receipt is None or (may_repeat and client.receipt in cancelled_receipts)
+            is_new_request = client.receipt is None or (may_repeat and client.receipt in cut_receipts)
             assert is_new_request, f"{client.receipt}: {client.error}"
             assert client.error.code in ("overloaded", "insufficient_balance"), client.error
         elif client.end and client.end.reason == "no_replacement":
