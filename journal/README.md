@@ -43,6 +43,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Client write path](client-write-path.md) | The cost of writing server-sent events |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
+| [Promises under overload](billing-under-overload.md) | Silent resumes, and three ways to bill a reader that had left |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
 | [Web page](web-page.md) | A conversation that survives reloads, and a Cancel that stops the charge |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |

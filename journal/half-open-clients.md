@@ -25,7 +25,7 @@ for seconds. `TCP_INFO` showed the difference from a dead peer: the count of una
 | Raise the timeout when the transport pauses writing | Too late. The window closed after about 1.5 s, but the first `EAGAIN` came at 5.7 s even with `TCP_NOTSENT_LOWAT` of 16 KiB, 1.1 s before the cut. A slower answer would never pause in time. |
 | Poll for a zero window, raise the timeout, lower it afterwards | Not built. It needs the same polling as the next option, plus state for each connection, and a reader that vanishes while the timeout is raised needs that option's rule anyway. |
 | Only time since the last acknowledgement | Wrong: window probes back off, and the live reader showed gaps of 6.1 and 7.6 s. |
-| **Poll `TCP_INFO` once a second** | Chosen. A connection is half-open if nothing was acknowledged for 4 s and at least two retransmissions or probes are unanswered. Detection takes 4 to 5 s. A connection is skipped until its silence can have reached 4 s. |
+| **Poll `TCP_INFO` once a second** | Chosen. A connection is half-open if nothing was acknowledged for 4 s and a [retransmission](billing-under-overload.md) or two probes are unanswered. Detection takes 4 to 5 s. A connection is skipped until its silence can have reached 4 s. |
 
 TCP keepalive (after 2 s, every second) makes the same rule cover a non-streaming request, which writes nothing.
 `TCP_USER_TIMEOUT` remains at 5 minutes, where its treatment of a zero window is what we want: it closes a client that

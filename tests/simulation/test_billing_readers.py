@@ -121,3 +121,46 @@ def test_retry_of_an_sdk_continues_the_stream_of_its_first_attempt():
     cluster.run_until(lambda: client.is_finished)
 
     assert (client.end, cluster.ledger.list_accepted_receipts()) == (("stop", 60), [client.receipt])
+
+
+def test_renewals_that_wait_in_a_growing_backlog_do_not_extend_the_billing():
+    cluster = SimulatedCluster(router_count=4).start()
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=TOKENS_PER_SECOND)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=1200, max_tokens=1200)
+    cluster.run_until(lambda: client.token_ids)
+    leader, relay = cluster.routers[0].processes[0], cluster.routers[3].processes[0]
+    client.disconnect()
+    client.connect(relay.router)
+    cluster.advance_time(1)
+    send, congested_at = cluster.network.send, cluster.events.now
+
+    def send_late(sender, receiver_id, receive):
+        is_congested = sender is relay and receiver_id == leader.info.process_id
+        cluster.events.schedule(is_congested * (cluster.events.now - congested_at), send, sender, receiver_id, receive)
+
+    cluster.network.send = send_late
+    client.is_connected = False  # It does not return through another router.
+    cluster.advance_time(12)
+    client.disconnect()
+    cluster.advance_time(20)
+    cluster.network.send = send
+
+    unreceived_count = cluster.query_stream(client.receipt).token_count - len(client.token_ids)
+    assert unreceived_count <= READER_LEASE_SECONDS * TOKENS_PER_SECOND
+
+
+@pytest.mark.parametrize("is_dismissed", [False, True])
+def test_reader_that_leaves_while_it_searches_its_own_process_is_not_billed(is_dismissed):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=400, max_tokens=400)
+    cluster.run_until(lambda: client.token_ids)
+    [reader] = cluster.routers[0].processes[0].core._reader_registry.readers.values()
+    client.is_connected = False
+    reader.search_source(cluster.routers[0].processes[0].machine.monotonic())
+    reader.dismiss("this router is draining") if is_dismissed else reader.close()
+    client.disconnect()
+
+    cluster.advance_time(12)
+
+    assert cluster.query_stream(client.receipt).token_count <= len(client.token_ids) + 2

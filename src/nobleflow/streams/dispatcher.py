@@ -18,8 +18,10 @@ from nobleflow.scheduling.messages import (
     StopJob,
 )
 from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.streams.link_delays import LinkDelays
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
+    DelayEcho,
     Query,
     QueryResult,
     Refusal,
@@ -52,6 +54,7 @@ class StreamDispatcher:
         self._table = table
         self._context = table.context
         self._streams = table.context.streams
+        self._link_delays = LinkDelays(table.context.outbox)
         # A long backlog is read in many parts. Items never change, and a failed read raises and is not cached.
         self._read_archive = lru_cache(_CACHED_STREAM_COUNT)(self._read_archive_item)
         self._read_tokens = lru_cache(_CACHED_STREAM_COUNT)(self._read_archived_tokens)
@@ -93,6 +96,11 @@ class StreamDispatcher:
             self._receive_extra_offer(registry_id, message, now)
 
     def receive_reader_message(self, process_id: ProcessId, message: SourceMessage, now: float) -> None:
+        if isinstance(message, DelayEcho):
+            self._link_delays.receive_echo(process_id, message.sent_at, now)
+            return
+        if isinstance(message, Subscribe | RenewReaderGroup) and self._link_delays.is_backlogged(process_id, now):
+            return
         if isinstance(message, RenewReaderGroup):
             refused_ids = self._context.reader_grants.renew_group(process_id, message.renewal_ids, now)
             self._context.outbox.send(process_id, ConfirmReaderGroup(refused_ids))

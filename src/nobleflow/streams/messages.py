@@ -91,5 +91,14 @@ class Refusal(RelayMessage, tag="r_refusal"):
     message: str
 
 
-SourceMessage = Subscribe | Unsubscribe | RenewReaderGroup | Query
-ReaderMessage = ReaderUpdate | LiveTokens | ReleaseReader | ConfirmReaderGroup | QueryResult | Refusal
+class DelayProbe(RelayMessage, tag="r_delay_probe"):
+    sent_at: float
+    """On the source's clock."""
+
+
+class DelayEcho(RelayMessage, tag="r_delay_echo"):
+    sent_at: float
+
+
+SourceMessage = DelayEcho | Subscribe | Unsubscribe | RenewReaderGroup | Query
+ReaderMessage = DelayProbe | ReaderUpdate | LiveTokens | ReleaseReader | ConfirmReaderGroup | QueryResult | Refusal

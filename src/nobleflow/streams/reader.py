@@ -129,8 +129,14 @@ class Reader:
                 self._context.pending_closes[self.reader_id] = self.lease, message
             if self.lease.source_id is not None:
                 self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
+            self._leave_local_source(self.lease)
         self._unregister()
         self._output.release()
+
+    def _leave_local_source(self, lease: SourceLease) -> None:
+        """A search also asks this process, whose subscription never expires, even if its answer was not used."""
+        if not lease.is_local:
+            self._context.outbox.send(self._context.outbox.local_id, Unsubscribe(self._receipt, self.reader_id))
 
     # The source's messages.
 
@@ -191,6 +197,7 @@ class Reader:
         """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
         if self.lease is not None and not self.lease.is_local:
             self._context.leases.remove_lease(self.lease)
+            self._leave_local_source(self.lease)
             self.lease = None
         if self._receipt:
             self.fail(self._context.build_unavailable_error(self._receipt, message))

@@ -17,6 +17,8 @@ from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
+    DelayEcho,
+    DelayProbe,
     LiveTokens,
     Query,
     QueryResult,
@@ -99,6 +101,8 @@ class ReaderRegistry:
             self._context.outputs.write_tokens(message.batch)
         elif isinstance(message, ConfirmReaderGroup):
             self.leases.confirm_group(source_id, message.refused_ids, now)
+        elif isinstance(message, DelayProbe):
+            self._outbox.send(source_id, DelayEcho(message.sent_at))
         elif isinstance(message, QueryResult):
             if query := self._queries.pop(message.request_id, None):
                 query.callback(message.summary, source_id)

@@ -7,12 +7,12 @@ from nobleflow.api.http.liveness import compute_recheck_delay
 
 
 @pytest.mark.parametrize(
-    ("unanswered_count", "silence_milliseconds", "expected_seconds"),
-    [(0, 0, 4.0), (5, 3_500, 0.5), (1, 60_000, 0.0), (2, 4_000, None)],
+    ("retransmission_count", "probe_count", "silence_milliseconds", "expected_seconds"),
+    [(0, 0, 0, 4.0), (5, 0, 3_500, 0.5), (0, 1, 60_000, 0.0), (0, 2, 4_000, None), (1, 0, 4_000, None)],
 )
 def test_connection_is_rechecked_when_its_silence_can_reach_the_limit(
-    unanswered_count, silence_milliseconds, expected_seconds
+    retransmission_count, probe_count, silence_milliseconds, expected_seconds
 ):
-    tcp_info = struct.pack("2xBB52xI", unanswered_count, 0, silence_milliseconds)
+    tcp_info = struct.pack("2xBB52xI", retransmission_count, probe_count, silence_milliseconds)
 
     assert compute_recheck_delay(Mock(getsockopt=Mock(return_value=tcp_info))) == expected_seconds

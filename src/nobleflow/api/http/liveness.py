@@ -13,7 +13,8 @@ CHECK_INTERVAL_SECONDS = 1.0
 
 _SILENCE_MILLISECONDS = 4_000
 """With the check interval, a half-open connection is detected within 5 s."""
-_MIN_UNANSWERED_TRANSMISSIONS = 2
+_MIN_UNANSWERED_PROBES = 2
+"""Of retransmissions, one is enough: on a congested path, the second comes only after three timeouts of seconds."""
 _STALLED_READER_TIMEOUT_MILLISECONDS = 300_000
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. The socket module lacks it if Python was built against old headers, as conda-forge's is."""
@@ -40,6 +41,6 @@ def compute_recheck_delay(client_socket: socket.socket) -> float | None:
     tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     retransmission_count, probe_count, silence_milliseconds = _TCP_INFO.unpack(tcp_info)
     remaining_milliseconds: int = _SILENCE_MILLISECONDS - silence_milliseconds
-    if remaining_milliseconds <= 0 and max(retransmission_count, probe_count) >= _MIN_UNANSWERED_TRANSMISSIONS:
+    if remaining_milliseconds <= 0 and (retransmission_count or probe_count >= _MIN_UNANSWERED_PROBES):
         return None
     return max(remaining_milliseconds, 0) / 1000
