@@ -6,8 +6,9 @@ Safety never depends on the result. See journal/router-stalls.md.
 
 from collections.abc import Callable, Sequence
 from math import inf
+from zlib import crc32
 
-from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId, is_same_router
 
@@ -53,7 +54,14 @@ class Reachability:
             for member_id in member_ids
             if (member_id in unreachable_ids) == is_cut_off and not is_same_router(member_id, self._outbox.local_id)
         )
-        return [peer.info for peer in peers if peer is not None and (is_cut_off or peer.is_alive)]
+        members = [peer.info for peer in peers if peer is not None and (is_cut_off or peer.is_alive)]
+        # Clients try them in this order, and all streams of a segment leave together.
+        return members[:: -1 if crc32(receipt.encode()) % 2 else 1]
+
+    def list_remote_peers(self) -> list[Peer]:
+        """Return the live processes of other routers."""
+        peers = (peer for peer in self._membership.list_peers() if peer.is_alive)
+        return [peer for peer in peers if not is_same_router(peer.info.process_id, self._outbox.local_id)]
 
     def receive_probe(self, sender_id: ProcessId, probe: Probe) -> None:
         if probe.is_reply:

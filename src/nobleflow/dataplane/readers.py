@@ -193,6 +193,11 @@ class TokenOutput:
         if write := self._readers.write_functions.get(self.row.handle):
             write(self._keepalive)
 
+    def send_comment(self, text: str) -> None:
+        if write := self._readers.write_functions.get(self.row.handle):
+            comment = f": {text}\n\n".encode()
+            write(b"%x\r\n%b\r\n" % (len(comment), comment) if self.row.is_chunked else comment)
+
     def handle_event(self, kind: int, value: int) -> None:
         row = self.row
         row.is_receiving = self._is_enabled

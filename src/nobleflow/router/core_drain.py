@@ -1,13 +1,22 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
+from itertools import islice
+
 from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.segments import SegmentTable
 
 _TRANSFER_AFTER_SECONDS = 0.3
 """Requests that were already admitted get their receipts first."""
-_MOVE_WORKERS_AFTER_SECONDS = 1.0
-_DISMISS_READERS_AFTER_SECONDS = 2.0
+_MAX_TRANSFERRED_STREAMS = 100
+_TRANSFER_DEADLINE_SECONDS = 15.0
+"""A takeover stalls streams in proportion to their number, so a full segment first lets some of them end."""
+_MOVE_AFTER_SECONDS = 1.0
+_MOVES_PER_TICK = 5
+"""Of workers, and of readers. The other routers have their own load, and a reader costs them a handshake."""
+_READER_MOVE_SECONDS = 1.5
+"""How long a reader is served after the request to move. A client that ignores the request is then sent away."""
 _FAILURE_DETECTION_SECONDS = 1.5
 """A member that fell silent just before the drain has been noticed by then, at any election_timeout_seconds."""
 _ELECTION_SECONDS = 0.3
@@ -24,6 +33,7 @@ class Drain:
         self._started_at = now
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
+        self._dismissal_times: dict[Reader, float] = {}
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
@@ -39,10 +49,18 @@ class Drain:
         elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS:
             for segment in self._table.list_led_segments():
-                self._table.journal.transfer_leadership(segment.segment_id)
-        if elapsed_seconds > _MOVE_WORKERS_AFTER_SECONDS:
+                if len(segment.streams) <= _MAX_TRANSFERRED_STREAMS or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS:
+                    self._table.journal.transfer_leadership(segment.segment_id)
+        if elapsed_seconds > _MOVE_AFTER_SECONDS:
             self._registry.move_all_workers(now)
-        if elapsed_seconds > _DISMISS_READERS_AFTER_SECONDS:
-            for reader in list(self._reader_registry.readers.values()):
-                if reader.sink.is_resumable:
-                    reader.dismiss("this router is draining; resume on another")
+            self._move_readers(now)
+
+    def _move_readers(self, now: float) -> None:
+        readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
+        times = self._dismissal_times
+        for reader in islice((item for item in readers if item.is_started and item not in times), _MOVES_PER_TICK):
+            times[reader] = now + _READER_MOVE_SECONDS
+            self._reader_registry.request_move(reader)
+        for reader in readers:
+            if not reader.is_started or now > times.get(reader, now):
+                reader.dismiss("this router is draining; resume on another")

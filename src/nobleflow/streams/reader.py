@@ -193,6 +193,9 @@ class Reader:
             self.close()
             self.sink.fail(error)
 
+    def send_comment(self, text: str) -> None:
+        self._output.send_comment(text)
+
     def dismiss(self, message: str) -> None:
         """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
         if self.lease is not None and not self.lease.is_local:

@@ -55,6 +55,7 @@ class ReaderRegistry:
     def __init__(self, clock: Clock, outbox: Outbox, reachability: Reachability, random: Random, boot_id: int) -> None:
         self._clock = clock
         self._outbox = outbox
+        self._random = random
         self.readers: dict[int, Reader] = {}
         self.leases: LeaseTable[Reader] = LeaseTable(outbox, RenewReaderGroup, boot_id)
         self._context = ReaderContext(
@@ -76,6 +77,11 @@ class ReaderRegistry:
 
     def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
         return Reader(self._context, wallet_id, next_offset, sink)
+
+    def request_move(self, reader: Reader) -> None:
+        """Ask the client to open a connection to another router before it closes this one."""
+        if peers := [peer.info for peer in self._context.reachability.list_remote_peers() if peer.load.is_serving]:
+            reader.send_comment(f"move {self._random.choice(peers).client_url}")
 
     def start_query(
         self,

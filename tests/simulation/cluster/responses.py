@@ -39,6 +39,7 @@ class Response:
         self.status = self.receipt = self.end = self.error = None
         self.token_ids = []
         self.texts = []
+        self.comments = []
         self.arrivals = []
         """The time of each event with text, and the length of `texts` after it."""
         self.is_open = True
@@ -118,6 +119,8 @@ class Response:
         if "data" in fields:
             assert not self.error, f"{self.receipt}: {block!r} follows {self.error}"
             self._receive_event(fields)
+        elif block != ": keepalive":
+            self.comments.append(block)
 
     def _receive_error(self, error):
         """OpenAI's encodings report an unfinished answer as an error that names the receipt."""

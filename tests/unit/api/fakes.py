@@ -90,6 +90,9 @@ class FakeReader:
     def send_keepalive(self) -> None:
         self._output.send_keepalive()
 
+    def send_comment(self, text: str) -> None:
+        self._output.send_comment(text)
+
     def resume(self) -> None:
         self.is_paused = False
         asyncio.get_running_loop().call_soon(self.send_backlog)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from functools import partial
+from unittest.mock import Mock
 
 import openai
 import pytest
@@ -186,3 +187,33 @@ async def test_cancellation_does_not_wait_for_a_silent_router(
     # Less than the timeout of the first request, after which a client without hedging would also succeed.
     assert await asyncio.wait_for(anext(texts, None), 5) is None
     assert (gateway.streams[0].end.reason, len(queries)) == ("cancelled", 2)
+
+
+@with_native_clients
+async def test_move_reads_both_connections_and_repeats_no_token(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    held_reads = []
+    read_stream = gateway.read_stream
+
+    def hold_read(*arguments) -> Mock:
+        held_reads.append(arguments)
+        return Mock()
+
+    async with serve_api() as next_router:
+        refused_receipts = refuse_reads(next_router)
+        texts = await start_reading([routers[0], next_router, routers[1]], IDLE_TIMEOUT_SECONDS)
+        [stream] = gateway.streams
+        [first_reader] = stream.readers
+        gateway.read_stream = hold_read
+        next_text = asyncio.ensure_future(anext(texts))
+        first_reader.send_comment(f"move {routers[1].url}")
+        await wait_until(lambda: held_reads)
+        stream.append_tokens("b")
+        assert await next_text == "b"
+        first_reader.close()
+        stream.append_tokens("c")
+        stream.finish()
+        read_stream(*held_reads[0])
+        assert [text async for text in texts] == ["c"]
+    assert (len(held_reads), refused_receipts) == (1, [])

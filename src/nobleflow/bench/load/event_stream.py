@@ -42,6 +42,8 @@ class EventStreamParser:
             fields = {name: value for name, _, value in (line.partition(b": ") for line in block.split(b"\n"))}
             if b"data" in fields:
                 yield fields.get(b"event", b"message"), fields.get(b"id"), fields[b"data"]
+            elif block.startswith(b": move "):
+                yield b"move", None, block.removeprefix(b": move ")
 
     def _parse_head(self) -> bool:
         head, separator, rest = self._buffer.partition(b"\r\n\r\n")

@@ -1,7 +1,9 @@
 """Follows a stream across connections: retries, hedging and the client's behaviour. A duplicate request has two."""
 
+import math
 import time
 from array import array
+from functools import partial
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -12,6 +14,7 @@ from nobleflow.bench.load.native_api import build_resume_request
 from nobleflow.bench.load.reactor import TICK_SECONDS
 from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener
 from nobleflow.bench.settings import RouterEntry
+from nobleflow.client.failover import Failover, RouterPool
 
 if TYPE_CHECKING:
     from nobleflow.bench.load.client import Client
@@ -42,6 +45,9 @@ class Reader(ResponseListener):
         self._response: Response | None = None
         self._hedge: Response | None = None
         """A second connection whose status has not arrived."""
+        self._is_moving = False
+        """The second connection replaces the first even if that one delivers."""
+        self._failover: Failover | None = None
         rtt_seconds = client.plan.rtt_seconds
         self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
         """From an event at the socket to the arrival of a request on a new connection."""
@@ -60,7 +66,7 @@ class Reader(ResponseListener):
         if response is self._hedge:
             assert self._response is not None
             has_recovered = self._response.silent_since - self._context.start_time > response.record.sent_at
-            (response if has_recovered else self._response).finish("superseded")
+            (response if has_recovered and not self._is_moving else self._response).finish("superseded")
 
     def handle_receipt(self, receipt: str) -> None:
         self._context.counts["accepted"] += self._is_first
@@ -75,6 +81,14 @@ class Reader(ResponseListener):
         elif end_offset >= self.watched_offset:
             self._trigger_behaviour()
 
+    def handle_move(self, router_url: str) -> None:
+        router = self._find_router(router_url)
+        if self._is_hedging and self._hedge is None and router is not None:
+            assert self._response is not None
+            self._timer.cancel()
+            send_move = partial(self._send_hedge, router, self._response.next_offset, is_moving=True)
+            self._timer = self._context.timers.call_later(self._reaction_seconds, send_move)
+
     def handle_outcome(self, response: Response) -> None:
         client, record = self._client, response.record
         self._timer.cancel()
@@ -83,13 +97,14 @@ class Reader(ResponseListener):
             if self._response is not None:
                 self._schedule_hedge(time.monotonic())
             return
-        self._response, self._next_offset = None, response.next_offset
+        repeated_count = self._next_offset - record.next_offset
+        self._response, self._next_offset = None, max(response.next_offset, self._next_offset)
         if record.receipt or record.spans:
-            self._failure_count = 0
+            self._failure_count, self._failover = 0, None
         if self._is_first and record.spans:
-            self._record_token_times(response)
+            self._record_token_times(response, repeated_count)
         has_failed = record.outcome not in ("ended", "disconnected", "unfinished")
-        if self._hedge is not None and has_failed and self._hedge.next_offset == self._next_offset:
+        if self._hedge is not None and has_failed and (self._is_moving or self._hedge.next_offset == self._next_offset):
             self._router, self._response, self._hedge = self._hedge.router, self._hedge, None
             self._schedule_hedge(self._response.silent_since)
             return
@@ -100,16 +115,20 @@ class Reader(ResponseListener):
             self._schedule_request(client.plan.delay_seconds)
         elif has_failed and is_retryable(record.status):
             self._context.counts["retries"] += 1
-            random = self._context.random
-            delay_seconds = random.uniform(*RETRY_DELAY_RANGE_SECONDS) if self._failure_count else 0
-            is_hedging = self._context.settings.workload.clients.hedge_after_s is not None
-            self._schedule_request(delay_seconds, response.suggested_urls if is_hedging else ())
+            self._retry_request(response.suggested_urls)
             self._failure_count += 1
         else:
             client.remove_reader(self)
 
-    def _record_token_times(self, response: Response) -> None:
-        record, times = self._client.record, response.get_token_times()
+    @property
+    def _is_hedging(self) -> bool:
+        return self._context.settings.workload.clients.hedge_after_s is not None
+
+    def _record_token_times(self, response: Response, repeated_count: int) -> None:
+        """After a move, the first `repeated_count` tokens had already arrived, so they end no stall."""
+        record, times = self._client.record, response.get_token_times()[repeated_count:]
+        if not len(times):
+            return
         stall_seconds, ended_at = find_longest_gap(bytes(array("d", self._last_token_times) + times))
         if stall_seconds > record.stall_seconds:
             record.stall_seconds, record.stall_ended_at = stall_seconds, ended_at - self._context.start_time
@@ -119,9 +138,32 @@ class Reader(ResponseListener):
             run_times = np.frombuffer(times) - self._context.start_time
             record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), run_times.tobytes())
 
-    def _schedule_request(self, delay_seconds: float, suggested_urls: tuple[str, ...] = ()) -> None:
-        suggested_routers = (router for url in suggested_urls for router in self._context.routers if router.url == url)
-        self._router = next(suggested_routers, None) or self._context.choose_router(self._router)
+    def _retry_request(self, suggested_urls: tuple[str, ...]) -> None:
+        if self._is_hedging:
+            failover = self._get_failover()
+            failover.suggested_urls = suggested_urls or failover.suggested_urls
+            delay_seconds = failover.select_next_router() or 0.0
+            self._schedule_request(delay_seconds, self._find_router(failover.router_url))
+        else:
+            self._schedule_request(
+                self._context.random.uniform(*RETRY_DELAY_RANGE_SECONDS) if self._failure_count else 0
+            )
+
+    def _get_failover(self) -> Failover:
+        """A hedging client chooses routers as the product's clients do, from a list in an order of its own."""
+        if self._failover is None:
+            urls = [router.url for router in self._context.routers]
+            self._failover = Failover(
+                RouterPool(self._context.random.sample(urls, len(urls)), None, math.inf, math.inf)
+            )
+        self._failover.router_url = self._router.url
+        return self._failover
+
+    def _find_router(self, url: str) -> RouterEntry | None:
+        return next((router for router in self._context.routers if router.url == url), None)
+
+    def _schedule_request(self, delay_seconds: float, router: RouterEntry | None = None) -> None:
+        self._router = router or self._context.choose_router(self._router)
         self._timer = self._context.timers.call_later(delay_seconds + self._reaction_seconds, self._send_request)
 
     def _send_request(self) -> None:
@@ -150,8 +192,11 @@ class Reader(ResponseListener):
         if time.monotonic() - response.silent_since < hedge_after_seconds + self._reaction_seconds - TICK_SECONDS:
             self._schedule_hedge(response.silent_since)
         else:
-            self._context.counts["retries"] += 1
-            self._hedge = self._open_response(self._context.choose_router(self._router), response.next_offset)
+            self._send_hedge(self._context.choose_router(self._router), response.next_offset, is_moving=False)
+
+    def _send_hedge(self, router: RouterEntry, next_offset: int, *, is_moving: bool) -> None:
+        self._context.counts["retries"] += 1
+        self._hedge, self._is_moving = self._open_response(router, next_offset), is_moving
 
     def _trigger_behaviour(self) -> None:
         assert self._response is not None

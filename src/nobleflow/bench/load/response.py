@@ -48,6 +48,9 @@ class ResponseListener:
     def handle_tokens(self, end_offset: int, token_count: int) -> None:
         pass
 
+    def handle_move(self, router_url: str) -> None:
+        """The router drains, and asks for a connection to another."""
+
     def handle_outcome(self, response: "Response") -> None:
         """The last call."""
 
@@ -125,7 +128,9 @@ class Response:
     def _receive_data(self, data: bytes) -> None:
         try:
             for name, event_id, event_data in self._parser.parse_events(data):
-                if self._update_status() and (event := self._decode_event(name, event_id, event_data)):
+                if name == b"move" and self._listener is not None:
+                    self._listener.handle_move(event_data.decode())
+                elif self._update_status() and (event := self._decode_event(name, event_id, event_data)):
                     self._receive_event(event)
                 if self._listener is None:
                     return
