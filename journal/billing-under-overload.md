@@ -18,7 +18,7 @@ may cost time, but not a promise.
 All that were listed were resumes that got no byte in 5 s, from the one router that was never faulted. They had waited at
 the bottom of its [handshake queue](reconnect-storms.md), which took the newest connection first. Two things filled it: the
 draining router dismissed all its readers in one tick, and their errors named the same router first. A queued connection
-is now reset before a client's timeout, a drain [moves its readers gradually](router-stalls.md#drain), and the order of
+is now reset before a client's timeout, a drain [moves its readers gradually](router-stalls.md), and the order of
 the names depends on the receipt. The earlier run was in plaintext, and we could not reproduce it so: its build was slower.
 
 ## Billing without a reader

@@ -28,6 +28,8 @@ from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
     PROTOCOL_VERSION,
     REPORT_TAG,
+    SPARE_FRAME,
+    SPARE_INTERVAL_SECONDS,
     WORKER_PATH,
     ControlFrame,
     Rejected,
@@ -87,6 +89,10 @@ class WorkerEndpoint:
             read_buffer_init_size=4096,
             enable_auto_pong=False,  # Pings must count toward the frame rate.
         )
+
+    def has_room_for_spares(self) -> bool:
+        """Spare connections must never keep a worker out."""
+        return 2 * self.connection_count <= self._max_connections
 
     def close_revoked_connections(self) -> None:
         """The pool sees a lost worker, so its streams are handed off and it earns nothing for them."""
@@ -188,7 +194,17 @@ class _WorkerSocket(WSListener):
         self._record_rejection(f"more than {MAX_WRITE_BUFFER_BYTES} bytes are unread")
         self._transport.underlying_transport.abort()
 
+    def _renew_spare(self) -> None:
+        self._timer.cancel()
+        self._timer = self._loop.call_later(SPARE_INTERVAL_SECONDS + HANDSHAKE_TIMEOUT_SECONDS, self.close)
+        self.reject_if_revoked()
+        if not self._endpoint.has_room_for_spares():
+            self.close()
+
     def _receive_control_frame(self, payload: bytes) -> None:
+        if self._listener is None and payload == SPARE_FRAME:
+            self._renew_spare()
+            return
         try:
             if self._listener is None and (version := read_protocol_version(payload)) != PROTOCOL_VERSION:
                 self._reject(f"protocol_version={version} must be {PROTOCOL_VERSION}; upgrade the worker", True)

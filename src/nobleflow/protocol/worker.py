@@ -30,6 +30,10 @@ ROUTER_TIMEOUT_SECONDS = 1.2
 """A worker that receives no frame for this long connects to another router."""
 REPORT_INTERVAL_SECONDS = 0.1
 """The longest time between two reports of a worker that has an unfinished job."""
+SPARE_FRAME = msgspec.msgpack.encode(["spare"])
+"""Keeps a connection open without Hello, until the worker's router fails."""
+SPARE_INTERVAL_SECONDS = 15.0
+"""The longest time between two of them. Proxies close a connection that is idle for 30 s."""
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Handle = Annotated[int, Meta(ge=0, lt=MAX_JOBS)]
@@ -158,6 +162,8 @@ class Welcome(Frame, tag="welcome"):
     router_id: str
     router_urls: list[str]
     """Worker endpoints of the live routers, for reconnection."""
+    spare_url: str | None = None
+    """Another router, to which the worker may keep an idle connection."""
 
 
 class Ping(Frame, tag="ping"):
@@ -221,6 +227,8 @@ class Move(Frame, tag="move"):
     """Connect to `router_url`, or to any other router if None. Keep using this connection until that succeeds."""
 
     router_url: str | None
+    prefers_spare: bool = False
+    """A worker that has a spare connection should use it, wherever it leads."""
 
 
 class ClaimResult(Frame, tag="claim_result"):

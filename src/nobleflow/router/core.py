@@ -253,7 +253,9 @@ class RouterCore:
 
     def start_drain(self) -> None:
         if self._drain is None:
-            self._drain = Drain(self._table, self._registry, self._reader_registry, self._clock.monotonic())
+            self._drain = Drain(
+                self._table, self._registry, self._reader_registry, self._reachability, self._clock.monotonic()
+            )
             self._allocator.seal_segment()
             self._publish_load()
 

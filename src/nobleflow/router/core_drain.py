@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from nobleflow.cluster.reachability import Reachability
 from nobleflow.scheduling.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
@@ -25,11 +26,17 @@ _ELECTION_SECONDS = 0.3
 
 class Drain:
     def __init__(
-        self, table: SegmentTable, registry: WorkerRegistry, reader_registry: ReaderRegistry, now: float
+        self,
+        table: SegmentTable,
+        registry: WorkerRegistry,
+        reader_registry: ReaderRegistry,
+        reachability: Reachability,
+        now: float,
     ) -> None:
         self._table = table
         self._registry = registry
         self._reader_registry = reader_registry
+        self._reachability = reachability
         self._started_at = now
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
@@ -37,6 +44,8 @@ class Drain:
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
+        if not any(peer.load.accepts_segments for peer in self._reachability.list_remote_peers()):
+            return True  # All routers stop together, so none can take anything over.
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
@@ -48,11 +57,14 @@ class Drain:
         self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS:
+            # If no other router takes new streams until this one is back, the drain must be short.
+            has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
+            is_urgent = not has_serving_peer or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
             for segment in self._table.list_led_segments():
-                if len(segment.streams) <= _MAX_TRANSFERRED_STREAMS or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS:
+                if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
                     self._table.journal.transfer_leadership(segment.segment_id)
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
-            self._registry.move_all_workers(now)
+            self._registry.move_workers(_MOVES_PER_TICK, now)
             self._move_readers(now)
 
     def _move_readers(self, now: float) -> None:

@@ -13,6 +13,7 @@ from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.own_health import OwnHealth
 from nobleflow.scheduling.penalties import PenaltyTable
+from nobleflow.scheduling.run_history import RunHistory
 
 if TYPE_CHECKING:
     from nobleflow.scheduling.session import WorkerSession
@@ -27,6 +28,7 @@ class SessionContext:
     penalties: PenaltyTable
     ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth = field(default_factory=OwnHealth)
+    run_history: RunHistory = field(default_factory=RunHistory)
     token_hold_seconds: float = 0.0
     # The stream layer is built on top of the pools, and sets this afterwards.
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)

@@ -6,6 +6,7 @@ from nobleflow.cluster.lease import SourceLease
 from nobleflow.dataplane.ingress import JobRow
 from nobleflow.dataplane.tables import RowField
 from nobleflow.scheduling.messages import Priority
+from nobleflow.scheduling.run_history import Writer
 
 
 @dataclass(slots=True, eq=False)
@@ -39,6 +40,17 @@ class Job:
     max_chunk_seconds: float = 0.0
     may_use_standby_slot: bool = False
     """It was prepared as a warm standby."""
+    previous_writer: Writer | None = None
+    """Where its tokens went before its current leader."""
+
+    def set_writer(self, leader_id: int, writer_handle: int) -> None:
+        row = self.row
+        if row.writer_handle and (row.leader_id, row.writer_handle) != (leader_id, writer_handle):
+            self.previous_writer = row.leader_id, row.writer_handle
+        row.leader_id, row.writer_handle = leader_id, writer_handle
+
+    def list_writers(self) -> list[Writer]:
+        return list(filter(None, (self.previous_writer, (self.row.leader_id, self.row.writer_handle))))
 
     @property
     def is_standby(self) -> bool:

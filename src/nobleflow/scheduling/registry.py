@@ -1,6 +1,7 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
 from collections.abc import Mapping
+from itertools import islice
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
@@ -52,6 +53,8 @@ _MOVE_AFTER_SEARCH_SECONDS = 0.8
 _MOVE_AFTER_REPLAY_SECONDS = 8.0
 """The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
 _MOVE_INTERVAL_SECONDS = 1.0
+_RECENT_SESSION_SECONDS = 3.0
+"""A worker that has just arrived may have fled a partition to the same side, so it is sent to a member."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_ADVERTISED_ROUTERS = 16
 
@@ -123,30 +126,34 @@ class WorkerRegistry:
 
         self._context.answer_claim(session.worker.worker_id, claim, send_result)
 
-    def move_worker(self, session: WorkerSession, router_url: str | None, now: float) -> None:
+    def move_worker(
+        self, session: WorkerSession, router_url: str | None, now: float, *, prefers_spare: bool = False
+    ) -> None:
         if now >= session.next_move_at:
             session.next_move_at = now + _MOVE_INTERVAL_SECONDS
             session.suspend_offers(now + _MOVE_INTERVAL_SECONDS)
-            session.connection.send_frame(Move(router_url))
+            session.connection.send_frame(Move(router_url, prefers_spare))
 
     def has_movable_workers(self) -> bool:
         """Return whether a worker is connected here, and another router would accept it."""
         return bool(self.sessions) and any(url != self._info.worker_url for url in self._router_urls)
 
-    def move_all_workers(self, now: float) -> None:
-        """Send every worker to another router. Close the connections of those that have no job to carry along."""
+    def move_workers(self, max_count: int, now: float) -> None:
+        """Send workers to other routers. Close the connections of those that have no job to carry along."""
         self.slots.is_draining = True
         urls = [url for url in self._router_urls if url != self._info.worker_url]
-        for session in list(self.sessions.values()):
-            if not session.worker.jobs:
+        due_sessions = (session for session in self.sessions.values() if now >= session.next_move_at)
+        for session in list(islice(due_sessions, max_count)):
+            if session.worker.jobs:
+                self.move_worker(session, self._random.choice(urls) if urls else None, now, prefers_spare=True)
+            else:
                 self.close_session(session, keeps_jobs=False)
-            elif now >= session.next_move_at:
-                self.move_worker(session, self._random.choice(urls) if urls else None, now)
 
     def _send_welcome(self, session: WorkerSession) -> None:
         urls = session.known_router_urls = self._router_urls
         sampled_urls = self._random.sample(urls, min(len(urls), _MAX_ADVERTISED_ROUTERS))
-        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls))
+        spare_url = next((url for url in sampled_urls if url != self._info.worker_url), None)
+        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls, spare_url))
 
     def _check_hello(self, hello: Hello) -> Rejected | None:
         served = [(model.name, model.fingerprint) for model in self._config.models]
@@ -201,7 +208,7 @@ class WorkerRegistry:
             elif isinstance(message, AssignJob):
                 session.assign_job(job, sender_id, message, now)
             elif isinstance(message, RenewJob) and message.writer_handle:
-                job.row.leader_id, job.row.writer_handle = sender_id, message.writer_handle
+                job.set_writer(sender_id, message.writer_handle)
             elif isinstance(message, ClassifyJob):
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
@@ -230,6 +237,7 @@ class WorkerRegistry:
         batches, events = ingress.parse_reports(now)
         for leader_id, batch in batches:
             self._context.outbox.send(leader_id, RelayRuns(batch))
+            self._context.run_history.record_batch(leader_id, batch, now)
         for kind, handle, value in events:
             if kind >= IngressEvent.PREFILLED:
                 if job := ingress.jobs.find_owner(handle):
@@ -305,4 +313,5 @@ class WorkerRegistry:
         timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
         if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             members = self._reachability.list_serving_members(job.receipt)
-            self.move_worker(session, self._random.choice(members).worker_url if members else None, now)
+            url = self._random.choice(members).worker_url if members else None
+            self.move_worker(session, url, now, prefers_spare=now - session.opened_at > _RECENT_SESSION_SECONDS)

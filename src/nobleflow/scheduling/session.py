@@ -45,6 +45,7 @@ class WorkerSession:
         "known_router_urls",
         "monitor",
         "next_move_at",
+        "opened_at",
         "pool",
         "worker",
     )
@@ -69,7 +70,7 @@ class WorkerSession:
         self._cache_scopes = CacheScopes(hello.slot_count)
         self.is_closed = False
         self.known_router_urls: list[str] = []
-        self.next_move_at = now
+        self.next_move_at = self.opened_at = now
 
     # Frames from the worker.
 
@@ -219,21 +220,29 @@ class WorkerSession:
         start_offset = command.prefix_offset + len(command.prefix_token_ids)
         if not job.epoch:
             self._extend_prefix(job, start_offset, now)
-        early_token_ids = job.early_token_ids if command.next_offset == job.prefix_token_count else []
+        token_ids, finish_code = self._find_held_tokens(job, command)
         job.early_token_ids = []
         if job.awaits_assign or job.has_sent_last_token:
             job.progress_at = now
         job.epoch = command.epoch
-        job.next_offset = command.next_offset + len(early_token_ids)
+        job.next_offset = command.next_offset + len(token_ids)
         job.row.reviewed_offset = -1
-        job.row.leader_id, job.row.writer_handle = leader_id, command.writer_handle
+        job.set_writer(leader_id, command.writer_handle)
         job.awaits_assign = job.has_sent_last_token = False
         self.connection.send_frame(
             Assign(job.receipt, command.epoch, command.prefix_offset, command.prefix_token_ids, job.next_offset)
         )
-        if early_token_ids:
-            batch = build_run_batch(command.writer_handle, job.epoch, command.next_offset, early_token_ids)
+        if token_ids or finish_code:
+            batch = build_run_batch(command.writer_handle, job.epoch, command.next_offset, token_ids, finish_code)
             self._context.outbox.send(leader_id, RelayRuns(batch))
+
+    def _find_held_tokens(self, job: Job, command: AssignJob) -> tuple[list[int], int]:
+        """Return the tokens from the leader's offset on that the worker need not send again, and a finish code."""
+        if job.awaits_assign:
+            return job.early_token_ids if command.next_offset == job.prefix_token_count else [], 0
+        if command.next_offset == job.next_offset and not job.has_sent_last_token:
+            return [], 0
+        return self._context.run_history.find_tokens(job.list_writers(), job.epoch, command.next_offset)
 
     def stop_job(self, job: Job, now: float) -> None:
         detector = self.worker.detector

@@ -26,6 +26,7 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Dialer, Timer, Timers
 from nobleflow.worker.routers import RouterDirectory
+from nobleflow.worker.spare import SpareKeeper
 
 MIN_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_ATTEMPT_TIMEOUT_SECONDS = 10.0
@@ -114,6 +115,7 @@ class RouterLink:
         self._clock = clock
         self._timers = timers
         self._random = random
+        self._spares = SpareKeeper(directory, dialer, timers, random)
         self._current: _Channel | None = None
         self._attempts: list[_Channel] = []
         self._candidate: _Channel | None = None
@@ -145,13 +147,14 @@ class RouterLink:
         self._current.connection.send(encode_frame(frame))
         return True
 
-    def move(self, preferred_url: str | None = None) -> None:
+    def move(self, preferred_url: str | None = None, prefers_spare: bool = False) -> None:
         """Connect to another router, and keep the current connection until that succeeds."""
         self._is_move_required = True
-        self._start_dialing(preferred_url=preferred_url)
+        self._start_dialing(preferred_url, prefers_spare)
 
     def close(self) -> None:
         self._stop_dialing()
+        self._spares.stop()
         if self._current is not None:
             self._current.close(keeps_jobs=False)
             self._current = None
@@ -174,12 +177,12 @@ class RouterLink:
         elif channel is self._current:
             channel.received_at = self._clock.monotonic()
             if isinstance(frame, Move):
-                self.move(frame.router_url)
+                self.move(frame.router_url, frame.prefers_spare)
                 return
             if self._is_dialing and not self._is_move_required:
                 self._stop_dialing()
             if isinstance(frame, Welcome):
-                self._directory.set_advertised_urls(frame.router_urls)
+                self._record_routers(channel, frame)
             else:
                 self._listener.handle_frame(frame)
         elif channel is self._candidate and isinstance(frame, Welcome):
@@ -215,9 +218,13 @@ class RouterLink:
         self._handshake_seconds = self._connected_at - channel.dialed_at
         self._timeout_count = 0
         self.is_superseded = self._is_move_required = False
-        self._directory.set_advertised_urls(welcome.router_urls)
+        self._record_routers(channel, welcome)
         self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)
         self._listener.handle_connected(channel.url, welcome)
+
+    def _record_routers(self, channel: _Channel, welcome: Welcome) -> None:
+        self._directory.set_advertised_urls(welcome.router_urls)
+        self._spares.start(channel.url, welcome)
 
     def _schedule_silence_check(self, channel: _Channel, delay_seconds: float) -> None:
         due_time = self._clock.monotonic() + delay_seconds
@@ -237,14 +244,16 @@ class RouterLink:
         else:
             self._schedule_silence_check(channel, PING_INTERVAL_SECONDS)
 
-    def _start_dialing(self, preferred_url: str | None = None) -> None:
+    def _start_dialing(self, preferred_url: str | None = None, prefers_spare: bool = False) -> None:
         if self._is_dialing:
             return
         self._is_dialing = True
         self._directory.start_round(preferred_url=preferred_url, last_url=self._current.url if self._current else None)
         if self._clock.monotonic() - self._connected_at >= MIN_STABLE_CONNECTION_SECONDS:
             self._attempt_count = self._handshake_count = 0
-        if self._attempt_count < IMMEDIATE_ATTEMPT_COUNT:
+        if spare := self._spares.take_spare(None if prefers_spare else preferred_url):
+            self._start_attempt(spare, spare.url).handle_open()
+        elif self._attempt_count < IMMEDIATE_ATTEMPT_COUNT:
             self._dial_router()
         else:
             self._schedule_dial()
@@ -268,13 +277,16 @@ class RouterLink:
     def _dial_router(self) -> None:
         # A router that has accepted the connection is more likely busy than dead, and a second handshake adds load.
         self._is_dial_due = any(attempt.is_tcp_connected for attempt in self._attempts)
-        if self._is_dial_due:
-            return
-        attempt = _Channel(self, self._dialer, self._directory.take_url(), self._clock.monotonic())
+        if not self._is_dial_due:
+            self._start_attempt(self._dialer, self._directory.take_url())
+
+    def _start_attempt(self, dialer: Dialer, url: str) -> _Channel:
+        attempt = _Channel(self, dialer, url, self._clock.monotonic())
         self._restart_attempt_timer(attempt)
         self._attempts.append(attempt)
         self._attempt_count += 1
         self._schedule_dial()
+        return attempt
 
     def _restart_attempt_timer(self, attempt: _Channel) -> None:
         attempt.set_timer(self._timers.call_later(self._get_attempt_timeout(), lambda: self._expire_attempt(attempt)))

@@ -37,8 +37,12 @@ class RouterDirectory:
         if last_url in self._untried_urls:
             self._untried_urls.remove(last_url)
             self._untried_urls.insert(0, last_url)
-        if preferred_url is not None and self._is_allowed(preferred_url):
-            self._untried_urls.append(self._respell_url(preferred_url))
+        if url := self.resolve_url(preferred_url):
+            self._untried_urls.append(url)
+
+    def resolve_url(self, url: str | None) -> str | None:
+        """Return the spelling under which a URL from a router is dialed, or None if it must not be."""
+        return self._respell_url(url) if url is not None and self._is_allowed(url) else None
 
     def take_url(self) -> str:
         if not self._untried_urls:

@@ -3,7 +3,7 @@
 from random import Random
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.worker import REPORT_TAG, decode_router_frame, encode_frame
+from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.testing import StaleWorkerAgent
@@ -30,6 +30,8 @@ class WorkerLink:
             self._upstream.send(self._accept)
 
     def send(self, data):
+        if data == SPARE_FRAME:
+            return
         if not self._worker.behavior:
             self._send_upstream(self._receive_at_router, data)
             return

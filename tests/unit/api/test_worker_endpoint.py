@@ -12,6 +12,7 @@ from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
     PROTOCOL_VERSION,
+    SPARE_FRAME,
     WORKER_PATH,
     Hello,
     Notice,
@@ -191,3 +192,15 @@ async def test_worker_of_protocol_1_is_told_to_upgrade_even_if_it_has_jobs(endpo
     await websocket.send_bytes(encode_frame(old_hello))
     rejection = decode_router_frame(await websocket.receive_bytes())
     assert rejection.is_permanent and "protocol_version=1 must be 2; upgrade the worker" in rejection.message
+
+
+async def test_spare_connection_waits_for_hello_and_yields_to_workers(endpoint: Endpoint) -> None:
+    first_spare = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    await first_spare.send_bytes(SPARE_FRAME)
+    await first_spare.send_bytes(encode_frame(HELLO))
+    assert (await wait_until(lambda: endpoint.listeners.get("w1"))).frames == [HELLO]
+
+    second_spare = await endpoint.connect(sign_worker_credential(SECRETS, "w2"))
+    await second_spare.send_bytes(SPARE_FRAME)
+    assert (await second_spare.receive()).type == aiohttp.WSMsgType.CLOSE
+    assert "w2" not in endpoint.listeners

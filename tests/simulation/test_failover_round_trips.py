@@ -1,0 +1,112 @@
+"""A failover waits for as few of a distant worker's round trips as possible, and a drain for none."""
+
+from itertools import pairwise
+
+import pytest
+
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+ROUND_TRIP_SECONDS = 0.3
+TOKEN_COUNT = 1200
+
+
+def start_stream():
+    """Return a stream whose leader has its client and its worker, after the worker has opened a spare connection."""
+    cluster = SimulatedCluster(router_count=4).start()
+    router = cluster.routers[0]
+    worker = cluster.add_worker(router=router, decode_tokens_per_second=40, round_trip_seconds=ROUND_TRIP_SECONDS)
+    cluster.run_until(lambda: len(worker.dial_times) == 2, 20)
+    cluster.advance_time(1)
+    client = cluster.open_stream(router=router, answer_length=TOKEN_COUNT, max_tokens=TOKEN_COUNT)
+    cluster.run_until(lambda: len(client.token_times) > 20)
+    return cluster, client, worker
+
+
+def finish_stream(cluster, client):
+    cluster.run_until(lambda: client.end, 60)
+    cluster.network.blocked_links.clear()
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 120, step_seconds=0.5)
+    [stream] = cluster.checker.check_final_state()
+    assert (len(stream.token_ids), len(stream.summary.assignments)) == (TOKEN_COUNT, 1)
+
+
+@pytest.mark.parametrize(("fault", "detection_seconds"), [("kill", 0), ("partition", 1.0)])
+def test_worker_fails_over_on_its_spare_connection(fault, detection_seconds):
+    cluster, client, worker = start_stream()
+    if fault == "kill":
+        cluster.lose_router(cluster.routers[0], is_power_loss=False)
+    else:
+        cluster.isolate_router(cluster.routers[0])
+    cluster.run_until(lambda: client.response.error or not client.response.is_open, step_seconds=0.01)
+    client.connect(cluster.routers[1])
+    cluster.advance_time(1.5)
+    assert len(worker.dial_times) == 2
+    finish_stream(cluster, client)
+    assert client.get_longest_stall() < detection_seconds + 2.5 * ROUND_TRIP_SECONDS
+
+
+def test_worker_replaces_a_spare_whose_router_has_lost_power():
+    cluster, client, worker = start_stream()
+    spare_url = worker.agent._link._spares._spare.url
+    cluster.lose_router(next(router for router in cluster.routers if router.url == spare_url), is_power_loss=True)
+    cluster.run_until(lambda: len(worker.dial_times) == 3, 20)
+    assert worker.agent._link._spares._spare.url not in (spare_url, cluster.routers[0].url)
+    finish_stream(cluster, client)
+
+
+def test_drain_keeps_tokens_flowing_while_leader_worker_and_reader_move():
+    cluster, client, _ = start_stream()
+    response, process = client.response, cluster.routers[0].processes[0]
+    process.core.start_drain()
+    cluster.run_until(lambda: any(comment.startswith(": move") for comment in response.comments))
+    asked_at = cluster.events.now
+    cluster.run_until(lambda: response.error)
+
+    [move] = [comment for comment in response.comments if comment.startswith(": move")]
+    assert move.removeprefix(": move ") in [router.url for router in cluster.routers[1:]]
+    assert client.token_times[-1] > asked_at + 1
+    assert max(later - earlier for earlier, later in pairwise(client.token_times)) < ROUND_TRIP_SECONDS / 2
+    cluster.run_until(process.core.is_drained)
+    cluster.lose_router(cluster.routers[0], is_power_loss=False)
+    finish_stream(cluster, client)
+
+
+def test_reader_that_returns_does_not_wait_for_the_worker():
+    cluster, client, _ = start_stream()
+    client.disconnect()
+    cluster.advance_time(1)
+    token_count = len(client.token_ids)
+    client.connect(cluster.routers[1])
+    cluster.advance_time(ROUND_TRIP_SECONDS / 2)
+    assert len(client.token_ids) >= token_count + 35
+    finish_stream(cluster, client)
+
+
+def test_routers_that_drain_together_do_not_wait_for_each_other():
+    cluster, client, _ = start_stream()
+    for process in cluster.list_processes():
+        process.core.start_drain()
+    cluster.run_until(lambda: all(process.core.is_drained() for process in cluster.list_processes()), 2)
+    for router in cluster.routers:
+        router.kill()
+    for router in cluster.routers:
+        router.start()
+    cluster.run_until(lambda: client.end, 60)
+    assert len(client.token_ids) == TOKEN_COUNT
+
+
+@pytest.mark.parametrize(("router_count", "is_deferred"), [(4, True), (3, False)])
+def test_full_segment_is_transferred_late_unless_admission_waits_for_the_restart(router_count, is_deferred):
+    cluster = SimulatedCluster(router_count=router_count).start()
+    router = cluster.routers[0]
+    for _ in range(2):
+        cluster.add_worker(router=router, slot_count=64, decode_tokens_per_second=40)
+    cluster.lose_router(cluster.routers[-1], is_power_loss=False)
+    cluster.advance_time(3)
+    clients = [cluster.open_stream(router=router, answer_length=400, max_tokens=400) for _ in range(110)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    core = router.processes[0].core
+    core.start_drain()
+    cluster.advance_time(3)
+    assert bool(core.get_load().stream_count) == is_deferred
+    cluster.run_until(core.is_drained, 15)
