@@ -35,7 +35,8 @@ def test_isolated_leader_names_the_followers_and_stalls_its_stream_briefly(is_on
     else:
         cluster.isolate_router(leader)
     cluster.run_until(lambda: response.error, step_seconds=0.01)
-    assert sorted(response.error.router_urls) == sorted(router.url for router in followers)
+    assert {router.url for router in followers} <= set(response.error.router_urls)
+    assert leader.url not in response.error.router_urls
     client.connect(followers[0])
     finish_stream(cluster, client)
     assert client.get_longest_stall() < 1.5
@@ -56,6 +57,22 @@ def test_majority_side_names_the_members_beyond_the_partition():
     client.connect(minority[0])
     finish_stream(cluster, client)
     assert client.get_longest_stall() < 1.5
+
+
+def test_cut_off_routers_spread_their_readers_over_the_other_side():
+    cluster = SimulatedCluster(router_count=8).start()
+    minority = [cluster.routers[0], cluster.routers[5]]
+    majority = [router for router in cluster.routers if router not in minority]
+    cluster.add_worker(router=minority[0], slot_count=64)
+    cluster.advance_time(1.5)
+    clients = [cluster.open_stream(router=minority[0], answer_length=400, max_tokens=400) for _ in range(40)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    responses = [client.response for client in clients]
+    for router in minority:
+        cluster.isolate_router(router, majority)
+    cluster.run_until(lambda: all(response.error for response in responses))
+    first_urls = {response.error.router_urls[0] for response in responses}
+    assert len(first_urls) > 3 and first_urls <= {router.url for router in majority}
 
 
 def test_election_after_a_silent_loss_keeps_the_reader_on_its_router():

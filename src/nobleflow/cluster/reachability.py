@@ -30,7 +30,9 @@ class Reachability:
         self._is_failing = is_failing
         self._watched_until: dict[ProcessId, float] = {}
         self._unanswered_since: dict[ProcessId, float] = {}
-        self._read_at = self._next_probe_at = -inf
+        self._surveyed_peers: list[ProcessInfo] = []
+        """One process of each other router that was alive when a partition was first suspected."""
+        self._read_at = self._next_probe_at = self._survey_until = -inf
 
     def watch_members(self, receipt: str) -> None:
         """Probe the stream's members for a while. The methods below do that too."""
@@ -44,8 +46,11 @@ class Reachability:
     def has_unreachable_member(self, receipt: str) -> bool:
         return bool(self._probe_members(self._outbox.find_members(receipt)))
 
-    def list_serving_members(self, receipt: str) -> list[ProcessInfo]:
-        """Return the stream's members on other routers that are on the same side of any partition as its quorum."""
+    def list_serving_routers(self, receipt: str) -> list[ProcessInfo]:
+        """Return processes of other routers that are on the same side of any partition as the stream's quorum.
+
+        Clients try them in this order. It differs between streams, because all those of a segment leave together.
+        """
         member_ids = self._outbox.find_members(receipt)
         unreachable_ids = self._probe_members(member_ids)
         is_cut_off = 2 * len(unreachable_ids) > len(member_ids)
@@ -55,8 +60,15 @@ class Reachability:
             if (member_id in unreachable_ids) == is_cut_off and not is_same_router(member_id, self._outbox.local_id)
         )
         members = [peer.info for peer in peers if peer is not None and (is_cut_off or peer.is_alive)]
-        # Clients try them in this order, and all streams of a segment leave together.
-        return members[:: -1 if crc32(receipt.encode()) % 2 else 1]
+        checksum = crc32(receipt.encode())
+        first_choices = members
+        if is_cut_off:
+            self._extend_survey()
+            first_choices = [info for info in self._surveyed_peers if self._is_unreachable(info.process_id)] or members
+        if not first_choices:
+            return []
+        first = first_choices[checksum % len(first_choices)]
+        return [first, *(info for info in members if info.router_id != first.router_id)]
 
     def list_remote_peers(self) -> list[Peer]:
         """Return the live processes of other routers."""
@@ -76,15 +88,28 @@ class Reachability:
             return
         self._next_probe_at = now + PROBE_INTERVAL_SECONDS
         self._watched_until = {key: time for key, time in self._watched_until.items() if time > now}
-        failing_ids = filter(self._is_failing, (peer.info.process_id for peer in self._membership.list_peers()))
-        probed_ids = (*self._watched_until, *failing_ids)
+        failing_peers = [peer for peer in self._membership.list_peers() if self._is_failing(peer.info.process_id)]
+        if len({peer.info.router_id for peer in failing_peers if peer.is_alive}) > 1:
+            self._extend_survey()
+        elif now > self._survey_until:
+            self._surveyed_peers = []
+        probed_peers = (*(peer.info for peer in failing_peers), *self._surveyed_peers)
+        probed_ids = (*self._watched_until, *(info.process_id for info in probed_peers))
         self._unanswered_since = {key: self._unanswered_since.get(key, now) for key in probed_ids}
         for process_id in self._unanswered_since:
             self._outbox.send(process_id, Probe(is_reply=False))
+
+    def _extend_survey(self) -> None:
+        """Probe every router for a while, to learn which ones are beyond the partition."""
+        self._survey_until = self._read_at + _WATCH_SECONDS
+        if not self._surveyed_peers:
+            self._surveyed_peers = list({peer.info.router_id: peer.info for peer in self.list_remote_peers()}.values())
+
+    def _is_unreachable(self, process_id: ProcessId) -> bool:
+        return self._unanswered_since.get(process_id, inf) < self._read_at - PROBE_TIMEOUT_SECONDS
 
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""
         remote_ids = [member_id for member_id in member_ids if member_id != self._outbox.local_id]
         self._watched_until.update(dict.fromkeys(remote_ids, self._read_at + _WATCH_SECONDS))
-        expired_before = self._read_at - PROBE_TIMEOUT_SECONDS
-        return [member_id for member_id in remote_ids if self._unanswered_since.get(member_id, inf) < expired_before]
+        return list(filter(self._is_unreachable, remote_ids))

@@ -312,6 +312,6 @@ class WorkerRegistry:
         is_partitioned = self._reachability.has_unreachable_member(job.receipt)
         timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
         if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
-            members = self._reachability.list_serving_members(job.receipt)
-            url = self._random.choice(members).worker_url if members else None
+            members = self._reachability.list_serving_routers(job.receipt)
+            url = members[0].worker_url if members else None
             self.move_worker(session, url, now, prefers_spare=now - session.opened_at > _RECENT_SESSION_SECONDS)

@@ -48,7 +48,7 @@ class ReaderContext:
     """By reader id: the cancelling closes that no leader has confirmed."""
 
     def build_unavailable_error(self, receipt: str, message: str) -> RequestError:
-        members = self.reachability.list_serving_members(receipt)
+        members = self.reachability.list_serving_routers(receipt)
         return RequestError("unavailable", message, router_urls=[member.client_url for member in members])
 
 
