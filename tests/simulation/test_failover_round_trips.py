@@ -15,7 +15,7 @@ def start_stream():
     cluster = SimulatedCluster(router_count=4).start()
     router = cluster.routers[0]
     worker = cluster.add_worker(router=router, decode_tokens_per_second=40, round_trip_seconds=ROUND_TRIP_SECONDS)
-    cluster.run_until(lambda: len(worker.dial_times) == 2, 20)
+    cluster.run_until(lambda: worker.spare_routers, 20)
     cluster.advance_time(1)
     client = cluster.open_stream(router=router, answer_length=TOKEN_COUNT, max_tokens=TOKEN_COUNT)
     cluster.run_until(lambda: len(client.token_times) > 20)
@@ -40,17 +40,16 @@ def test_worker_fails_over_on_its_spare_connection(fault, detection_seconds):
     cluster.run_until(lambda: client.response.error or not client.response.is_open, step_seconds=0.01)
     client.connect(cluster.routers[1])
     cluster.advance_time(1.5)
-    assert len(worker.dial_times) == 2
+    assert worker.link.process.router is worker.spare_routers[0]
     finish_stream(cluster, client)
     assert client.get_longest_stall() < detection_seconds + 2.5 * ROUND_TRIP_SECONDS
 
 
 def test_worker_replaces_a_spare_whose_router_has_lost_power():
     cluster, client, worker = start_stream()
-    spare_url = worker.agent._link._spares._spare.url
-    cluster.lose_router(next(router for router in cluster.routers if router.url == spare_url), is_power_loss=True)
-    cluster.run_until(lambda: len(worker.dial_times) == 3, 20)
-    assert worker.agent._link._spares._spare.url not in (spare_url, cluster.routers[0].url)
+    cluster.lose_router(worker.spare_routers[0], is_power_loss=True)
+    cluster.run_until(lambda: len(worker.spare_routers) == 2, 20)
+    assert worker.spare_routers[1] in cluster.routers[1:]
     finish_stream(cluster, client)
 
 

@@ -5,6 +5,7 @@ from itertools import accumulate, pairwise
 from math import inf
 from typing import NamedTuple
 
+from nobleflow.streams import subscriptions
 from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import ROUTERS
@@ -48,7 +49,10 @@ def check_latency(cluster, stream):
             deadline = emitted_at + worker.round_trip_seconds / 2 + MAX_JITTER_SECONDS + max_added_seconds
             # Tokens wait at the worker only while the stream has no reader, and the response that created it is one.
             if len(stream.clients) > 1 or response is not stream.clients[0].responses[0]:
-                deadline = max(deadline, response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS)
+                # A long backlog is replayed one part in each tick, and a seed can make the parts tiny.
+                replay_seconds = offset // subscriptions._BACKLOG_TOKENS * config.max_flush_interval_seconds
+                attached_at = response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS
+                deadline = max(deadline, attached_at + replay_seconds)
             calm_since = emitted_at - RECOVERY_SECONDS
             if (
                 is_assigned

@@ -6,6 +6,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.spare import SpareConnection
 from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
 from tests.worker_frames import decode_worker_frame
@@ -21,6 +22,7 @@ class WorkerLink:
         self._worker = worker
         self._agent_listener = listener
         self._pool_listener = None
+        self._is_spare = isinstance(listener, SpareConnection)
         self._is_agent_open = self._is_router_open = True
         self._upstream = OrderedChannel(process.machine, worker.draw_delay)
         self._downstream = OrderedChannel(worker.machine, worker.draw_delay)
@@ -32,6 +34,9 @@ class WorkerLink:
     def send(self, data):
         if data == SPARE_FRAME:
             return
+        if self._is_spare:
+            self._is_spare = False
+            self._worker.dial_times.append(self._worker.cluster.events.now)
         if not self._worker.behavior:
             self._send_upstream(self._receive_at_router, data)
             return
@@ -124,6 +129,8 @@ class Worker(WorkerObserver):
         self.simulated_jobs = []
         """The removed jobs again, with the time of each token."""
         self.dial_times = []
+        """When it began to connect, or to use its spare connection."""
+        self.spare_routers = []
         self.behavior = []
         """The traits that filter its frames. See behaviors.py."""
         self.has_misbehaved = False
@@ -177,9 +184,12 @@ class Worker(WorkerObserver):
         return [*self.removed_jobs, *self.agent.jobs.values()]
 
     def dial(self, url, listener):
-        self.dial_times.append(self.cluster.events.now)
         routers = self.cluster.routers + self.cluster.lost_routers
         router = next(router for router in routers if url.startswith(router.url))
+        if isinstance(listener, SpareConnection):
+            self.spare_routers.append(router)
+            return WorkerLink(self, router.select_process(), listener)
+        self.dial_times.append(self.cluster.events.now)
         self.link = WorkerLink(self, router.select_process(), listener)
         return self.link
 
