@@ -169,7 +169,7 @@ class Leadership:
         for peer_id, progress in self._followers.items():
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)
-        if now - self._quorum_time >= 2 * timeout_seconds and not self._replica.is_forced():
+        if now - self._quorum_time >= 1.5 * timeout_seconds and not self._replica.is_forced():
             self._replica.step_down("no quorum")
 
     def count_serving_members(self) -> int:
