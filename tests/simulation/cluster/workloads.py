@@ -24,7 +24,7 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
         fence_delay_seconds=random.choice([0, 0.85]),
         warm_standbys=random.choice(["during_losses", "always"]),
         warm_standby_seconds=0.003,
-        **random.choice([{}, {}, {"max_token_hold_seconds": 0}, {"max_flush_interval_seconds": 0.03}]),
+        **random.choice([{}, {}, {"max_token_hold_seconds": 0}, {"max_flush_interval_seconds": 0.02}]),
     )
     router_count, process_count = random.choice(shapes)
     cluster = SimulatedCluster(
