@@ -140,7 +140,15 @@ def test_calm_fleet_uses_only_standby_slots(warm_standbys, standby_slot_count, e
 
 @pytest.mark.parametrize(("warm_standbys", "expects_remote_streams"), [("always", True), ("during_losses", False)])
 def test_fuller_pool_shares_its_new_streams_only_while_standbys_need_slots(warm_standbys, expects_remote_streams):
-    cluster = create_cluster(worker_count=0, warm_standbys=warm_standbys)
+    # Each request goes to another pool at random, about three in a run.
+    remote_count = sum(count_shared_streams(warm_standbys, seed) for seed in range(3))
+
+    assert remote_count >= 3 if expects_remote_streams else remote_count == 0
+
+
+def count_shared_streams(warm_standbys, seed):
+    cluster = SimulatedCluster(seed=seed, config=CoreConfig(warm_standbys=warm_standbys)).start()
+    cluster.advance_time(0.5)
     for router in cluster.routers:
         cluster.add_worker(router=router, slot_count=60, decode_tokens_per_second=200)
     cluster.advance_time(2)
@@ -151,7 +159,7 @@ def test_fuller_pool_shares_its_new_streams_only_while_standbys_need_slots(warm_
         cluster.advance_time(0.2)
 
     assert local_worker.agent.used_slot_count >= 39
-    assert any(worker.agent.jobs for worker in remote_workers) == expects_remote_streams
+    return sum(len(worker.agent.jobs) for worker in remote_workers)
 
 
 def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
