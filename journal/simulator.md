@@ -91,9 +91,7 @@ broke a promise, and 4 of 60 `faults` seeds charged a caller that had got nothin
 | 2 of 12,000 `workers` seeds | A correct worker lost its stream, which stalled for 3 to 7 s. | It moved to another router as `ASSIGN` committed its early tokens, so its `Hello` listed the job without an epoch. The leader cannot tell that job from another generation. | The stream now gets another worker at once. That volunteer still loses its pay, and the check allows it. |
 | 6 of 12,000 `workers` seeds | A first token took over 30 s beside free workers. | A worker faked a slow prefill. Once its predicted time had passed, no competitor counted as quicker. | A late job is expected to be as late again. |
 | 3 of 900 `overload` seeds | A stream was interrupted without any fault. | Its reader left before the first assignment and returned to a full fleet. Only a stream with an epoch counted as having lent its slot. | Such a stream waits for the next free slot too. |
-
-One of the last 22,680 seeds is unexplained: in a `busy` run, a token of a replacement worker took 0.30 s, above its bound,
-just after the whole fleet had returned.
+| 1 of 22,680 seeds (`busy` 330028 at 698fe20) | A replacement's token took 0.30 s. | Four live tokens overtook the reader's renewal, and the seed had drawn a backlog part of three. The leader took the reader to be behind and stopped relaying, while the reader had every token and asked for nothing. In production it takes a run of over 128 tokens. | A reader whose request was overtaken so far asks again at once. |
 
 Our checks were wrong about as often as the product. They did not know that early tokens count even if `Assign` never
 arrives, which the [history checker](history-checker.md) had wrong too. They forbade replacing a correct worker that a full

@@ -2,13 +2,17 @@
 
 from collections import Counter
 from itertools import pairwise
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.streams.messages import SHORT_BACKLOG_TOKENS
+from nobleflow.streams.reader import Reader
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_lease_groups import start_relayed_stream
 
 ANSWER_TOKENS = 6000
 READER_COUNT = 20
@@ -35,3 +39,17 @@ def test_long_backlogs_are_read_in_bounded_parts_per_flush():
         for (_, earlier_count), (time, count) in pairwise([(0, 0), *reader.response.arrivals]):
             token_counts_by_time[time] += count - earlier_count
     assert max(token_counts_by_time.values()) < READER_COUNT * ANSWER_TOKENS / 4
+
+
+def test_reader_stays_live_although_a_long_run_overtakes_its_renewal():
+    cluster, client = start_relayed_stream()
+    cluster.run_until(lambda: len(client.token_ids) > SHORT_BACKLOG_TOKENS)
+    [process] = cluster.routers[2].processes
+    [reader] = process.core._reader_registry.readers.values()
+    first_index = len(client.token_ids) - 1
+
+    with patch.object(Reader, "_next_offset", 0):
+        reader.subscribe(process.machine.monotonic())
+    cluster.advance_time(1)
+
+    assert max(later - earlier for earlier, later in pairwise(client.token_times[first_index:])) < 0.09

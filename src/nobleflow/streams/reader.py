@@ -60,6 +60,7 @@ class Reader:
         "_output",
         "_owner_wallet_id",
         "_receipt",
+        "_requested_offset",
         "_wallet_id",
         "cancels_on_close",
         "is_buffered",
@@ -75,6 +76,7 @@ class Reader:
         self._output = TokenOutput(context.outputs, next_offset, self._request_missing_tokens)
         self.reader_id = self._output.row.handle
         self._wallet_id = wallet_id
+        self._requested_offset = next_offset
         self.sink = sink
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
@@ -166,11 +168,18 @@ class Reader:
             self._unregister()
             self.sink.end(update.end)
             self._output.release()
+        elif self._is_wrongly_behind(update):
+            self.subscribe(now)
         # An update that only repeats tokens belongs to a second chain of requests, which ends here.
         elif update.backlog and self._next_offset == previous_offset:
             return
         elif not self._is_paused and self not in self._context.replay_queue:
             self._request_remainder(update, now)
+
+    def _is_wrongly_behind(self, update: ReaderUpdate) -> bool:
+        """Live tokens overtook the request, by more than its answer holds, so the source has stopped sending them."""
+        answered_offset = self._requested_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
+        return answered_offset < update.token_count <= self._next_offset and not self._is_paused
 
     def _replay_backlog(self, backlog: TextBatch) -> None:
         clock = self._context.clock
@@ -230,6 +239,7 @@ class Reader:
 
     def _build_request(self, renewal_id: int = 0) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue
+        self._requested_offset = self._next_offset
         return Subscribe(
             self._receipt,
             self.reader_id,
