@@ -193,6 +193,24 @@ def test_short_handoff_in_a_burst_leaves_the_fast_worker_free(lost_worker_count,
     assert (second.worker_id == fast_worker.worker_id) == expects_fast_worker
 
 
+def test_hang_during_a_short_prefill_chunk_is_noticed_soon_after_its_predicted_end():
+    cluster = create_cluster(worker_count=1, warm_standbys="never")
+    cluster.advance_time(10)
+    _, worker = start_stream(cluster, prompt_length=20)
+    open_stream(cluster)
+    cluster.advance_time(0.3)
+    other_worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(0.5)
+    step_count = worker.generator.step_count
+    cluster.run_until(lambda: worker.generator.step_count > step_count, step_seconds=0.005)
+    assert not other_worker.agent.jobs
+    worker.generator.suspend()
+
+    cluster.advance_time(0.42)
+
+    assert other_worker.agent.jobs
+
+
 def test_replacement_prefills_while_a_detached_worker_may_return():
     cluster = create_cluster(worker_count=0, warm_standbys="never")
     worker = cluster.add_worker(router=cluster.routers[1])

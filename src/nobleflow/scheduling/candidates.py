@@ -135,8 +135,11 @@ class Candidates:
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:
         """Take the slot that the search found. Looking for a quicker one does not delay its prefill."""
         config, query = self._context.config, self._query
-        is_slow = offer.first_token_seconds > config.comparison_threshold_seconds
-        if is_slow and config.predictive_handoff and query == SlotQuery(Priority.HANDOFF) and not self.jobs:
+        is_handoff = config.predictive_handoff and query == SlotQuery(Priority.HANDOFF) and not self.jobs
+        # In a burst the other pools are as busy, and the slots that they hold for an offer delay their own handoffs.
+        if is_handoff and offer.first_token_seconds > config.comparison_threshold_seconds * (
+            self._context.search.compute_burst_factor(self._stream.request.model, now)
+        ):
             max_seconds = offer.first_token_seconds - MIN_GAIN_SECONDS
             request = replace(self.build_slot_request(primary), max_first_token_seconds=max_seconds)
             self._context.search.request_quicker_slots(request)

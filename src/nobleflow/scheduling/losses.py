@@ -15,6 +15,11 @@ _SCORE_MARGIN = 0.5
 _MIN_START_SCORE = 2.0
 """It takes three workers, or two at the same time."""
 _HOLD_SECONDS = 15.0
+_BURST_DECAY_SECONDS = 1.0
+_BURST_MIN_SCORE = 1.5
+_BURST_SHARE = 0.008
+"""The burst factor is greatest once the score exceeds `_BURST_MIN_SCORE` by this share of the workers, plus 1."""
+_MAX_BURST_FACTOR = 3.0
 
 
 class LossMonitor:
@@ -28,9 +33,14 @@ class LossMonitor:
     def record_loss(self, worker_id: str, now: float) -> None:
         self._lost_at.setdefault(worker_id, now)
 
-    def compute_score(self, now: float) -> float:
+    def compute_score(self, now: float, decay_seconds: float = _DECAY_SECONDS) -> float:
         self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < _MEMORY_SECONDS}
-        return sum(exp((time - now) / _DECAY_SECONDS) for time in self._lost_at.values())
+        return sum(exp((time - now) / decay_seconds) for time in self._lost_at.values())
+
+    def compute_burst_factor(self, worker_count: int, now: float) -> float:
+        """Return 1, or more while so many of the pool's workers leave at once that handoffs compete for fast ones."""
+        ratio = (self.compute_score(now, _BURST_DECAY_SECONDS) - _BURST_MIN_SCORE) / (1 + _BURST_SHARE * worker_count)
+        return 1 + (_MAX_BURST_FACTOR - 1) * min(max(ratio, 0), 1)
 
     def update_alarm(self, fleet_score: float, fleet_worker_count: int, now: float) -> bool:
         """Return whether the alarm is raised. A small fleet needs a larger excess over its usual score."""

@@ -19,11 +19,6 @@ _FAST_SHARE = 0.2
 _DISRUPTIVE_PREFILL_SECONDS = 4.0
 _EVICTION_SECONDS = 0.1
 """Makes a handoff prefer an idle slot to that of a warm standby."""
-_BURST_TARGET_FACTOR = 3.0
-"""When many workers leave at once, the handoff target rises by this factor, to save the fast ones for long contexts."""
-_BURST_MIN_SCORE = 2.0
-_BURST_SHARE = 0.02
-"""The rise begins at the pool's loss score of `_BURST_MIN_SCORE`, and is complete after this share of its workers."""
 
 # A new stream minimizes the square of its time to first token plus these prices, in square seconds.
 _SPEED_PRICE = 2.25
@@ -50,8 +45,7 @@ def select_worker(
     # The worker with the least cost may exceed a competitor's max_first_token_seconds although another meets it.
     is_competitor = request.priority == Priority.OPTIONAL and request.max_first_token_seconds is not None
     if is_competitor or (request.priority == Priority.HANDOFF and config.predictive_handoff):
-        burst_ratio = (pool.losses.compute_score(now) - _BURST_MIN_SCORE) / (1 + _BURST_SHARE * len(pool.workers))
-        target_seconds = config.handoff_target_seconds * (1 + (_BURST_TARGET_FACTOR - 1) * min(max(burst_ratio, 0), 1))
+        target_seconds = config.handoff_target_seconds * pool.compute_burst_factor(now)
         workers = [worker for worker in pool.workers if worker.free_slot_count]
         return _select_replacement(workers, request, target_seconds, now, is_slow=False) or _select_replacement(
             workers, request, target_seconds, now, is_slow=True

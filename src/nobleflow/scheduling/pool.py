@@ -86,6 +86,9 @@ class WorkerPool:
         self.needs_standbys = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
         self.load_sharing.compare_pools(local_load, remote_loads if self.needs_standbys else {})
 
+    def compute_burst_factor(self, now: float) -> float:
+        return self.losses.compute_burst_factor(len(self.workers), now)
+
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
         ratio = compute_prefill_work(job.context_token_count) / self.typical_prefill_work
         self.typical_prefill_work *= ratio ** (1 / _TYPICAL_WORK_SAMPLE_COUNT)

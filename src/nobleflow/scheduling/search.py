@@ -59,6 +59,10 @@ class SlotSearch:
         loads = self._remote_pools.get_pools(model).loads.values()
         return bool(local_pool and local_pool.used_slot_count) or any(load.used_slot_count for load in loads)
 
+    def compute_burst_factor(self, model: str, now: float) -> float:
+        pool = self._registry.pools.get(model)
+        return pool.compute_burst_factor(now) if pool else 1.0
+
     def _add_demand(self, model: str, count: int) -> None:
         if pool := self._registry.pools.get(model):
             pool.demand_count += count

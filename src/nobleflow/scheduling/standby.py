@@ -13,6 +13,8 @@ _MAX_LAG_SECONDS = 0.08
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""
 _RETRY_SECONDS = 1.0
+_SHORT_CHUNK_FACTOR = 1.2
+"""Predictions assume whole chunks. A standby is usually on a slow worker, where the time limit adds many."""
 
 
 class WarmStandby:
@@ -72,7 +74,7 @@ class WarmStandby:
         job.send_classify(Priority.HANDOFF)
         job.restart_deadline(now)
         job.send_extend(now, decodes=decodes_early)
-        max_seconds = job.predicted_at - now - MIN_GAIN_SECONDS
+        max_seconds = _SHORT_CHUNK_FACTOR * (job.predicted_at - now) - MIN_GAIN_SECONDS
         if max_seconds > 0:
             request = self._candidates.build_slot_request(primary, Priority.HANDOFF)
             offer = self._context.standbys.hold_quicker_slot(replace(request, max_first_token_seconds=max_seconds), now)

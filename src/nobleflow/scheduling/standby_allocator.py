@@ -24,6 +24,8 @@ _AMPLE_SPARE_SHARE = 0.1
 _MAX_PREFILLING_SHARE = 0.2
 """Of the workers. A standby's prefill slows their streams, which then hold their slots for longer."""
 _MAX_STARTS_PER_ROUND = 24
+_MAX_BURST_FACTOR = 1.5
+"""A standby that starts during a burst is too late for it, and its chunks delay the handoffs."""
 
 # A standby minimizes the time for which its stream has tokens but no ready standby, weighted, plus these prices.
 _MIN_WEIGHT = 0.3
@@ -66,7 +68,7 @@ class StandbyAllocator:
         """Serve the longest contexts first. Call it a few times a second."""
         pool = self._registry.pools[model]
         spare_count = pool.count_spare_slots(now, Priority.STANDBY)
-        if spare_count <= 0:
+        if spare_count <= 0 or pool.compute_burst_factor(now) > _MAX_BURST_FACTOR:
             return
         min_work = self._config.warm_standby_seconds * pool.compute_prefill_scale() / pool.quick_seconds_per_work
         min_work /= sqrt(min(1, spare_count / pool.slot_count / _AMPLE_SPARE_SHARE))
