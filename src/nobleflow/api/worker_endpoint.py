@@ -20,6 +20,7 @@ from picows import (
     ws_create_server,
 )
 
+from nobleflow.api.report_reader import WorkerSocket
 from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE, check_upgrade_request
 from nobleflow.protocol.credentials import Secrets, WorkerCredential, verify_worker_credential
 from nobleflow.protocol.revocations import RevocationList
@@ -62,7 +63,7 @@ class WorkerEndpoint:
         secrets: Secrets,
         revocations: RevocationList,
         attach_worker: AttachWorker,
-        batch_reads: Callable[[asyncio.Transport], None],
+        batch_reads: Callable[[asyncio.Transport, WorkerSocket], None],
         max_connections: int,
     ) -> None:
         self.attach_worker = attach_worker
@@ -120,7 +121,7 @@ def _build_refusal(status: HTTPStatus, message: str) -> WSUpgradeResponseWithLis
 
 
 class _WorkerSocket(WSListener):
-    """Implements WorkerConnection. The pool learns of the connection when its Hello arrives."""
+    """Implements WorkerConnection and WorkerSocket. The pool learns of the connection when its Hello arrives."""
 
     _timer: asyncio.TimerHandle
 
@@ -132,7 +133,7 @@ class _WorkerSocket(WSListener):
         self._fragments: bytearray | None = None
         self._frame_budget = MAX_BURST_FRAMES
         self._refill_time = time.monotonic()
-        self._is_closed = False
+        self._is_closed = self._is_input_parsed = False
 
     def send_frame(self, frame: RouterFrame) -> None:
         if not self._is_closed:
@@ -153,6 +154,15 @@ class _WorkerSocket(WSListener):
         if reason := self._endpoint.revocations.find_worker_refusal(self._credential):
             self._reject(reason, is_permanent=True)
 
+    def charge_frames(self, frame_count: int) -> None:
+        self._frame_budget -= frame_count
+        if self._frame_budget < 0:
+            self._refill_budget()
+
+    def take_report_handle(self) -> int:
+        is_between_messages, self._is_input_parsed = self._is_input_parsed and self._fragments is None, False
+        return self._listener.worker_handle if is_between_messages and self._listener else 0
+
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._transport = transport
         self._loop = asyncio.get_running_loop()
@@ -163,7 +173,8 @@ class _WorkerSocket(WSListener):
         transport.underlying_transport.set_write_buffer_limits(MAX_WRITE_BUFFER_BYTES)
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
-        # The hottest path of a router. The clock is read only when the budget is spent.
+        # With TLS, this is the hottest path of a router. The clock is read only when the budget is spent.
+        self._is_input_parsed = not frame.tail_size
         self._frame_budget -= 1 + (frame.payload_size >> 10)
         if self._frame_budget < 0:
             self._refill_budget()
@@ -224,7 +235,7 @@ class _WorkerSocket(WSListener):
             return
         self._timer.cancel()
         self._endpoint.attached_sockets[self] = self._credential
-        self._endpoint.batch_reads(self._transport.underlying_transport)
+        self._endpoint.batch_reads(self._transport.underlying_transport, self)
         self._listener = self._endpoint.attach_worker(self._worker_id, self)
         self._listener.receive_frame(frame)
 

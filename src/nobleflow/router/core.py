@@ -168,6 +168,13 @@ class RouterCore:
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
         return self._registry.attach_worker(worker_id, connection)
 
+    def receive_reports(self, worker_handles: list[int], reports: list[bytes]) -> None:
+        """Queue the reports of many workers, as `WorkerListener.receive_report` does for one."""
+        ingress = self._sessions.ingress
+        ingress.queued_handles += worker_handles
+        ingress.queued_reports += reports
+        self._ticks.request_flush()
+
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
         self._dispatch_messages(sender_id, messages)

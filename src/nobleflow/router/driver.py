@@ -9,13 +9,13 @@ from random import Random
 
 import msgspec
 
+from nobleflow.api.report_reader import ReportReader
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.journal.storage import Storage
 from nobleflow.network.link import LinkOptions
-from nobleflow.network.reader_batch import ReaderBatch
 from nobleflow.network.request_batch import RequestBatch
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
@@ -64,7 +64,7 @@ class Driver:
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
         self.request_batch = RequestBatch(hold_seconds=0.06)
-        self.worker_sockets = ReaderBatch()
+        self.worker_sockets = ReportReader(lambda *reports: self.core.receive_reports(*reports))
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred
         self._utilization_sample = (time.monotonic(), time.thread_time())

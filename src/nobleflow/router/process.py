@@ -20,7 +20,6 @@ from nobleflow.journal.startup import ForeignDataError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.event_loop import move_reader
 from nobleflow.network.handshake_queue import HandshakeQueue
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
@@ -131,7 +130,7 @@ class RouterProcess:
             secrets=security.secrets,
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
-            batch_reads=partial(move_reader, batch=self._driver.worker_sockets),
+            batch_reads=self._driver.worker_sockets.add_socket,
             max_connections=config.max_worker_connections,
         )
         admin_api = AdminApi(

@@ -38,7 +38,7 @@ class FrameDispatcher:
         self._clock = context.clock
         self._ingress = context.ingress
         self._request_flush = context.outbox.request_flush
-        self._handle = 0
+        self.worker_handle = 0
         self._worker_id = worker_id
         self._connection = connection
         self._session: WorkerSession | None = None
@@ -47,13 +47,13 @@ class FrameDispatcher:
         self._claimed_at = context.clock.monotonic()
 
     def receive_report(self, data: bytes) -> None:
-        if not self._handle or len(data) % 4:
+        if not self.worker_handle or len(data) % 4:
             self._reject(Rejected("a report must follow Hello, and its size be a multiple of 4", is_permanent=False))
             return
         ingress = self._ingress
         if not ingress.queued_handles:
             self._request_flush()
-        ingress.queued_handles.append(self._handle)
+        ingress.queued_handles.append(self.worker_handle)
         ingress.queued_reports.append(data)
 
     def receive_frame(self, frame: ControlFrame) -> None:
@@ -73,7 +73,7 @@ class FrameDispatcher:
             self._owner.close_session(self._session, keeps_jobs=False)
 
     def _parse_earlier_reports(self) -> None:
-        if self._handle in self._ingress.queued_handles:
+        if self.worker_handle in self._ingress.queued_handles:
             self._owner.parse_reports()
 
     def _receive_hello(self, frame: ControlFrame) -> None:
@@ -89,7 +89,7 @@ class FrameDispatcher:
         if isinstance(result, Rejected):
             self._reject(result)
         else:
-            self._session, self._handle = result, result.worker.row.handle
+            self._session, self.worker_handle = result, result.worker.row.handle
 
     def _receive_control_frame(self, session: WorkerSession, frame: ControlFrame) -> None:
         now = self._clock.monotonic()

@@ -14,6 +14,9 @@ class WorkerConnection(Protocol):
 
 
 class WorkerListener(Protocol):
+    worker_handle: int
+    """Names the worker in the data plane; 0 until its Hello is accepted."""
+
     def receive_frame(self, frame: ControlFrame) -> None: ...
 
     def receive_report(self, data: bytes) -> None:

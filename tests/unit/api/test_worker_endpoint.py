@@ -24,10 +24,10 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.scheduling.interface import WorkerConnection
 from tests.support import wait_until
+from tests.unit.websocket_frames import BINARY, CONTINUATION, PING, TEXT, build_websocket_frame
 
 SECRETS = generate_secrets()
 HELLO = Hello(PROTOCOL_VERSION, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
-CONTINUATION, TEXT, BINARY, PING = 0, 1, 2, 9
 
 
 class RecordingListener:
@@ -71,12 +71,6 @@ class Endpoint:
         return writer
 
 
-def build_websocket_frame(opcode: int, payload: bytes, *, is_final: bool = True) -> bytes:
-    size = len(payload)
-    length = bytes([128 | size]) if size < 126 else b"\xff" + size.to_bytes(8)
-    return bytes([is_final << 7 | opcode]) + length + bytes(4) + payload
-
-
 @pytest.fixture
 async def endpoint() -> AsyncIterator[Endpoint]:
     listening_socket = socket.create_server(("127.0.0.1", 0))
@@ -86,7 +80,7 @@ async def endpoint() -> AsyncIterator[Endpoint]:
             secrets=SECRETS,
             revocations=RevocationList(SECRETS),
             attach_worker=endpoint.attach_worker,
-            batch_reads=lambda transport: None,
+            batch_reads=lambda transport, worker_socket: None,
             max_connections=2,
         ).start_server(listening_socket, None)
         yield endpoint
