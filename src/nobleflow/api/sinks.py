@@ -164,7 +164,10 @@ class EventStreamSink(_ConnectionSink):
         self._finish_response(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=True)
 
     def fail(self, error: RequestError) -> None:
-        if self._is_started:
+        if self._is_started and self.is_resumable and self._request.connection.transport.get_write_buffer_size():
+            # A slow client would get the error minutes later, and a draining router would wait for that.
+            self.handle_disconnect(is_by_client=False)
+        elif self._is_started:
             # Closing the connection lets a load balancer send the client's next attempt to another router.
             self._finish_response(self._encoder.encode_error(error), keeps_connection=False)
         else:

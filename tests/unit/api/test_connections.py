@@ -187,3 +187,12 @@ async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path:
             await api.server.stop()
             with pytest.raises(ClusterUnreachableError):
                 await answer
+
+
+async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -> None:
+    with await connect_socket(api, build_request("/v1/streams"), receive_buffer_bytes=4096):
+        stream = await wait_for_reader(api)
+        stream.append_tokens(*[f" token-{index}" for index in range(40_000)])
+        assert stream.readers[0].is_paused
+        stream.fail_readers()
+        await wait_until(lambda: not api.server.has_unfinished_response())
