@@ -57,6 +57,8 @@ class Replica:
         self.is_diverged = False
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
+        self.is_awaited = False
+        """A reader or a worker has searched for the leader. In most old segments, only abandoned streams remain."""
         self.disowning_peer_ids: set[ProcessId] = set()
         """The peers that consider this segment older than their tombstones."""
         self.excluding_roster: Roster | None = None
@@ -87,7 +89,7 @@ class Replica:
         return 0 if self.leader_id is None else self._serving_count
 
     def is_replay_urgent(self) -> bool:
-        return self.leadership is not None and not self.leadership.is_announced
+        return self.leadership is not None and not self.leadership.is_announced and self.is_awaited
 
     def is_forced(self) -> bool:
         return self.log.term >= FORCED_TERM_STEP

@@ -92,14 +92,14 @@ class ReplicaSet:
         self._finish_applying(replica)
 
     def replay_entries(self, replicas: list[Replica]) -> None:
-        """Apply entries for a bounded time: led segments first, then the newest."""
+        """Apply entries for a bounded time: awaited segments first, then the led ones, then the newest."""
         start_time, slice_seconds = self._clock.monotonic(), REPLAY_SLICE_SECONDS
         if any(replica.is_replay_urgent() for replica in replicas):
             # Its streams are stalled, so the replay gets as much time as all other work, which is mostly their retries.
             slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
         deadline = start_time + slice_seconds
         remaining_count = round(REPLAY_SLICE_COUNT * slice_seconds / REPLAY_SLICE_SECONDS)
-        for replica in sorted(replicas, key=lambda replica: replica.leadership is None):
+        for replica in sorted(replicas, key=lambda replica: (not replica.is_replay_urgent(), replica.leadership is None)):
             while remaining_count and self.can_apply(replica):
                 replica.apply_next_entry()
                 remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0
