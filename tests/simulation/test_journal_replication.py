@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from nobleflow.journal import write_ahead_log
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.messages import Append, TermQuery
 from nobleflow.journal.roster import build_first_roster
@@ -320,7 +321,25 @@ def test_follower_with_a_failed_disk_buffers_a_bounded_amount_over_many_segments
     cluster.assert_convergence(segment_ids[-1])
 
 
-def test_new_leader_replays_for_as_long_as_other_work_took() -> None:
+@pytest.mark.parametrize("buffer_bytes", [0, 10, 1000])
+def test_scan_restores_records_that_cross_its_buffer(buffer_bytes: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(write_ahead_log, "SCAN_BUFFER_BYTES", buffer_bytes)
+    cluster = JournalCluster()
+    segment_id = start_segment(cluster)
+    leader = cluster.nodes[0]
+    for size_bytes in range(1, 2000, 37):
+        leader.journal.propose_entry(segment_id, b"x" * size_bytes)
+    cluster.settle()
+    position = leader.journal.get_log_position(segment_id)
+
+    leader.restart()
+
+    assert leader.journal.get_log_position(segment_id) == position
+    assert leader.journal.get_statistics().corruption_count == 0
+
+
+@pytest.mark.parametrize("is_awaited", [True, False])
+def test_awaited_leader_replays_for_as_long_as_other_work_took(is_awaited: bool) -> None:
     cluster = JournalCluster()
     segment_id = start_segment(cluster)
     for index in range(5000):
@@ -336,8 +355,10 @@ def test_new_leader_replays_for_as_long_as_other_work_took() -> None:
     for node in cluster.nodes:
         node.restart()
         node.is_paused = True
+        if is_awaited:
+            node.journal.record_search(segment_id)
         node.journal.flush = partial(count_replaying_flushes, node, node.journal.flush)
     cluster.advance_time(0.1)
     cluster.heal()
 
-    assert flush_counts[cluster.wait_for_leader(segment_id)] == 1
+    assert (flush_counts[cluster.wait_for_leader(segment_id)] == 1) == is_awaited

@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 from zlib import crc32
 
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
@@ -33,6 +33,10 @@ class Record(NamedTuple):
     entry_index: int
     previous_term: int
     payload: bytes
+
+
+class Sliceable(Protocol):
+    def __getitem__(self, span: slice, /) -> bytes: ...
 
 
 def add_checksum(data: bytes) -> bytes:
@@ -69,7 +73,7 @@ def encode_record_header(record: Record) -> bytes:
     return add_checksum(fields)
 
 
-def decode_records(data: bytes, offset: int = 0) -> Iterator[tuple[int, Record | None]]:
+def decode_records(data: Sliceable, offset: int = 0) -> Iterator[tuple[int, Record | None]]:
     """Yield each record with its offset, or None for one that is torn or corrupt.
 
     A corrupt payload is skipped. A corrupt header ends the scan: payloads hold users' text, so a search for the

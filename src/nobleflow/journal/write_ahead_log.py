@@ -18,6 +18,7 @@ from nobleflow.journal.storage import MAX_SCRUB_BYTES, MAX_SCRUB_COUNT, Allocate
 from nobleflow.protocol.identifiers import SegmentId
 
 MAX_FILE_AGE_SECONDS = 30.0
+SCAN_BUFFER_BYTES = 1 << 20
 
 Position = int
 """The file number in the high bits and the offset in the low bits. Later records have greater positions."""
@@ -66,6 +67,22 @@ class _LogFile:
         block.record_count += 1
 
 
+class _FileScanner:
+    """Reads ascending slices. A buffer for the whole file would cost a page fault per page, and hold its unused end."""
+
+    def __init__(self, storage: MonitoredStorage, name: str) -> None:
+        self._storage = storage
+        self._name = name
+        self._offset = 0
+        self._buffer = b""
+
+    def __getitem__(self, span: slice) -> bytes:
+        if span.stop > self._offset + len(self._buffer):
+            self._offset = span.start
+            self._buffer = self._storage.read_file(self._name, span.start, span.stop - span.start + SCAN_BUFFER_BYTES)
+        return self._buffer[span.start - self._offset : span.stop - self._offset]
+
+
 class WriteAheadLog:
     def __init__(self, storage: MonitoredStorage, files: dict[str, int], file_bytes: int, clock: RunningClock) -> None:
         self._storage = storage
@@ -94,8 +111,8 @@ class WriteAheadLog:
         """Yield the intact records of earlier boots, in order."""
         for file_number in self._old_file_numbers:
             name, log_file = _get_file_name(file_number), self._files[file_number]
-            data = self._storage.read_file(name, 0, log_file.size_bytes)
-            check_format_version(name, data)
+            data = _FileScanner(self._storage, name)
+            check_format_version(name, data[0:FILE_HEADER_BYTES])
             for offset, record in decode_records(data, FILE_HEADER_BYTES):
                 if record is None:
                     self._storage.record_corruption(name, offset)
