@@ -77,7 +77,7 @@ def test_stream_ends_although_one_of_its_last_messages_is_lost(is_match):
     cluster.advance_time(1.5)
 
     assert client.end == ("stop", ANSWER_LENGTH)
-    assert not any(len(process.core._sessions.ingress.jobs) for process in cluster.list_processes())
+    assert not {"registry jobs", "leases", "grants"} & cluster.describe_remaining_work().keys()
 
 
 def test_reader_gets_a_lost_run_that_no_other_follows():
@@ -92,6 +92,11 @@ def test_reader_gets_a_lost_run_that_no_other_follows():
 
 def test_billing_stops_although_the_unsubscribe_is_lost():
     cluster, client = start_relayed_stream()
+    other_client = cluster.open_stream(router=cluster.routers[0], answer_length=ANSWER_LENGTH)
+    cluster.run_until(lambda: other_client.token_ids)
+    other_client.disconnect()
+    other_client.connect(cluster.routers[2])  # Its lease keeps the group alive.
+    cluster.advance_time(0.5)
     dropped = drop_first_message(cluster, lambda message: isinstance(message, Unsubscribe))
     client.disconnect()
 
