@@ -338,10 +338,15 @@ def test_scan_restores_records_that_cross_its_buffer(buffer_bytes: int, monkeypa
     assert leader.journal.get_statistics().corruption_count == 0
 
 
-@pytest.mark.parametrize("is_awaited", [True, False])
-def test_awaited_leader_replays_for_as_long_as_other_work_took(is_awaited: bool) -> None:
+@pytest.mark.parametrize(
+    ("age_seconds", "has_reader", "is_urgent"), [(0, False, True), (80, True, True), (80, False, False)]
+)
+def test_new_leader_replays_for_as_long_as_other_work_took(age_seconds: int, has_reader: bool, is_urgent: bool) -> None:
     cluster = JournalCluster()
     segment_id = start_segment(cluster)
+    if age_seconds:
+        cluster.advance_time(age_seconds)
+        start_segment(cluster)
     for index in range(5000):
         cluster.nodes[0].journal.propose_entry(segment_id, b"%d" % index)
     cluster.advance_time(1)
@@ -355,10 +360,10 @@ def test_awaited_leader_replays_for_as_long_as_other_work_took(is_awaited: bool)
     for node in cluster.nodes:
         node.restart()
         node.is_paused = True
-        if is_awaited:
-            node.journal.record_search(segment_id)
+        if has_reader:
+            node.journal.prioritize_replay(segment_id)
         node.journal.flush = partial(count_replaying_flushes, node, node.journal.flush)
     cluster.advance_time(0.1)
     cluster.heal()
 
-    assert (flush_counts[cluster.wait_for_leader(segment_id)] == 1) == is_awaited
+    assert (flush_counts[cluster.wait_for_leader(segment_id)] == 1) == is_urgent

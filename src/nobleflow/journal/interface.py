@@ -61,8 +61,8 @@ class JournalPort(Protocol):
         process restarts before the segment is closed. Raises ValueError if `get_log_position` returns None.
         """
 
-    def record_search(self, segment_id: SegmentId) -> bool:
-        """Make the replay after an election urgent. Return False unless the segment is open here."""
+    def prioritize_replay(self, segment_id: SegmentId) -> None:
+        """A reader waits for the segment's leader."""
 
     def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
         """Return None unless this member holds a log of the segment with which it could lead."""

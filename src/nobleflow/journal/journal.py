@@ -158,10 +158,9 @@ class Journal:
             return None
         return replica.leader_id
 
-    def record_search(self, segment_id: SegmentId) -> bool:
+    def prioritize_replay(self, segment_id: SegmentId) -> None:
         if replica := self._replicas.get(segment_id):
             replica.is_awaited = True
-        return replica is not None
 
     def awaits_election(self) -> bool:
         return any(replica.leader_id is None for replica in self._replicas.values())

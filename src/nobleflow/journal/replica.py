@@ -57,8 +57,8 @@ class Replica:
         self.is_diverged = False
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
-        self.is_awaited = False
-        """A reader or a worker has searched for the leader. In most old segments, only abandoned streams remain."""
+        self.is_awaited = True
+        """Whether readers may be waiting for a leader."""
         self.disowning_peer_ids: set[ProcessId] = set()
         """The peers that consider this segment older than their tombstones."""
         self.excluding_roster: Roster | None = None

@@ -14,7 +14,7 @@ from nobleflow.journal.segment_log import SegmentLog
 from nobleflow.journal.startup import restore_logs
 from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_time
 
 FOLLOWER_APPLY_COUNT = 12
 """A serving follower applies entries in groups of up to this many. See journal/cpu-per-request.md."""
@@ -23,6 +23,8 @@ MAX_EAGER_APPLY_COUNT = 16
 REPLAY_SLICE_SECONDS = 0.004
 REPLAY_SLICE_COUNT = 256
 MAX_TAKEOVER_SLICE_SECONDS = 0.08
+RECENT_SEGMENT_SECONDS = 75
+"""An older segment is usually open only for its abandoned streams, so its replay is not urgent until a reader asks."""
 
 
 class ReplicaSet:
@@ -34,6 +36,9 @@ class ReplicaSet:
         logs = restore_logs(write_ahead_log, store.catalog, context.member.process_id)
         self.by_id = {log.segment_id: Replica(context, log) for log in logs}
         """Newest first."""
+        newest_time = max(map(get_segment_time, self.by_id), default=0)
+        for segment_id, replica in self.by_id.items():
+            replica.is_awaited = newest_time - get_segment_time(segment_id) < RECENT_SEGMENT_SECONDS
         self._replay_end_time = clock.monotonic()
 
     def get_roster(self, segment_id: SegmentId) -> Roster | None:
@@ -99,7 +104,9 @@ class ReplicaSet:
             slice_seconds = min(max(start_time - self._replay_end_time, slice_seconds), MAX_TAKEOVER_SLICE_SECONDS)
         deadline = start_time + slice_seconds
         remaining_count = round(REPLAY_SLICE_COUNT * slice_seconds / REPLAY_SLICE_SECONDS)
-        for replica in sorted(replicas, key=lambda replica: (not replica.is_replay_urgent(), replica.leadership is None)):
+        for replica in sorted(
+            replicas, key=lambda replica: (not replica.is_replay_urgent(), replica.leadership is None)
+        ):
             while remaining_count and self.can_apply(replica):
                 replica.apply_next_entry()
                 remaining_count = remaining_count - 1 if self._clock.monotonic() < deadline else 0

@@ -199,7 +199,7 @@ class SegmentTable:
     def record_search(self, receipt: str, process_id: ProcessId) -> None:
         """Tell that process if this one takes over the stream's segment."""
         segment_id = parse_receipt(receipt).segment_id
-        if self.journal.record_search(segment_id):
+        if segment_id in self.segments or self.journal.get_log_position(segment_id):
             self.get_segment(segment_id).searcher_ids.add(process_id)
 
     def list_led_segments(self) -> list[Segment]:
