@@ -65,7 +65,8 @@ class TickSchedule:
         (self._sender_ids if is_early else self._previous_sender_ids).add(sender_id)
         if sender_id in self._awaited_ids:
             self._awaited_ids.remove(sender_id)
-            self._start_write()
+            if not self._awaited_ids:
+                self._start_write()
 
     def _is_write_deferred(self) -> bool:
         return bool(self._awaited_ids) or self._clock.monotonic() >= self._collection_start_time
@@ -87,6 +88,6 @@ class TickSchedule:
         self._start_write()
 
     def _start_write(self) -> None:
-        if self._is_write_requested and not self._awaited_ids:
+        if self._is_write_requested:
             self._is_write_requested = False
             self._write_log()

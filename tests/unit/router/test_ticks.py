@@ -14,6 +14,7 @@ class Process:
 
     def __init__(self):
         self.write_times = []
+        self.min_delay_seconds = 0.0
         self._now = 0.0
         self._timers, self._sequence_numbers = [], count()
         self.schedule = TickSchedule(self, self, lambda: self.schedule.request_write(), self._record_write)
@@ -26,7 +27,8 @@ class Process:
     monotonic = time
 
     def call_later(self, delay_seconds, callback):
-        heapq.heappush(self._timers, (self._now + delay_seconds, next(self._sequence_numbers), callback))
+        due_time = self._now + max(delay_seconds, self.min_delay_seconds)
+        heapq.heappush(self._timers, (due_time, next(self._sequence_numbers), callback))
 
     def run_until(self, milliseconds):
         while self._timers and self._timers[0][0] <= milliseconds / 1000:
@@ -65,6 +67,18 @@ def test_write_waits_for_the_leaders_of_the_previous_tick(arrival_times, expecte
     process.run_until(135)
 
     assert process.write_times == [40, 42, 43, *expected_write_times]
+
+
+def test_due_write_does_not_wait_again_when_a_flush_overtakes_its_timer():
+    process = Process()
+    process.receive_entries(42, FIRST_LEADER_ID)
+    process.run_until(74)
+    process.min_delay_seconds = 0.006
+
+    process.receive_entries(75, SECOND_LEADER_ID)
+    process.run_until(100)
+
+    assert process.write_times == [40, 42, 81]
 
 
 def test_write_that_waits_for_a_leader_is_not_lost_when_the_process_becomes_idle():
