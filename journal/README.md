@@ -42,6 +42,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | Clients and workers | |
 |---|---|
 | [Client write path](client-write-path.md) | The cost of writing server-sent events |
+| [HTTP server](http-server.md) | One protocol on llhttp, requests read in batches, and what TLS costs |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
 | [Promises under overload](billing-under-overload.md) | Silent resumes, and three ways to bill a reader that had left |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |

@@ -15,7 +15,7 @@ Earlier prototype measurements: total µs per token of a relay at one token per 
 | uvicorn and Starlette | 38.7-42.7 | 403-520 |
 
 The hand-written server would save about 150 µs per request, or 0.25 µs per token of a 600-token answer. That does not
-pay for owning HTTP parsing, pipelining and keep-alive.
+pay for owning HTTP parsing, pipelining and keep-alive. [A later measurement](http-server.md) reversed this choice.
 
 ## Design
 The handler validates, opens a reader and sleeps on one future. The sink writes everything, including the response

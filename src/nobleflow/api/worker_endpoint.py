@@ -21,6 +21,7 @@ from picows import (
 )
 
 from nobleflow.api.report_reader import WorkerSocket
+from nobleflow.network.tls import build_public_server_options
 from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE, check_upgrade_request
 from nobleflow.protocol.credentials import Secrets, WorkerCredential, verify_worker_credential
 from nobleflow.protocol.revocations import RevocationList
@@ -83,8 +84,7 @@ class WorkerEndpoint:
             self._route_request,
             sock=listening_socket,
             backlog=4096,
-            ssl=tls_context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if tls_context else None,
+            **build_public_server_options(tls_context, HANDSHAKE_TIMEOUT_SECONDS),
             websocket_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
             max_frame_size=MAX_WORKER_FRAME_BYTES,
             read_buffer_init_size=4096,

@@ -43,9 +43,10 @@ class RequestBatch:
         self._listener = None
         self.sockets.set_deferred(False)
 
-    def read_requests(self) -> None:
+    def read_requests(self, *, is_busy: bool) -> None:
         """Call it in every tick. If one poll leaves input behind, none waits for the next tick."""
-        if self._listener is None or not self._hold_seconds or self.sockets.reader_count < MIN_CONNECTION_COUNT:
+        is_batching = is_busy and self._hold_seconds and self.sockets.reader_count >= MIN_CONNECTION_COUNT
+        if self._listener is None or not is_batching:
             self.sockets.set_deferred(False)
         elif self._has_burst(self._listener) or self._start_interval() or not self.sockets.is_deferred:
             self.sockets.read_sockets()

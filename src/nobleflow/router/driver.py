@@ -63,7 +63,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self.request_batch = RequestBatch(hold_seconds=0.06)
+        self.request_batch = RequestBatch(config.max_request_hold_seconds)
         self.worker_sockets = ReportReader(lambda *reports: self.core.receive_reports(*reports))
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred
@@ -112,7 +112,7 @@ class Driver:
             self.core.report_cpu_utilization(self.cpu_utilization)
         self.core.check_timeouts()
         self.membership.check_timeouts()
-        self.request_batch.read_requests()
+        self.request_batch.read_requests(is_busy=self.worker_sockets.is_deferred)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)

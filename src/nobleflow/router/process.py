@@ -152,10 +152,8 @@ class RouterProcess:
             asyncio.create_task(self._garbage_collector.run_collections()),
             asyncio.create_task(self._repeat_revocations()),
             asyncio.create_task(publish_earnings(self._ledger, self._worker_endpoint.attached_sockets)),
+            asyncio.create_task(maintain_huge_pages()),
         ]
-        # Huge pages would make the unused part of every TLS connection's buffers resident.
-        if self._security.public_server_context is None:
-            background_tasks.append(asyncio.create_task(maintain_huge_pages()))
         if self._process_index == 0:
             background_tasks.append(asyncio.create_task(restore_lost_processes(config, self._driver.membership)))
         async with self._ledger:

@@ -44,9 +44,9 @@ class Server:
         client.sendall(b"request")
         return client
 
-    def run_tick(self, elapsed_seconds=0.0):
+    def run_tick(self, elapsed_seconds=0.0, *, is_busy=True):
         self.now += elapsed_seconds
-        self.batch.read_requests()
+        self.batch.read_requests(is_busy=is_busy)
 
     async def wait_for_requests(self, count):
         await wait_until(lambda: len(self.requests) == count)
@@ -136,6 +136,15 @@ def test_requests_wait_for_no_tick(run_server, options):
         await server.wait_for_requests(1)
 
     run_server(scenario, **options)
+
+
+def test_idle_process_reads_without_a_tick(run_server):
+    async def scenario(server):
+        server.run_tick(is_busy=False)
+        server.connect_client()
+        await server.wait_for_requests(1)
+
+    run_server(scenario)
 
 
 def test_draining_process_reads_without_a_tick(run_server):
