@@ -6,6 +6,9 @@ from typing import Any, Generic, Protocol, TypeVar
 
 from nobleflow.client.failover import Failover
 
+HEDGE_TIMEOUT_SECONDS = 1.2
+"""A hedge that is silent for this long yields to the next router, since its own may have lost power earlier."""
+
 ValueT = TypeVar("ValueT")
 ValueT_co = TypeVar("ValueT_co", covariant=True)
 
@@ -67,11 +70,15 @@ class HedgedReader(Generic[ValueT]):
 
     async def _send_hedges(self, read: _Read[ValueT]) -> None:
         pool = self._failover.pool
-        for url in () if read.task.done() else self._failover.list_hedge_urls():
+        urls = () if read.task.done() else self._failover.list_hedge_urls()
+        for url in urls:
             if read.task.done() or pool.hedge_budget < 1:
                 return
             self._second = _Read(self._create_attempt(url), url)
-            if await self._race_attempts():
+            timeout_seconds = None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS
+            tasks = read.task, self._second.task
+            done, _ = await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+            if done and await self._race_attempts():
                 return
             pool.hedge_budget -= 1
             await self._discard_second()

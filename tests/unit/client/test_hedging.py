@@ -120,6 +120,17 @@ async def test_hedge_skips_a_failing_router_and_replaces_a_silent_one(
     assert (len(gateway.streams), len(refused_receipts) > 0) == (1, True)
 
 
+async def test_hedge_that_is_silent_too_yields_to_the_next_router(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as silent_router:
+        silent_router.stream_service.read_stream = Mock()
+        texts = await start_reading([routers[0], silent_router, routers[1]], 0.5)
+        await break_connection(routers[0], "silence")
+        gateway.streams[0].append_tokens("b")
+        assert await anext(texts) == "b"
+
+
 async def test_single_url_is_hedged_on_another_connection(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:

@@ -6,6 +6,8 @@ const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
 // Tokens are charged until the cancellation arrives.
 const CANCELLATION_HEDGE_AFTER_MS = 250;
+// A hedge that is silent for this long yields to the next router, since its own may have lost power earlier.
+const HEDGE_TIMEOUT_MS = 1200;
 // A hedge that does not win costs 1, and each operation earns HEDGE_BUDGET_PER_OPERATION. See journal/router-stalls.md.
 const MAX_HEDGE_BUDGET = 10;
 const HEDGE_BUDGET_PER_OPERATION = 0.1;
@@ -334,14 +336,14 @@ export class HedgedReader {
 
   async #sendHedges(read, hedgeAfterMs) {
     if (hedgeAfterMs === null) return null;
-    let timer;
-    await Promise.race([read.settlement, new Promise((resolve) => (timer = setTimeout(resolve, hedgeAfterMs)))]);
-    clearTimeout(timer);
+    await waitForAnyRead([read], hedgeAfterMs);
     const { pool } = this.#failover;
-    for (const routerUrl of read.state === "pending" ? this.#failover.listHedgeUrls() : []) {
+    const routerUrls = read.state === "pending" ? this.#failover.listHedgeUrls() : [];
+    for (const routerUrl of routerUrls) {
       if (read.state !== "pending" || pool.hedgeBudget < 1) break;
       this.#second = startRead(this.#createAttempt(routerUrl), routerUrl);
-      const winner = await this.#raceAttempts(read);
+      const isSettled = routerUrl === routerUrls.at(-1) || (await waitForAnyRead([read, this.#second], HEDGE_TIMEOUT_MS));
+      const winner = isSettled && (await this.#raceAttempts(read));
       if (winner) return winner;
       pool.hedgeBudget -= 1;
       this.#discardSecond();
@@ -370,6 +372,14 @@ export class HedgedReader {
     this.#second?.attempt.abort();
     this.#second = null;
   }
+}
+
+/** Returns whether one of the reads has succeeded or failed within `timeoutMs`. */
+async function waitForAnyRead(reads, timeoutMs) {
+  let timer;
+  await Promise.race([...reads.map((read) => read.settlement), new Promise((resolve) => (timer = setTimeout(resolve, timeoutMs)))]);
+  clearTimeout(timer);
+  return reads.some((read) => read.state !== "pending");
 }
 
 function startRead(attempt, routerUrl) {
