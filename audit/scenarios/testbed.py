@@ -153,7 +153,10 @@ class Testbed:
         return (await self.manage(f"/wallets/{wallet_id}/keys", {"key_id": "first"}))[1]["api_key"]
 
     async def get_wallet(self, wallet_id: str) -> JsonObject:
-        return (await self.manage(f"/wallets/{wallet_id}", method="GET"))[1]
+        """Skip the routers that are down."""
+        while (response := await self.manage(f"/wallets/{wallet_id}", method="GET"))[0] == 0:
+            await asyncio.sleep(0.05)
+        return response[1]
 
     async def wait_for_charge(self, wallet_id: str, timeout_seconds: float = 15) -> tuple[int, int]:
         """Wait until nothing is reserved, or for `timeout_seconds`. Return the charged and the reserved credits."""

@@ -6,9 +6,10 @@ from collections import Counter
 
 from audit.judge import list_token_ids
 from audit.records import MAIN_MODEL, Reading
-from audit.scenarios.hostile_workers import HostileWorker, OverstatesPrompt
+from audit.scenarios.hostile_workers import DeclaresSlowPrefill, HostileWorker, OverstatesPrompt
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
+    ROUTER_URLS,
     WORKER_URLS,
     Testbed,
     build_body,
@@ -125,3 +126,16 @@ async def check_unknown_jobs(testbed: Testbed) -> None:
     for url in WORKER_URLS:
         await testbed.start_workers(2, ListsUnknownJobs, [url])
     await expect_requests_served(testbed)
+
+
+async def check_correct_worker_holds_standby(testbed: Testbed) -> None:
+    """The first worker pretends to prefill, and the only correct one joins in time to become the warm standby."""
+    await testbed.start_workers(1, DeclaresSlowPrefill, WORKER_URLS[:1])
+    api_key = await testbed.create_wallet("user")
+    reading, task = testbed.open_stream(api_key, build_body(20, "x" * 1500, MAIN_MODEL), router_url=ROUTER_URLS[0])
+    await asyncio.sleep(1)
+    await testbed.start_workers(1, SlowWorker, WORKER_URLS[:1])
+    await task
+    stall_seconds = measure_longest_stall(reading)
+    is_prompt = is_complete(reading, 20) and stall_seconds < STALL_LIMIT_SECONDS
+    testbed.expect("the correct worker takes over", is_prompt, stall_seconds=stall_seconds)
