@@ -41,6 +41,7 @@ async def check_preempted_stream_waits_for_slot(testbed: Testbed) -> None:
     await testbed.start_agents(2, router_url=WORKER_URLS[1])
     api_key, other_key = [await testbed.create_wallet(name) for name in ("user", "other")]
     unread_streams = [await open_unread_stream(testbed, api_key) for _ in range(3)]
+    await asyncio.sleep(5)  # Until then, a slot is left for their wallet.
     streams = [testbed.open_stream(other_key, build_body(1000), router_url=ROUTER_URLS[1]) for _ in range(8)]
     await asyncio.sleep(2)
     testbed.expect("all slots are lent", {reading.status for reading, _ in streams} == {200})
