@@ -121,8 +121,10 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | 17 | ab17d27 | A wallet that closed non-streaming requests shortly before their end held 30 of 32 slots and paid nothing. Four wallets with one stream each got 429 on 56 of 74 requests. | df6734e leaves a slot for each waiting wallet: 2 of 16 got 429 once the flood's first streams had ended, and 45 of 52 before. The flood still pays nothing. |
 | 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | Fixed in 36b3352 |
 | 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | Fixed in d07f8e3: 12 of 12 complete. |
-| 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | Open |
+| 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | Fixed in d6de7fc: 5 s and code 0, under load. |
 | 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | Open |
+| 22 | 8cfc686 | Finding 11 returned once a calm fleet kept standbys. The only correct worker held the warm standby of a stream whose worker pretended to prefill, so it could not compete: 65.6 s to the first token, against 8.2 s without standbys. The old scenario met this by chance, and `workers.correct_worker_holds_standby` always does. | Open |
+| 23 | Seeds 2390 and 4390 | The 10 s go on counting between the loss of a quorum and the leader's step down, at most 1 s later. In each run three interruptions were decided then, and committed 12 s later beside workers that had returned. | Open |
 
 | Tried without a finding | Commit | Result |
 |---|---|---|
@@ -132,6 +134,21 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | Then the runbook on that cluster: restart, add, retire a live and a dead router, two routers left, all five rotations, reissue, payouts, an empty ledger node | 871bd27 | Together with the upgrade, 944 of 944 streams completed, read the same again under their idempotency keys, and were charged exactly. |
 | Then a restore from `pg_basebackup`, and `segment force-close` | 871bd27 | As documented. The forced leader also committed, and so charged, 45 readable tokens that had lacked a quorum. |
 | The web page in Chromium, with 300 ms of latency and a real 2-minute ledger outage | 871bd27 | Reload, Back after a preemption, double click, a killed and a paused router, four refusals, selection and warnings all behaved as documented. The ledger's outage is named after 7 s. |
+
+`local` then ran with 200 s of faults on each of the day's larger changes. Every run passed.
+
+| Commit | What had changed | Runs | Streams |
+|---|---|---|---|
+| b0cabbb | The HTTP server, `UNREAD` | 3 | 17,309 |
+| 9a53716 | Grouped leases; with PostgreSQL | 1 | 5,793 |
+| d07f8e3 | Timers inside ticks, followers that apply in groups | 6 | 33,669 |
+| a0466f8 | Placement, segments that return to their opener | 3 | 16,241 |
+| 9a7fc36 | Spare connections, the gradual drain, batched reads; with 920 clients on three processes | 2 | 53,327 |
+| 7b97118 | Ticks of 30 ms | 3 | 19,324 |
+
+Inconclusive were about 140 preemptions of streams whose reader a router fault had cut off, a few handoffs, and 13 pauses of
+billing. Those that were traced had a paused or partitioned router between the client and the leader. When such a router
+returns, it attaches a client that has left, which pays for the worker's backlog: up to 342 readable tokens.
 
 No unit was run under systemd, and no prompt cache or real model was tried again.
 
@@ -143,6 +160,9 @@ No unit was run under systemd, and no prompt cache or real model was tried again
 | The Stop button's test (6497b41) | Stricter: it keeps the old delay and adds two. |
 | The simulator's restored checks (e7a9a2f) | 400 seeds and the 10 s rule are back. Still excused, as the manual allows: a free answer within 1 s of a router fault, and a worker that moved before its assignment. The six seeds that once failed are gone, because the scenarios changed. |
 | The admission tests wait for balanced pools (2ad520e) | Yes: no assertion changed. |
+| Fair share judged by open streams (f70a552) | No. The old count was at its edge, but open streams also rise when they stall. It needs a count of completed streams too: 43 to 46 after 13.5 s. |
+| A surplus process returns (d07f8e3) | It tests the recovery instead of the defect, but was the only test in which `status` counted an unavailable segment. |
+| 9a53716, 7fcb925, f469eca, eb19929 | Yes. They follow the manual, or a constant that a seed shrinks. |
 
 ## What failed in the check itself
 
@@ -153,4 +173,6 @@ No unit was run under systemd, and no prompt cache or real model was tried again
 - A seventh lost one load process's list of receipts. With `PYTHONUNBUFFERED`, CPython drops the rest of an interrupted
   write to a pipe. The other process's record passed, apart from finding 2b.
 - The first scenario for finding 8 passed without the fix, because its workers' refusals caused no quarantine.
+- Two new scenarios failed by their own fault: one asked a killed router for a wallet, and one expected a slot that
+  fairness had begun to leave free.
 - Python 3.11's `wait_for` loses a cancellation that coincides with its result, so two floods never stopped.
