@@ -13,6 +13,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
+| [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and why that is not yet half of the CPU time |

@@ -18,8 +18,9 @@ may cost time, but not a promise.
 All that were listed were resumes that got no byte in 5 s, from the one router that was never faulted. They had waited at
 the bottom of its [handshake queue](reconnect-storms.md), which took the newest connection first. Two things filled it: the
 draining router dismissed all its readers in one tick, and their errors named the same router first. A queued connection
-is now reset before a client's timeout, a drain [moves its readers gradually](router-stalls.md), and the order of
-the names depends on the receipt. The earlier run was in plaintext, and we could not reproduce it so: its build was slower.
+is now reset before a client's timeout, a drain [moves its readers gradually](failover-under-load.md), and the order of
+the names depends on the receipt. With all three, two more runs of the third row had no violation; without the change to the queue, one
+had 127. We could not reproduce silences in plaintext, where the earlier run had them.
 
 ## Billing without a reader
 The checker excuses this rule during a router fault, so the violation came before the power losses, from the overload

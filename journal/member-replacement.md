@@ -106,6 +106,9 @@ later. No stream hung. But the two survivors carried 1.5 times their peak load, 
 the p99 stall was 34 s, with 1,284 violations, of which the ten that were printed were silences. With the restart 35 s
 after the loss it was 15 s, without violations.
 
+The [violations are explained](billing-under-overload.md) elsewhere. `router-losses.toml` and `restart-during-loss.toml` now
+repeat both scenarios; [performance.md](../docs/performance.md#router-failures) has their results.
+
 ## Replay after a restart
 
 After a restart of all routers, a segment's new leader must apply its log before it serves. One segment at the peak

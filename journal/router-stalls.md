@@ -72,9 +72,6 @@ reconnect instead of 3.5, and a log of failed dials showed why: a router adverti
 configured with `ws://host:port/v1/worker`, and so it took the router that had just failed for another one. One
 reconnection in five went there first. The directory now keeps one spelling.
 
-## What remains
-- The tails are a distant worker's 3.5 round trips to reconnect, after about 1.1 s of detection.
-- A drain misses its target by 0.1 s. It closes a reader before the client has another connection, which costs two of the
-  client's round trips. An event that asks the client to hedge would remove that, for our own clients.
-- The transports for the OpenAI SDKs follow the named routers, but do not hedge. They move on after 2 s of silence.
-- None of this was measured at the peak, with TLS, or with several processes per router.
+## What followed
+[Failover under load and with TLS](failover-under-load.md) removed most of a worker's round trips, the drain's gap and the
+transports' lack of hedging, and measured the rest under load.
