@@ -1,5 +1,7 @@
 """A restart of all routers."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from nobleflow.streams.records import encode_records
@@ -7,22 +9,29 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_router_loss_scenarios import assert_progress, start_stream
 
 
-def test_worker_is_not_moved_while_the_new_leader_replays():
-    cluster, client, routers = start_stream(3)
-    for router in routers:
+@contextmanager
+def restart_without_replay(cluster):
+    """Kill and start all routers. They apply no entry until the block ends."""
+    for router in cluster.routers:
         router.kill()
-    for router in routers:
+    for router in cluster.routers:
         router.start()
-    replica_sets = [process.core.journal._replica_set for process in cluster.network.processes.values()]
+    replica_sets = [process.core.journal._replica_set for process in cluster.list_processes()]
     for replica_set in replica_sets:
         replica_set.can_apply = lambda replica: False
-    cluster.advance_time(2)
-    dial_counts = [len(worker.dial_times) for worker in cluster.workers]
-    cluster.advance_time(4)
-    assert [len(worker.dial_times) for worker in cluster.workers] == dial_counts
-
+    yield
     for replica_set in replica_sets:
         del replica_set.can_apply
+
+
+def test_worker_is_not_moved_while_the_new_leader_replays():
+    cluster, client, _ = start_stream(3)
+    with restart_without_replay(cluster):
+        cluster.advance_time(2)
+        dial_counts = [len(worker.dial_times) for worker in cluster.workers]
+        cluster.advance_time(4)
+        assert [len(worker.dial_times) for worker in cluster.workers] == dial_counts
+
     assert_progress(cluster, client)
 
 
@@ -43,17 +52,9 @@ def test_openers_lead_their_segments_again(has_longest_logs):
             for segment in process.core._table.list_led_segments():
                 process.core.journal.propose_entry(segment.segment_id, encode_records([]))
         cluster.advance_time(0.1)
-    for router in cluster.routers:
-        router.kill()
-    for router in cluster.routers:
-        router.start()
-    replica_sets = [process.core.journal._replica_set for process in cluster.list_processes()]
-    for replica_set in replica_sets:
-        replica_set.can_apply = lambda replica: False
-    cluster.advance_time(1)
+    with restart_without_replay(cluster):
+        cluster.advance_time(1)
 
-    for replica_set in replica_sets:
-        del replica_set.can_apply
     cluster.advance_time(2)
 
     assert [list(process.core._streams) for process in cluster.list_processes()] == [[c.receipt] for c in clients]

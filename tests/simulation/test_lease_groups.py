@@ -13,6 +13,7 @@ from nobleflow.scheduling.messages import AssignJob, JobReport, RelayRuns, StopJ
 from nobleflow.streams.messages import LiveTokens, ReaderUpdate, Subscribe, Unsubscribe
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_full_restart import restart_without_replay
 
 ANSWER_LENGTH = 199
 
@@ -127,18 +128,10 @@ def test_all_searches_end_with_the_takeover():
     cluster.advance_time(1.5)
     clients = [cluster.open_stream(answer_length=ANSWER_LENGTH) for _ in range(40)]
     cluster.run_until(lambda: all(client.token_ids for client in clients))
-    for router in cluster.routers:
-        router.kill()
-    for router in cluster.routers:
-        router.start()
-    replica_sets = [process.core.journal._replica_set for process in cluster.list_processes()]
-    for replica_set in replica_sets:
-        replica_set.can_apply = lambda replica: False
-    cluster.advance_time(5)
-    counts = intercept_messages(cluster)
+    with restart_without_replay(cluster):
+        cluster.advance_time(5)
+        counts = intercept_messages(cluster)
 
-    for replica_set in replica_sets:
-        del replica_set.can_apply
     cluster.run_until(lambda: counts[Takeover], step_seconds=0.01)
     cluster.advance_time(0.25)
 
