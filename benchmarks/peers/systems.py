@@ -163,7 +163,8 @@ async def _wait_for_discovery(processes: ProcessGroup, system: System) -> None:
 
 
 SYSTEMS: dict[str, Callable[[ProcessGroup, Setup], contextlib.AbstractAsyncContextManager[System]]] = {
-    "nobleflow": partial(run_nobleflow, max_token_hold_seconds=0),
+    # The tick must be shorter than the interval between tokens, or two would share an event.
+    "nobleflow": partial(run_nobleflow, max_token_hold_seconds=0, max_flush_interval_seconds=0.02),
     "dynamo": run_dynamo,
     "dynamo-one-process": partial(run_dynamo, is_one_process=True),
     "sglang-router": partial(run_proxy, build_command=build_sglang_command),
