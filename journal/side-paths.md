@@ -1,7 +1,7 @@
 # Side paths
 
 `benchmarks/side_paths.py` times each path together with 16 observer streams. The observers found the worst defect: the
-time of the path itself looked harmless. Current figures are in docs/side-paths.md.
+time of the path itself looked harmless. Current figures are in docs/performance.md.
 
 ## Backlog reads blocked the event loop
 A resume of 32,000 tokens took 49 ms, as expected. But 48 of them at once stopped the observers for 2.7 s, five election
@@ -62,6 +62,23 @@ Wrong guesses: resets, refusals and silent servers during the handshake; none of
 the socket first (`network/dialing.py`), so that only the transport closes it. The first regression test passed on the
 old code too, because uvloop's `remove_reader` always returns None.
 
+## Long prompts that arrive together
+Retimed on an 8-core virtual machine with new sizes, this was the worst gap: 606 ms, beyond the election timeout.
+
+| Longest gap beside 48 prompts at once, ms | 32,000 ids | 97,000 ids | 32,000 tokens as text | Last acceptance of 97,000 ids |
+|---|---|---|---|---|
+| The benchmark as it was | 219 | 606 | 88 | 480 |
+| With the prompts' workers outside the observers' process | 122, 143 | 170, 188 | 78, 108 | 507, 495 |
+| Also charging 15 ns per byte of a large body | 27, 32, 31 | 46, 51, 39 | 83, 69, 73 | 1,386, 1,409, 1,392 |
+
+- **Wrong guess: that decoding the ids caused the gap.** Packing them in a compiled loop left it at 213 to 219 ms. That
+  showed that the benchmark measured its own workers, which decode each prompt in the observers' event loop.
+- **The rest was work that no budget saw.** The body limiter charged only the decoding. Packing, three copies in the
+  journal and the worker's frame come later, and together, when the ledger answers a batch. The constant is the measured
+  time of a burst over its bytes. Measuring those steps instead would need a timer in four packages.
+- **The price** is that the last of 48 very long prompts waits three times as long. Its prefill takes a minute or more.
+- One run of the resumes on a disturbed host took 749 ms for 130,000 tokens instead of about 150.
+
 ## Not fixed
 - **Restart of all routers with TLS:** a stall of 14 s against 2 s in plaintext, and no recovery within 20 s at twice
   the load. Smaller TLS buffers were a wrong guess: they cut virtual memory from 560 to 69 KB per endpoint, but neither
@@ -70,6 +87,5 @@ old code too, because uvloop's `remove_reader` always returns None.
   processes were saturated too, so the routers' share is unknown. Accepting only 8 connections per poll, so that
   handshakes cannot fill one pass of the loop, gained nothing: one pair of runs on a busier machine gave a p99 of 15.6 s
   with it and 12.5 s without, so it was not kept. Next: measure with X25519 and separate load machines.
-- **48 prompts of 32,000 ids at once** cause a gap of 213 ms. A few hundred would reach the election timeout.
-- **The Responses API reads a whole stream to send its last event:** 51 ms for 32,000 tokens. Its closing events need
+- **The Responses API reads a whole stream to send its last event:** about 40 ms for 32,000 tokens, and 130 for 130,000. Its closing events need
   the whole text.
