@@ -122,6 +122,8 @@ A machine of ordinary speed, with five routers and seeds 1, 2 and 3. All runs we
 | TLS | **14.5, 14.2, 13.5** |
 | TLS without `MADV_COLLAPSE`, alternating with it | 15.4, 14.9, 13.8 |
 | Plaintext | **14.4, 13.6, 12.3** |
+| Chat Completions in plaintext, one run | 13.2 |
+| TLS at 80,800 tokens/s, with one of the five routers killed, one run | 14.0 |
 
 **The limit of 16 µs with TLS holds on this machine, and nearly on the slow one. That of 12 µs in plaintext holds on neither.**
 
