@@ -6,15 +6,18 @@ leaders and replay the journal. An earlier profile counted 14,000 handshakes for
 loop for longer than the dialers' timeouts, and their retries enlarged the next batch.
 
 ## Method
-`nobleflow bench workloads/full-restart.toml --tls --server-cpus 5-7`, cut to 92 or 100 s, with three routers of one
+`nobleflow bench workloads/full-restart.toml --tls --server-cpus 5-7`, cut to 90 or 100 s, with three routers of one
 process on an 8-core AMD EPYC virtual machine. Scale 0.0235 is the peak's 470 streams per router core, and 0.047 twice
-that. A per-second timeline came from the history, and profiles from `py-spy`.
+that. A timeline came from the history and the routers' logs, and profiles from `py-spy`. Stalls are p99 in seconds, with
+the 2 s of downtime. Every figure is one run.
 
-**Each figure is one run**, and the four machines differed: two runs of nearly the same code gave 7.3 and 8.7 s. So only
-large differences mean anything. At twice the density the routers were at their CPU limit before the fault, and most runs
-were invalid because a load process was late for 3 to 8% of the time. The first row at the peak was invalid too.
+**The hosts' speed changes by up to 1.7 times within minutes.** One build gave 12.2 and then 6.1 s at twice the peak on
+one machine; its imports took 1.3 and 0.7 s. So the timelines, not the totals, showed what each change did.
 
-## Each change
+## First version: a queue for handshakes
+At twice the density the routers were at their CPU limit before the fault, and most runs were invalid because a load
+process was late for 3 to 8% of the time. The first row at the peak was invalid too.
+
 Rows are cumulative, and unrelated changes landed between them. Stalls are p99 in seconds, with the 2 s of downtime. The violations that were inspected were all
 silences, most of them resumes that got no answer in 5 s.
 
@@ -58,32 +61,106 @@ Several loops fed each other, and plaintext had most of them too.
    clients, fewer than 30 workers a second succeeded. Leaders gave up on the others after 3 s, searched a nearly empty pool
    (17% of a profile), and blamed the workers: one run had 1,390 quarantines for `no_progress`.
 3. **Relaying.** After the restart a stream's client, leader and worker are on random routers. Messages from peers took
-   30 to 45% of the profiles once tokens flowed, and each relayed job and reader renews a lease five times a second. This remains.
+   30 to 45% of the profiles once tokens flowed, and each relayed job and reader renewed a lease five times a second.
 4. **Newest first favors new requests.** While the CPU is full, the routers complete about 300 handshakes a second, and
    190 new requests a second arrive only to be refused. Older resumes wait for their 5 s timeout, and are admitted when
-   they retry. That causes the waves 10 and 15 s after the fault. This remains.
+   they retry. That caused waves 10 and 15 s after the fault.
 
-## Where the time goes at the peak
-| Step | Ends after, s |
-|---|---|
-| Downtime | 2.0 |
-| Python's imports, with Numba's cache | About 4 |
-| Scan of the log; the ports open | 4.3 to 5.0 |
-| Elections, replay of the led segments, and the workers' handshakes | 0.7 to 1 later |
-| The clients' handshakes, and the tokens that workers generated meanwhile | 1.5 to 2.5 later |
-
-The target of 6 s is missed, and the largest step after the downtime is the imports. Turning off the garbage collector
-during them gained nothing measurable. Replay was 7 to 27% of the first 4 s, so it lacked priority rather than speed,
-and snapshots were not built. These logs were 70 s long; a segment that stays open for longer has more to replay.
-
-## Established streams
-`python -m benchmarks.side_paths handshakes`: 750 streams on three routers, and 500 handshakes at once on each of their
-six ports. The longest gap between tokens, in ms; it is 105 to 137 without a storm.
-
-| | X25519 | P-384 |
+## Second version: the timeline
+| Step at the peak | Ended after, s | Now |
 |---|---|---|
-| Without the queue (6 storms) | 432-579 | 5,795-21,154 |
-| 8 ms per pass (9 storms on two machines) | 177-256 | 493-798 |
+| Downtime | 2.0 | 2.0 |
+| Imports, with Numba's cache | 4.1 to 4.3 | 3.1 |
+| Scan of the log; the ports open | 4.4 to 4.6 | 3.4 |
+| Links and elections | 4.9 | 3.65 |
+| Replay of the led segments, and the workers' handshakes | 5.2 to 6.2 | 4.1 to 4.4 |
+| The clients' handshakes and backlogs | 8.4 | 6.1 |
+
+Both columns are from slow periods. From the imports on, the CPU is full, so only less work or a better balance helps.
+Rows are cumulative; `*` marks an invalid run, and `†` one under the profiler.
+
+| Change | Peak | Twice the peak |
+|---|---|---|
+| None | 8.4\*, 7.5, 8.1 | 11.3\*, 12.9, 11.7 |
+| A quicker start | 7.4\*†, 6.1\* | 12.2\*†, 6.1 |
+| Another HTTP server and a cheaper load generator, which were separate work | 7.1 | 12.2 |
+| Leases in groups, the opener's rank, the queue's order and measurement, the stream limit | 6.1†, 5.9 | 12.8†, 9.1 |
+| Segments return to their openers; no TLS tickets and no aiohttp import, which were separate work | 6.2†, 5.4, 5.7, 5.8, 6.6 | 7.5, 7.3, 9.4, 8.7 |
+| A buffered scan | 4.6, 6.0 | 7.5, 7.9 |
+| The same with leases renewed individually | 5.3, 5.1 | |
+| The same with the newest client first | | 9.2, 10.0 |
+
+[Performance](../docs/performance.md#restart-of-all-routers) has the runs of the final code.
+
+### Start
+Numba imports and registers its whole compiler before it reads its cache. `_KernelCache` skips that, through private
+names that a test covers. The collector scanned the imports' growing heap several times, and once more before the
+freeze, which alone took 0.2 s. Together the imports fell from 2.0 to 1.25 s on one machine. NumPy also started a
+spinning BLAS thread for each CPU. Numba and its cache are still 43% of the imports. Loading the object code with
+llvmlite alone was not built: it would have to reproduce Numba's runtime and its argument checks.
+
+### Leaders
+The three routers led 5, 2 and 2 segments after one restart, and 9, 0 and 0 after another, which was the 12.8 s above.
+A hash ranked the candidates, so the opener now ranks first. That was not enough, because the router that is killed last
+has the longest log of every segment, and must win. It now hands a segment to its opener if that has restarted too,
+and has the log before the winner has replayed it. The transfer took 0.25 to 0.4 s, and the inspected runs ended with three each.
+
+### Handshakes
+The queue timed the creation of each transport, but the key exchange happens in the first read. Its estimate therefore
+stayed at the floor of 0.5 ms, and a batch of "8 ms" took about 20, or 70 with P-384. The queue now makes that read itself.
+
+| Longest gap between tokens in `side_paths handshakes`, ms | X25519 | P-384 |
+|---|---|---|
+| No queue (6 storms) | 432-579 | 5,795-21,154 |
+| 16 handshakes per pass (12 storms) | 173-256 | 467-798 |
+| One per pass (3 storms) | 108-150 | 172-196 |
+| **Half as long as the pass's other work** (9 storms) | 104-180 | 131-270 |
+
+One per pass is best here, but a saturated router with passes of 50 ms would admit 20 clients a second.
+
+Clients are admitted oldest first, which puts the resumes ahead of later requests, and one that has been queued for 4 s is
+reset. Workers stay newest first, because their attempts end after 1 s. While a segment has no leader, both ports get one
+handshake per pass: an election needs about ten passes, and took up to 0.7 s behind full batches.
+
+### The stream limit
+A process saturated while few readers had returned, set its limit to 64 streams, and raised it by 4% a second. At twice
+the peak it accepted no request until 17 s after the kill, with a third of its CPU idle by then. Without saturation the limit
+is now at least the number of open streams.
+
+### Leases
+| Option | Verdict |
+|---|---|
+| Renew every 1 s | Tried above. It delays the detection of every silent router. |
+| One heartbeat per peer | A lost `Unsubscribe` or `StopJob` would never be repeated. |
+| Send readers and workers to their leader | Not built. It costs a second handshake, the scarcest resource here. |
+| Compare offsets in arrays | Not built. With 64 peers a group has 15 members, fewer than pay for the NumPy calls. |
+| **List the ids of the renewals that needed no answer** | Chosen. A group costs a list and two set operations, and any change falls back to the individual renewal. |
+
+**It did not shorten the stall,** as the table shows. It lowers the CPU time while most streams are relayed: 8 to 11 s after
+the kill, routers used 1.26 and 1.22 times their earlier CPU with individual renewals, and 1.07 times with groups. The
+cost is a slower repair of a lost last run, within about 1 s instead of 0.2.
+
+A member now tells those who asked it when it takes over, so beyond eight searches per check, three of four repetitions
+are left out. That was not measured alone. A worker's ninth and later restored jobs search ever less often: 36 workers
+with 256 invented jobs each had cost three routers 2.5 cores and other streams stalls of 1.85 s, and now 1.1 cores and 0.27 s.
+
+The first version granted renewals to the local process too, whose leases nobody renews. They expired, and about 1% of
+the streams hung after a restart. Nine simulation tests failed for it.
+
+### An old log
+The workload restarts a cluster that is 70 s old. An abandoned stream keeps its segment open for five minutes, so a cluster
+in its steady state has 31 open segments per process instead of 9. With `start_s = 350`:
+
+| Change | Stall p50 / p99 | The scan and the rest of the start, s |
+|---|---|---|
+| All led segments are replayed before clients are admitted | 8.0 / 8.3† | 1.1 to 1.5 |
+| A buffered scan; only segments that somebody searches for are urgent | 7.8 / 8.4† and 7.8 / 8.2 | 0.9 to 1.25 |
+| Only segments of the last 75 s are urgent, and those that a reader asks for | 6.0 / 7.8 and 6.2 / 8.0 | 0.8 to 1.05 |
+
+The second row was a wrong guess: workers keep finished jobs and claims of abandoned streams, so they search for every
+segment. **This case misses the target.** The routers stay at their CPU limit for over 12 s after the kill, while they replay
+segments in which nearly every stream is settled. A snapshot of a segment's few unsettled streams, or moving them to a
+new segment, would remove most of the scan and the replay, and free the disk sooner. Neither was built.
 
 ## Wrong guesses and rejected options
 - **A fixed number of handshakes per pass** made the peak worse than no queue: a busy pass takes 50 ms, so a router
@@ -94,6 +171,8 @@ six ports. The longest gap between tokens, in ms; it is 105 to 137 without a sto
   The P-384 of earlier measurements came from the test machine's `openssl.cnf`. Python 3.11 cannot order the groups, only
   restrict them to one, which would remove the post-quantum exchange and override an administrator's policy. So the product
   leaves them alone. The load generator asks for X25519; the links between nodes used P-384 in these runs.
+- **Replay as the main cost.** With a log of 70 s it is 7 to 9% of the first seconds; its imbalance mattered more.
 
 ## Not covered
 The queue admits a connection at its first byte, so a client that delays the rest of its ClientHello is not paced.
+Routers of several processes, and clusters of more than three, were not restarted as a whole.
