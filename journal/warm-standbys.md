@@ -7,6 +7,8 @@ replacement's prefill. No faster reaction can shorten that. A separate event sim
 product, predicted 0.87 s with warm standbys, and 0.71 s if workers have extra slots for them. We used it for the first
 constants, and measured each part on the product.
 
+The constants and the misses below are those of that time. [The storm's tail](storm-tail.md) continues from them.
+
 ## Each part alone
 
 `game-release` at scale 0.1 on three shared 8-core VMs, each with a router of three processes and a third of the load. The
