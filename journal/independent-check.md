@@ -123,8 +123,9 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | Fixed in d07f8e3: 12 of 12 complete. |
 | 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | Fixed in d6de7fc: 5 s and code 0, under load. |
 | 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | Open |
-| 22 | 8cfc686 | Finding 11 returned once a calm fleet kept standbys. The only correct worker held the warm standby of a stream whose worker pretended to prefill, so it could not compete: 65.6 s to the first token, against 8.2 s without standbys. The old scenario met this by chance, and `workers.correct_worker_holds_standby` always does. | Open |
+| 22 | 8cfc686 | Finding 11 returned once a calm fleet kept standbys. The only correct worker held the warm standby of a stream whose worker pretended to prefill, so it could not compete: 65.6 s to the first token, against 8.2 s without standbys. The old scenario met this by chance, and `workers.correct_worker_holds_standby` always does. | The fix lets the standby compete: 8.2 s. |
 | 23 | Seeds 2390 and 4390 | The 10 s go on counting between the loss of a quorum and the leader's step down, at most 1 s later. In each run three interruptions were decided then, and committed 12 s later beside workers that had returned. | Open |
+| 24 | 99ecdd7, seed 7780, 920 clients | A restarted router regained its quorum and took over 16 segments in 1.1 s. Meanwhile 179 of its responses were silent for 1.00 to 1.07 s. No token or charge was wrong. | Open |
 
 | Tried without a finding | Commit | Result |
 |---|---|---|
@@ -135,7 +136,7 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | Then a restore from `pg_basebackup`, and `segment force-close` | 871bd27 | As documented. The forced leader also committed, and so charged, 45 readable tokens that had lacked a quorum. |
 | The web page in Chromium, with 300 ms of latency and a real 2-minute ledger outage | 871bd27 | Reload, Back after a preemption, double click, a killed and a paused router, four refusals, selection and warnings all behaved as documented. The ledger's outage is named after 7 s. |
 
-`local` then ran with 200 s of faults on each of the day's larger changes. Every run passed.
+`local` then ran with 200 s of faults on each of the day's larger changes. All passed but the one of finding 24.
 
 | Commit | What had changed | Runs | Streams |
 |---|---|---|---|
@@ -145,6 +146,7 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | a0466f8 | Placement, segments that return to their opener | 3 | 16,241 |
 | 9a7fc36 | Spare connections, the gradual drain, batched reads; with 920 clients on three processes | 2 | 53,327 |
 | 7b97118 | Ticks of 30 ms | 3 | 19,324 |
+| 99ecdd7 | Compiled reads of reports, the order of replays; two runs with 920 clients | 5 | 72,642 |
 
 Inconclusive were about 140 preemptions of streams whose reader a router fault had cut off, a few handoffs, and 13 pauses of
 billing. Those that were traced had a paused or partitioned router between the client and the leader. When such a router
