@@ -61,3 +61,22 @@ the leader. The leader instead adds up the intervals in which it really ran, had
   32,000-token answers blocked the event loop for 2.7 s. Backlog requests now wait for the next flush.
 - The leader and its handoff state pointed at each other, so every ended stream's prompt waited for a full garbage
   collection.
+
+## One owner for the state machine
+
+The leader had four flags for its own progress, and the handoff called back into it from the middle of `advance`: ending
+a stream re-entered `advance` while the outer call still ran. Three files assigned a job's deadlines, and the two objects
+pointed at each other.
+
+| Option | Verdict |
+|---|---|
+| One flat table of the leader's phases times the handoff's states | Rejected. The handoff's eleven active states exist in only one phase, so the product would add nothing. |
+| One class for both | Rejected. It would have 900 lines, and placement policy would be edited beside billing. |
+| **A hierarchy: `streams/phases.py`, with `handoff_states.py` as the substates of JOURNALING** | Chosen. The leader receives every event. The handoff reads a `StreamView`, and returns `StartEpoch` or `EndStream`. |
+
+The phase table is executed. The handoff's table of rules is too, but its transitions are a description, because its
+state is derived from the jobs and the time on each call. A repository test refuses any assignment to another object's
+field in these ten modules. Messages still go through the outbox, and are not returned as etcd's `Ready` returns them.
+
+One mutant went away: a deposed leader can no longer record a settlement, because the ledger's answer now only changes a
+phase, and STOPPED has no transitions. With one owner it also became visible [when nothing is due](cpu-per-request.md#second-round-behind-the-handler).

@@ -57,7 +57,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (Leadership, "advance_commit", commit_without_followers),
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
         (job_proxy, "PrepareJob", reverse_prefix),
-        (leader.StreamLeader, "_settle_credits", lambda self: None),
+        (leader.StreamLeader, "_settle_credits", lambda self, now: None),
         (ReaderTable, "send_keepalives", lambda self: None),
         (TokenOutput, "hide_stop_strings", lambda self, strings: None),
         (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1, claim.epoch)),

@@ -265,7 +265,7 @@ def test_early_tokens_of_a_stopped_job_do_not_count_for_its_successor_on_the_sam
     cluster.add_worker(router=cluster.routers[0], round_trip_seconds=0.4, decode_tokens_per_second=100)
     cluster.advance_time(3)
     [process] = cluster.routers[0].processes
-    candidates = process.core._streams[client.receipt].handoff._candidates
+    candidates = process.core._streams[client.receipt]._handoff._candidates
     worker.drop(is_silent=True)
     cluster.run_until(lambda: candidates.jobs, step_seconds=0.01)
     cluster.advance_time(0.3)

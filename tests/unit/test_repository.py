@@ -11,6 +11,10 @@ SANS_IO_MODULE_PATTERN = re.compile(
     r"nobleflow\.(protocol|cluster\.(lease|outbox)|dataplane\.(?!kernels)|scheduling|streams|router\.core)"
 )
 IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time"}
+STATE_MACHINE_MODULES = [
+    *(f"streams/{name}" for name in ("leader", "caller", "subscriptions", "writer", "view")),
+    *(f"scheduling/{name}" for name in ("handoff", "candidates", "standby", "attempts", "job_proxy")),
+]
 DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md"]
 
 
@@ -69,6 +73,18 @@ def test_modules_have_no_import_cycle() -> None:
 def test_stream_logic_imports_no_clock_and_no_io() -> None:
     imports = {module: names & IO_MODULES for module, names in read_imports().items()}
     assert {module: names for module, names in imports.items() if names and SANS_IO_MODULE_PATTERN.match(module)} == {}
+
+
+def test_parts_of_the_stream_state_machine_assign_only_their_own_fields() -> None:
+    """A row belongs to the writer, and `update` is a message under construction."""
+    assignments = [
+        f"{name}.py: {ast.unparse(node)}"
+        for name in STATE_MACHINE_MODULES
+        for node in ast.walk(ast.parse((SOURCE_DIRECTORY / f"nobleflow/{name}.py").read_text()))
+        if isinstance(node, ast.Attribute) and not isinstance(node.ctx, ast.Load)
+        if ast.unparse(node.value) not in ("self", "update", *(("row", "self.row") if name == "streams/writer" else ()))
+    ]
+    assert assignments == []
 
 
 def test_relative_links_name_existing_files_and_headings() -> None:

@@ -41,8 +41,9 @@ from nobleflow.scheduling.search import SlotSearch
 from nobleflow.scheduling.session import WorkerSession
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.scheduling.standby_allocator import StandbyAllocator
+from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.dispatcher import StreamDispatcher
-from nobleflow.streams.leader import LeaderContext, StreamLeader
+from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.reader import START_TIMEOUT_SECONDS
@@ -119,7 +120,7 @@ class RouterCore:
         self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
         self._standbys = StandbyAllocator(config, info.process_id, self._registry)
         self._handoffs = HandoffContext(
-            config, outbox, self._search, penalties, self._standbys, self._registry.count_workers, {}
+            config, outbox, self._search, penalties, self._standbys, self._registry.count_workers
         )
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
@@ -137,6 +138,7 @@ class RouterCore:
             TokenStore(vocabulary_table, random),
             self._writers,
         )
+        self._handoff_deadlines = context.handoff_deadlines
         self._table = SegmentTable(context, self)
         self._dispatcher = StreamDispatcher(self._table, self._holds)
         self._allocator = SegmentAllocator(self._table, info, membership)
@@ -190,7 +192,7 @@ class RouterCore:
         self._holds.handle_link_reset(process_id, now)
         self._reader_registry.handle_link_reset(process_id, now)
         for stream in list(self._streams.values()):
-            stream.handoff.handle_link_reset(process_id, now)
+            stream.handle_link_reset(process_id, now)
 
     def handle_storage_completion(self, completion: StorageCompletion) -> None:
         self.journal.handle_storage_completion(completion)
@@ -226,7 +228,7 @@ class RouterCore:
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
             for stream in self._streams.values():
-                stream.handoff.handle_stall(now)
+                stream.handle_stall(now)
         expects_peers = bool(self._streams or self._sessions.leases)
         if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
@@ -239,8 +241,8 @@ class RouterCore:
             self._publish_load()
         self._registry.check_timeouts(workers_read_at, now)
         self._reader_registry.check_timeouts(now)
-        for handoff in list(self._handoffs.watched):
-            handoff.advance(now)
+        for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
+            stream.advance_handoff(now)
         self._deliver_local_messages()
         self._remote_pools.clear()
         self._search.check_timeouts(now)
@@ -272,7 +274,7 @@ class RouterCore:
     def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
         """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
         for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
-            stream.end_stream("cancelled")
+            stream.end_stream("cancelled", self._clock.monotonic())
 
     def force_close_segment(self, segment_id: SegmentId) -> None:
         self._table.force_close(segment_id)
@@ -353,7 +355,8 @@ class RouterCore:
         self._stream_check_count += 1
         streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS)
         if self._stream_check_count % _CHECKS_PER_FULL_ROUND == 0:
-            streams = list(dict.fromkeys([*streams, *filter(StreamLeader.has_timeouts, self._streams.values())]))
+            timed_streams = [stream for stream in self._streams.values() if stream.has_timeouts(now)]
+            streams = list(dict.fromkeys(streams + timed_streams))
         for stream in streams:
             stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
@@ -361,7 +364,7 @@ class RouterCore:
         self._adapt_batching()
         self._registry.slots.review_pools(self._remote_pools, now)
         for model in self._standbys.list_active_models():
-            self._standbys.start_standbys(model, [stream.handoff.standby for stream in self._streams.values()], now)
+            self._standbys.start_standbys(model, [stream.standby for stream in self._streams.values()], now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS

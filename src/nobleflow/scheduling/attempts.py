@@ -35,11 +35,20 @@ class FailedAttempts:
 
     def record_failure(self, worker_id: str) -> None:
         self._failed_worker_ids.add(worker_id)
+        self.exclude_worker(worker_id)
+
+    def exclude_worker(self, worker_id: str) -> None:
         self.excluded_worker_ids[worker_id] = None
 
     def record_prompt_refusal(self, worker_id: str, prompt_token_count: int) -> None:
         self.record_failure(worker_id)
         self._prompt_refusals[worker_id] = prompt_token_count
+
+    def record_empty_answer(self, worker_id: str) -> bool:
+        """Return whether it confirms that of another worker."""
+        is_confirmed = self.empty_answer_worker_id is not None
+        self.empty_answer_worker_id = self.empty_answer_worker_id or worker_id
+        return is_confirmed
 
     def record_progress(self) -> str | None:
         """The stream has a new token. Return the worker whose refusal of the prompt that disproves, if any.

@@ -77,7 +77,8 @@ class Candidates:
 
     def record_failure(self, job: JobProxy, now: float) -> None:
         """`job` will produce no token. Its registry judges refusals and silence, and the leader all the rest."""
-        refusal, job.is_failure_recorded = job.refusal, True
+        refusal = job.refusal
+        job.mark_failure_recorded()
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
             self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
         elif refusal != "preempted":
@@ -85,6 +86,13 @@ class Candidates:
         cause = {"invalid": "impossible_context", "lost": "disconnected", "healthy": "no_progress"}.get(job.condition)
         if cause and refusal is None:
             self._context.penalties.start_quarantine(job.worker_id, cause, now)
+
+    def adopt_job(self, job: JobProxy) -> None:
+        self.jobs.append(job)
+
+    def remove_job(self, job: JobProxy) -> None:
+        """The job goes on, as the primary or as a warm standby."""
+        self.jobs.remove(job)
 
     def stop_job(self, job: JobProxy) -> None:
         self.jobs.remove(job)
@@ -148,8 +156,8 @@ class Candidates:
             self.stop_job(held_job)
         assert offer.worker_id is not None
         job = JobProxy(self._context.outbox, self._stream, offer.worker_id, registry_id, now)
-        job.prepare_at = now + _IDLE_SEARCH_SECONDS if offer.is_disruptive and not primary else now
-        job.predicted_at = now + offer.first_token_seconds
+        prepare_at = now + _IDLE_SEARCH_SECONDS if offer.is_disruptive and not primary else now
+        job.hold_slot(offer.first_token_seconds, prepare_at, now)
         self.jobs.append(job)
 
     def exchange_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> bool:

@@ -1,23 +1,27 @@
 """Decides, for one stream, which worker writes it. handoff_states.py has the states and their transitions.
 
-Each event updates what is known about a job. `advance` then derives the state and applies that state's rule.
+Each event only updates what is known about a job. The stream's leader then calls `advance`, which derives the state,
+applies that state's rule, and returns the record to propose, if any.
 """
 
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.candidates import CandidateContext, Candidates, SlotQuery
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.estimates import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.scheduling.handoff_states import RULES, STATE_BY_CONDITION, Fence, Rule, State
 from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot, StopJob
+from nobleflow.scheduling.search import SlotSeeker
 from nobleflow.scheduling.standby import WarmStandby
 
 logger = logging.getLogger(__name__)
@@ -37,15 +41,29 @@ _IDLE_WORKER_SLOWNESS = 3
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
+_FIRST_ANSWER_WAIT_SECONDS = 0.2
+"""Nothing is due this soon after a new stream's first `Prepare`, and most workers have answered by then."""
 
 
 @dataclass(slots=True)
 class HandoffContext(CandidateContext):
     count_workers: Callable[[str], int]
     """Returns the number of a model's workers in the whole cluster."""
-    watched: dict["Handoff", None]
-    """The streams that need `advance` on every timer tick."""
     grants: GrantTable = field(default_factory=GrantTable)
+
+
+class StartEpoch(NamedTuple):
+    """Fence the writer, make `worker_id` the next one, and propose ASSIGN."""
+
+    worker_id: str
+    prompt_token_count: int
+    cause: str
+    decodes_since: float
+
+
+class EndStream(NamedTuple):
+    reason: DoneReason | InterruptionReason
+    prompt_token_count: int = 0
 
 
 class Handoff:
@@ -55,6 +73,7 @@ class Handoff:
         "_counted_at",
         "_has_released_first_slot",
         "_is_committing",
+        "_last_writer",
         "_needed_since",
         "_primary",
         "_replaced",
@@ -62,6 +81,9 @@ class Handoff:
         "_search_seconds",
         "_slot_priority",
         "_stream",
+        "deadline",
+        "has_timeouts",
+        "quiet_until",
         "standby",
     )
 
@@ -73,8 +95,6 @@ class Handoff:
         self._primary: JobProxy | None = None
         if stream.assignments:
             self._primary = JobProxy(context.outbox, stream, stream.assignments[-1].worker_id, None, now)
-            self._primary.start_offset = stream.assignments[-1].start_offset
-            self._primary.deadline = now
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = False
@@ -85,6 +105,14 @@ class Handoff:
         self._slot_priority = Priority.HANDOFF
         self._search_seconds = 0.0
         self._counted_at: float | None = None
+        self._last_writer: JobProxy | None = None
+        """The primary at the stream's end."""
+        self.deadline = inf
+        """When `advance` is due again, if that is before the next periodic check."""
+        self.quiet_until = -inf
+        """Until then only an event can change anything, so periodic checks may be skipped."""
+        self.has_timeouts = False
+        """While tokens flow, only a standby and the verdict on earlier attempts need periodic checks."""
 
     # Events from the stream.
 
@@ -93,7 +121,6 @@ class Handoff:
         self._has_released_first_slot |= not needs_tokens and self._primary is None
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
-        self.advance(now)
 
     def set_slot_priority(self, priority: Priority) -> None:
         if priority != self._slot_priority:
@@ -109,37 +136,37 @@ class Handoff:
             self._replaced = None
         self._primary.postpone_deadlines(now)
         self._primary.send_assign(now)
-        self.advance(now)
 
     def handle_token_gap(self, now: float) -> None:
         if self._primary and not self._is_committing:
             self._primary.request_resend(now)
 
-    def handle_invalid_output(self, violation: str, now: float) -> None:
+    def reject_output(self, violation: str, now: float) -> bool:
+        """Return False if the output is an empty answer that two workers agree on, and so is valid after all."""
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
         if violation != "empty_answer":
             self._context.penalties.start_quarantine(primary.worker_id, violation, now)
-        elif attempts.empty_answer_worker_id is None:
-            attempts.empty_answer_worker_id = primary.worker_id
-        else:
-            self._stream.end_stream("stop")
-            return
+        elif attempts.record_empty_answer(primary.worker_id):
+            return False
         attempts.record_failure(primary.worker_id)
-        primary.is_failure_recorded = True
+        primary.mark_failure_recorded()
         primary.set_condition("invalid", now)
-        self.advance(now)
+        return True
 
     def handle_committed_end(self) -> None:
         if self._primary:
             self._primary.send_stop()
-            self._primary = None
+        self._last_writer, self._primary = self._primary, None
+
+    def report_payment(self, amount: int) -> None:
+        if self._last_writer:
+            self._last_writer.send_payment(amount)
 
     def release_jobs(self, now: float) -> None:
         """This process no longer leads the stream. The primary will look for the next leader."""
         self._candidates.stop_all(now)
         self.standby.stop()
-        self._context.watched.pop(self, None)
         for job in (self._primary, self._replaced):
             if job:
                 job.send_release()
@@ -156,32 +183,30 @@ class Handoff:
         elif primary and report.worker_id == primary.worker_id and self._is_primary_job(primary, report):
             self._apply_primary_report(primary, registry_id, report, now)
         elif self._replaced and report.worker_id == self._replaced.worker_id:
-            self._replaced.registry_id = registry_id
+            self._replaced.set_registry(registry_id)
         else:
             self._decline_job(registry_id, report.worker_id, report.epoch)
             if primary and primary.has_written and primary.is_superseded_by(report):
                 # It reconnected before `Assign` arrived, and nothing proves that this job wrote the early tokens.
                 primary.set_condition("lost", now)
-        self.advance(now)
 
     def build_slot_request(self) -> RequestSlot:
         return self._candidates.build_slot_request(self._primary)
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self._candidates.add_job(registry_id, offer, self._primary, now)
-        if self._needed_since is not None:
-            self.advance(now)
 
     def receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
-        if self._candidates.exchange_job(registry_id, offer, self._primary, now):
-            self.advance(now)
-        elif not self._find_unassigned_job(registry_id, offer.worker_id):
+        is_taken = self._candidates.exchange_job(registry_id, offer, self._primary, now)
+        if not is_taken and not self._find_unassigned_job(registry_id, offer.worker_id):
             self._decline_job(registry_id, offer.worker_id, 0)
 
     def _find_unassigned_job(self, registry_id: ProcessId, worker_id: str) -> JobProxy | None:
-        jobs = (job for job in self._list_jobs() if job is not self._primary)
-        return next((job for job in jobs if (job.registry_id, job.worker_id) == (registry_id, worker_id)), None)
+        for job in (self.standby.job, *self._candidates.jobs):
+            if job and job.worker_id == worker_id and job.registry_id == registry_id:
+                return job
+        return None
 
     def _apply_candidate_report(self, job: JobProxy, registry_id: ProcessId, report: JobReport, now: float) -> None:
         job.apply_report(registry_id, report, now)
@@ -231,15 +256,9 @@ class Handoff:
         if self._needed_since is not None:
             self._needed_since = now
         for job in self._list_jobs():
-            job.heard_at = job.condition_since = now
-            job.postpone_deadlines(now)
+            job.handle_stall(now)
 
-    @property
-    def has_timeouts(self) -> bool:
-        """While tokens flow, only a standby and the verdict on earlier attempts need `check_timeouts`."""
-        return self.standby.job is not None or self._candidates.attempts.awaits_progress
-
-    def check_timeouts(self, read_at: float, now: float) -> None:
+    def expire_leases(self, read_at: float, now: float) -> None:
         """Call it at least every 0.25 s while the stream gets no tokens."""
         local_id = self._context.outbox.local_id
         expired_before = read_at - LEASE_TIMEOUT_SECONDS
@@ -251,49 +270,72 @@ class Handoff:
         for job in self._list_jobs():
             if job.condition != "lost" and is_unreachable(job):
                 job.set_condition("detached", now)
-        self.advance(now)
 
     def _list_jobs(self) -> list[JobProxy]:
         return [job for job in (self._primary, self.standby.job, *self._candidates.jobs) if job]
 
     # The state machine.
 
-    def advance(self, now: float) -> None:
-        candidates = self._candidates
+    def advance(self, seeker: SlotSeeker, now: float) -> StartEpoch | EndStream | None:
+        """`seeker` gets the slots that a search finds."""
+        candidates, primary = self._candidates, self._primary
         self._review_progress(now)
         state = self._get_state(now)
-        rule = RULES[state]
+        rule, effect = RULES[state], None
+        is_steady = state is State.SERVING or (state is State.STARTING and not self._needs_competitors(now))
         if state is State.PAUSED:
             self.standby.stop()
             candidates.stop_all(now)
-        elif state is State.SERVING or (state is State.STARTING and not self._needs_competitors(now)):
-            assert self._primary is not None
-            self.standby.follow_primary(self._primary, now)
+        elif is_steady:
+            assert primary is not None
+            self.standby.follow_primary(primary, now)
             candidates.stop_all(now)
         elif rule.priority is None:
             candidates.cancel_search()
         else:
-            self._review_primary(state, now)
-            decodes_early = self._decodes_early(rule, now)
-            if self._primary and state is State.STARTING:
-                self.standby.follow_primary(self._primary, now)
-            else:
-                self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
-            candidates.review_jobs(now, decodes_early=decodes_early)
-            if successor := self._select_successor(rule.fence, now):
-                self._propose_assignment(successor, state, now)
-            elif self._is_prompt_invalid(state, now):
-                self._stream.end_stream("invalid_prompt", candidates.attempts.get_prompt_token_count())
-                return
-            elif query := self._build_query(state, rule.priority, now):
-                candidates.search_slot(self, query, now)
-            else:
-                candidates.cancel_search()
-        if candidates.is_active or state is State.DETACHED:
-            self._context.watched[self] = None
+            effect = self._replace_primary(seeker, state, rule.priority, now)
+        self._schedule_checks(state, now, is_steady=is_steady)
+        return effect if isinstance(effect, EndStream) else self._count_search_time(rule, now) or effect
+
+    def _replace_primary(
+        self, seeker: SlotSeeker, state: State, priority: Priority, now: float
+    ) -> StartEpoch | EndStream | None:
+        candidates, rule = self._candidates, RULES[state]
+        self._review_primary(state, now)
+        decodes_early = self._decodes_early(rule, now)
+        if self._primary and state is State.STARTING:
+            self.standby.follow_primary(self._primary, now)
         else:
-            self._context.watched.pop(self, None)
-        self._count_search_time(rule, now)
+            self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
+        candidates.review_jobs(now, decodes_early=decodes_early)
+        if successor := self._select_successor(rule.fence, now):
+            return self._promote_candidate(successor, state, now)
+        if self._is_prompt_invalid(state, now):
+            return EndStream("invalid_prompt", candidates.attempts.get_prompt_token_count())
+        if query := self._build_query(state, priority, now):
+            candidates.search_slot(seeker, query, now)
+        else:
+            candidates.cancel_search()
+        return None
+
+    def _schedule_checks(self, state: State, now: float, *, is_steady: bool) -> None:
+        """Most streams have nothing to decide between their events. See journal/cpu-per-request.md."""
+        candidates, primary = self._candidates, self._primary
+        self.has_timeouts = self.standby.job is not None or candidates.attempts.awaits_progress
+        self.deadline, self.quiet_until = inf, -inf
+        if is_steady:
+            if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
+                self.quiet_until = self._get_progress_time() + _DETACHED_PROGRESS_TIMEOUT_SECONDS
+        elif state is State.UNASSIGNED and self._awaits_first_answer(now + _FIRST_ANSWER_WAIT_SECONDS):
+            self.deadline = now + _FIRST_ANSWER_WAIT_SECONDS
+        elif candidates.is_active or state is State.DETACHED:
+            self.deadline = now
+
+    def _awaits_first_answer(self, until: float) -> bool:
+        jobs = self._candidates.jobs
+        return (
+            len(jobs) == 1 and not self.has_timeouts and jobs[0].prepare_at is None and not jobs[0].is_unanswered(until)
+        )
 
     def _get_state(self, now: float) -> State:
         primary = self._primary
@@ -334,12 +376,12 @@ class Handoff:
         primary, stream = self._primary, self._stream
         is_preemptible = stream.has_lent_slot or stream.next_offset == 0
         if primary and state is State.FAILED and primary.is_out_of_contact and is_preemptible:
-            primary.refusal = "preempted"  # The only report of that may have been lost, or gone to an earlier leader.
+            primary.assume_preemption()  # The only report of that may have been lost, or gone to an earlier leader.
         if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
             if not primary.has_written:
                 self._candidates.record_failure(primary, now)
             elif state is State.FAILED and primary.condition == "healthy":
-                primary.is_failure_recorded = True
+                primary.mark_failure_recorded()
                 self._context.penalties.start_quarantine(primary.worker_id, "no_progress", now)
 
     def _needs_competitors(self, now: float) -> bool:
@@ -372,17 +414,17 @@ class Handoff:
             return max(candidate.ready_at, stalled_since + factor * config.fence_delay_seconds)
         return candidate.ready_at
 
-    def _propose_assignment(self, successor: JobProxy, state: State, now: float) -> None:
+    def _promote_candidate(self, successor: JobProxy, state: State, now: float) -> StartEpoch:
         """The other candidates continue until the successor's first token."""
         assert successor.report is not None
         cause = self._describe_cause(state)
         if self._primary and not self._primary.has_written and self._primary.refusal != "preempted":
             self._candidates.attempts.record_failure(self._primary.worker_id)
-        self._candidates.jobs.remove(successor)
+        self._candidates.remove_job(successor)
         self._candidates.cancel_search()
         self._replaced, self._primary, self._is_committing = self._primary, successor, True
-        successor.start_offset = self._stream.next_offset
-        self._stream.start_epoch(
+        successor.start_epoch()
+        return StartEpoch(
             successor.worker_id, successor.report.prompt_token_count, cause, successor.decodes_since or now
         )
 
@@ -430,28 +472,31 @@ class Handoff:
             and not candidates.list_responsive_jobs(now)
         )
 
-    def _count_search_time(self, rule: Rule, now: float) -> None:
+    def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
         """Only time in which this process ran and no worker had accepted counts toward an interruption."""
-        has_replacement = self._is_committing or any(job.is_accepted for job in self._candidates.jobs)
-        # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
-        awaits_slot = self._is_preempted() and self._context.search.has_busy_workers(self._stream.request.model)
-        if has_replacement or awaits_slot or not rule.is_timed or not self._stream.is_accepted:
+        if (
+            not rule.is_timed
+            or self._is_committing
+            or not self._stream.is_accepted
+            or any(job.is_accepted for job in self._candidates.jobs)
+            # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
+            or (self._is_preempted() and self._context.search.has_busy_workers(self._stream.request.model))
+        ):
             self._search_seconds, self._counted_at = 0.0, None
-            return
+            return None
         if self._counted_at is not None:
             self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
         self._counted_at = now
-        if self._search_seconds > REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
-            self._end_search()
+        is_expired = self._search_seconds > REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS
+        return self._end_search() if is_expired else None
 
-    def _end_search(self) -> None:
+    def _end_search(self) -> EndStream:
         """One worker's word on the prompt is believed only if the model has no other worker."""
         stream, attempts = self._stream, self._candidates.attempts
         is_only_worker = self._context.count_workers(stream.request.model) <= 1
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
-            stream.end_stream("invalid_prompt", attempts.get_prompt_token_count())
-        elif attempts.empty_answer_worker_id and is_only_worker:
-            stream.end_stream("stop")
-        else:
-            logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
-            stream.end_stream("no_replacement")
+            return EndStream("invalid_prompt", attempts.get_prompt_token_count())
+        if attempts.empty_answer_worker_id and is_only_worker:
+            return EndStream("stop")
+        logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
+        return EndStream("no_replacement")

@@ -1,7 +1,9 @@
-"""The states of a stream's handoff, and what its leader does in each. The primary is the job with the last epoch.
+"""The substates of a stream that is JOURNALING (streams/phases.py), and what its leader does in each.
+
+The primary is the job with the last epoch.
 
     From                    Event                                                  To
-    any                     The stream gains or loses its last consumer            PAUSED, or by the other rows
+    any                     The stream enters or leaves JOURNALING                 PAUSED, or by the other rows
     any with a fence rule   An accepted candidate meets the rule; ASSIGN proposed  COMMITTING
     COMMITTING              ASSIGN commits                                         STARTING
     STARTING                The primary's first token                              SERVING
@@ -18,13 +20,13 @@ Only a token moves the progress deadline, so no worker can keep a stream out of 
 A warm standby is kept in STARTING and SERVING, and becomes a candidate in each state that searches.
 """
 
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 from typing import NamedTuple
 
 from nobleflow.scheduling.messages import Condition, Priority
 
 
-class State(Enum):
+class State(IntEnum):
     PAUSED = auto()
     UNASSIGNED = auto()
     COMMITTING = auto()

@@ -10,7 +10,8 @@ from typing import Protocol
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream
+from nobleflow.protocol.streams import Assignment, NewStream
+from nobleflow.protocol.worker import ClaimResult
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
@@ -22,6 +23,7 @@ from nobleflow.scheduling.messages import (
     Priority,
     ReleaseJob,
     RenewJob,
+    ReportPayment,
     StopJob,
 )
 
@@ -35,9 +37,10 @@ _TEMPLATE_TOKEN_ALLOWANCE = 4096
 
 
 class ManagedStream(Protocol):
-    """All that the scheduler needs from a stream's token path and journal."""
+    """All that the scheduler reads of a stream's token path and journal."""
 
     receipt: str
+    request: NewStream
 
     @property
     def max_tokens(self) -> int: ...
@@ -46,14 +49,12 @@ class ManagedStream(Protocol):
     def writer_handle(self) -> int: ...
 
     @property
-    def request(self) -> NewStream: ...
-
-    @property
     def next_offset(self) -> int:
         """The number of tokens that are committed or proposed."""
 
     @property
-    def last_token_at(self) -> float | None: ...
+    def last_token_at(self) -> float:
+        """0 until there is a token."""
 
     # The committed state.
 
@@ -72,13 +73,6 @@ class ManagedStream(Protocol):
     def context_token_count(self) -> int: ...
 
     def read_token_ids(self, start_offset: int) -> list[int]: ...
-
-    # Proposals.
-
-    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str, decodes_since: float) -> None:
-        """Fence the writer, make `worker_id` the next one, and propose ASSIGN at `next_offset`."""
-
-    def end_stream(self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0) -> None: ...
 
 
 class JobProxy:
@@ -111,7 +105,7 @@ class JobProxy:
     def __init__(
         self, outbox: Outbox, stream: ManagedStream, worker_id: str, registry_id: ProcessId | None, now: float
     ) -> None:
-        """`registry_id` is None for the job that a new leader inherits, until that job reports."""
+        """`registry_id` is None for the job of the last epoch that a new leader inherits, until that job reports."""
         self._outbox = outbox
         self._stream = stream
         self.worker_id = worker_id
@@ -128,12 +122,13 @@ class JobProxy:
         """When the first token was predicted, at the offer and again at acceptance."""
         self.ready_at = inf
         """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
-        self.deadline = self._accept_deadline = inf
+        self._accept_deadline = inf
+        self.deadline = now if registry_id is None else inf
         """For acceptance, and then for the first token."""
         self.decodes = self.is_failure_recorded = self.was_warm_standby = False
         self.decodes_since: float | None = None
         """When it was first told to generate early."""
-        self.start_offset = 0
+        self.start_offset = stream.assignments[-1].start_offset if registry_id is None else 0
         """Of its epoch, once it has one."""
         self._assigned_at = -inf
         self._grant: Grant | None = None
@@ -190,6 +185,29 @@ class JobProxy:
         self.predicted_at = max(self.predicted_at, now)
         self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
         self._accept_deadline = max(self._accept_deadline, now + _ACCEPT_SECONDS)
+
+    def handle_stall(self, now: float) -> None:
+        self.heard_at = self.condition_since = now
+        self.postpone_deadlines(now)
+
+    def hold_slot(self, first_token_seconds: float, prepare_at: float, now: float) -> None:
+        self.predicted_at, self.prepare_at = now + first_token_seconds, prepare_at
+
+    def start_standby(self, first_token_seconds: float, now: float) -> None:
+        self.predicted_at, self.was_warm_standby = now + first_token_seconds, True
+        self.send_prepare(now)
+
+    def start_epoch(self) -> None:
+        self.start_offset = self._stream.next_offset
+
+    def set_registry(self, registry_id: ProcessId) -> None:
+        self.registry_id = registry_id
+
+    def assume_preemption(self) -> None:
+        self.refusal = "preempted"
+
+    def mark_failure_recorded(self) -> None:
+        self.is_failure_recorded = True
 
     def set_condition(self, condition: Condition, now: float) -> None:
         self._revoke_grant()
@@ -281,6 +299,10 @@ class JobProxy:
 
     def send_stop(self) -> None:
         self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments)))
+
+    def send_payment(self, amount: int) -> None:
+        result = ClaimResult(self._stream.receipt, "paid", amount, len(self._stream.assignments))
+        self._send(ReportPayment(self.worker_id, result))
 
     def send_release(self) -> None:
         self._send(ReleaseJob(self._stream.receipt, self.worker_id))

@@ -5,7 +5,7 @@ from typing import Literal
 
 from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.dataplane.batches import RunBatch
-from nobleflow.protocol.worker import RefusalReason
+from nobleflow.protocol.worker import ClaimResult, RefusalReason
 
 Condition = Literal["healthy", "slow", "notice", "silent", "overdue", "stalled", "detached", "lost", "invalid"]
 """Why a job may need a replacement.
@@ -139,6 +139,13 @@ class StopJob(RelayMessage, tag="s_stop"):
     """The registry ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
 
 
+class ReportPayment(RelayMessage, tag="s_payment"):
+    """Saves the worker its claim, which remains the answer to a loss of this message."""
+
+    worker_id: str
+    result: ClaimResult
+
+
 class ReleaseJob(RelayMessage, tag="s_release"):
     """The sender no longer leads the stream."""
 
@@ -197,6 +204,7 @@ RegistryMessage = (
     | ClassifyJob
     | StopJob
     | ReleaseJob
+    | ReportPayment
     | QuarantineWorker
 )
 LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns

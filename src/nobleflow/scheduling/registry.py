@@ -40,6 +40,7 @@ from nobleflow.scheduling.messages import (
     RelayRuns,
     ReleaseJob,
     RenewJob,
+    ReportPayment,
     RequestSlot,
     StopJob,
 )
@@ -186,6 +187,10 @@ class WorkerRegistry:
             ends_at = self.penalties.record_quarantine(message, now)
             if session:
                 session.suspend_offers(ends_at)
+            return
+        if isinstance(message, ReportPayment):
+            if session:
+                session.connection.send_frame(message.result)
             return
         job = session.worker.jobs.get(message.receipt) if session else None
         if session is None or job is None:

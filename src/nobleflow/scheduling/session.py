@@ -304,8 +304,9 @@ class WorkerSession:
     def _record_decoding(self, job: Job, now: float) -> None:
         """A token proves that the job's prefill is complete and that it is not stalled."""
         self.jobs.dequeue_prefill(job)
-        job.is_stalled = False
-        self.jobs.send_report(job, now)
+        was_stalled, job.is_stalled = job.is_stalled, False
+        if was_stalled or job.awaits_assign:  # Otherwise its leader sees the token itself.
+            self.jobs.send_report(job, now)
 
     def _expect_first_step(self, now: float) -> None:
         """Start the step deadline if the generator was idle until `now`."""

@@ -47,8 +47,7 @@ class WarmStandby:
     def use_standby_slot(self, worker_id: str, first_token_seconds: float, now: float) -> None:
         outbox = self._context.outbox
         job = self.job = JobProxy(outbox, self._stream, worker_id, outbox.local_id, now)
-        job.predicted_at, job.was_warm_standby = now + first_token_seconds, True
-        job.send_prepare(now)
+        job.start_standby(first_token_seconds, now)
 
     # Calls from the handoff.
 
@@ -57,7 +56,7 @@ class WarmStandby:
         self._primary = primary
         for job in self._candidates.jobs:
             if job.was_warm_standby:
-                self._candidates.jobs.remove(job)
+                self._candidates.remove_job(job)
                 self.job = job
                 job.send_classify(Priority.STANDBY)
                 job.send_extend(now, decodes=False)
@@ -70,7 +69,7 @@ class WarmStandby:
         job, self.job, self._primary = self.job, None, None
         if job is None:
             return
-        self._candidates.jobs.append(job)
+        self._candidates.adopt_job(job)
         job.send_classify(Priority.HANDOFF)
         job.restart_deadline(now)
         job.send_extend(now, decodes=decodes_early)
@@ -91,7 +90,7 @@ class WarmStandby:
         may_recover = job.condition in ("silent", "overdue") and now < job.condition_since + _SUSPICION_TIMEOUT_SECONDS
         if (job.condition != "healthy" and not may_recover) or (not job.is_accepted and now > job.deadline):
             if job.refusal != "preempted":
-                self._candidates.attempts.excluded_worker_ids[job.worker_id] = None
+                self._candidates.attempts.exclude_worker(job.worker_id)
             job.send_stop()
             self.job, self._retry_at = None, now + _RETRY_SECONDS
         elif job.report and job.is_accepted:

@@ -18,7 +18,7 @@ from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.messages import Priority, RequestSlot
 from nobleflow.scheduling.prompt_caches import compute_conversation_key
 from nobleflow.scheduling.slot_holds import SlotHolds
-from nobleflow.streams.leader import LeaderContext
+from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.records import Intent, Open, Reject
@@ -198,9 +198,7 @@ class Admission:
             del self.pending_requests[receipt]
             opening = Open(pending.intent.stream_index, receipt, int(context.clock.time()), pending.request)
             leader = pending.segment.accept_stream(opening, pending.reserved_credits)
-            leader.handoff.use_slot(*slot, now)
-            local_id = context.outbox.local_id
-            leader.receive_subscribe(local_id, pending.reader.bind_stream(receipt, local_id, now), now)
+            leader.propose_acceptance(*slot, pending.reader.bind_stream(receipt, context.outbox.local_id, now), now)
 
     # Refusals.
 
@@ -208,7 +206,7 @@ class Admission:
         """An INTENT that is still on its way is rejected when it commits."""
         self._remove_request(pending)
         if pending.step is _Step.HOLDING:
-            pending.segment.allocated_receipt_count -= 1
+            pending.segment.count_allocated_receipt(-1)
         elif pending.step is not _Step.JOURNALING:
             pending.segment.withdraw_intent(pending.intent)
 

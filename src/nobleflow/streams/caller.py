@@ -13,16 +13,29 @@ REATTACHMENT_SECONDS = 3.0
 
 
 class Caller:
-    __slots__ = ("_is_close_recorded", "_lacks_receipt", "_lends_slot", "_request", "has_closed", "is_acknowledged")
+    __slots__ = (
+        "_is_close_recorded",
+        "_lacks_receipt",
+        "_lends_slot_at",
+        "_request",
+        "_unread_since",
+        "has_closed",
+        "is_acknowledged",
+        "is_consuming",
+        "lends_slot",
+    )
 
-    def __init__(self, state: StreamState) -> None:
+    def __init__(self, state: StreamState, now: float) -> None:
         request = self._request = state.opening.request
         self.is_acknowledged = not state.awaits_acknowledgement
         """Includes an ACKNOWLEDGE that is only proposed."""
         self._lacks_receipt = request.is_buffered and not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
-        self._lends_slot = False
+        self.is_consuming = self.lends_slot = False
+        self._unread_since = now
+        self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
+        """The readers of an inherited stream are still reconnecting."""
 
     @property
     def consumes_without_reader(self) -> bool:
@@ -31,6 +44,11 @@ class Caller:
     @property
     def awaits_whole_answer(self) -> bool:
         return self._request.is_buffered and not self.is_acknowledged
+
+    def acknowledge_receipt(self) -> bool:
+        """Return whether that needs an ACKNOWLEDGE."""
+        was_acknowledged, self.is_acknowledged = self.is_acknowledged, True
+        return not was_acknowledged
 
     def handle_missed_receipt(self) -> None:
         self._lacks_receipt = True
@@ -42,15 +60,21 @@ class Caller:
     def handle_cancelling_close(self) -> None:
         self.has_closed = True
 
-    def record_absence(self, *, lends_slot: bool) -> bool:
+    def update_presence(self, now: float, *, has_reader: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
-        is_news = (lends_slot and not self._lends_slot) or self.has_closed != self._is_close_recorded
-        self._lends_slot, self._is_close_recorded = lends_slot, self.has_closed
+        is_consuming = has_reader or self.consumes_without_reader
+        if is_consuming != self.is_consuming:
+            self.is_consuming, self._unread_since = is_consuming, now
+        lends_slot = not is_consuming and now >= self._lends_slot_at
+        is_news = (lends_slot and not self.lends_slot) or self.has_closed != self._is_close_recorded
+        self.lends_slot, self._is_close_recorded = lends_slot, self.has_closed
         return is_news
 
-    def choose_end(self, unread_seconds: float, resume_window_seconds: float) -> DoneReason | None:
-        """Return how the stream must end after `unread_seconds` without a reader, or None while it may be resumed."""
-        request = self._request
+    def choose_end(self, now: float, resume_window_seconds: float) -> DoneReason | None:
+        """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
+        if self.is_consuming:
+            return None
+        request, unread_seconds = self._request, now - self._unread_since
         if self.has_closed:
             can_return = not self._lacks_receipt or request.idempotency_key is not None
             if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:

@@ -83,7 +83,7 @@ class StreamDispatcher:
         leader = self._streams.get(message.receipt)
         if isinstance(message, JobReport):
             if leader:
-                leader.handoff.receive_report(registry_id, message, now)
+                leader.receive_report(registry_id, message, now)
             elif self.can_answer(message.receipt):
                 self._context.outbox.send(registry_id, StopJob(message.receipt, message.worker_id, _ANY_EPOCH))
             elif self._knows_every_stream(message.receipt):  # The job is of a request that was not accepted.
@@ -120,7 +120,7 @@ class StreamDispatcher:
         elif isinstance(message, Subscribe):
             leader.receive_subscribe(process_id, message, now)
         else:
-            leader.receive_query(process_id, message)
+            leader.receive_query(process_id, message, now)
 
     def _knows_every_stream(self, receipt: str) -> bool:
         segment_id = parse_receipt(receipt).segment_id
@@ -130,7 +130,7 @@ class StreamDispatcher:
     def _receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
         if leader := self._streams.get(offer.receipt):
-            leader.handoff.receive_extra_offer(registry_id, offer, now)
+            leader.receive_extra_offer(registry_id, offer, now)
         else:
             self._context.outbox.send(registry_id, StopJob(offer.receipt, offer.worker_id, 0))
 

@@ -1,363 +1,243 @@
-"""One stream at its leader, from its proposed ACCEPT to the committed SETTLED.
+"""One stream at its leader, from its proposed ACCEPT to the committed SETTLED. phases.py has its transitions.
 
-It proposes records, and acts on the outside world only when they commit. The whole object is discarded with the
-leadership, and a new leader builds its own from the committed state alone.
+Every event of the stream arrives here. The parts that it owns (caller, subscriptions, writer and handoff) return what
+follows from an event, and never call back. It proposes records, and acts on the outside world only when they commit.
+The whole object is discarded with the leadership, and a new leader builds its own from the committed state alone.
 """
 
 import logging
-from collections.abc import Callable, Container, Sequence
-from dataclasses import dataclass, field
 from functools import partial
-from typing import Protocol
+from math import inf
 
-from nobleflow.cluster.lease_grants import GrantTable
-from nobleflow.cluster.outbox import Outbox
-from nobleflow.dataplane.token_store import TokenStore
-from nobleflow.dataplane.writers import WriterEvent, WriterTable
-from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import ModelConfig
+from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.ledger import LedgerPort, Settle, SettleResult
-from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason, NewStream, StreamEnd
-from nobleflow.protocol.vocabulary import Vocabulary
-from nobleflow.scheduling.handoff import Handoff, HandoffContext
-from nobleflow.scheduling.messages import Priority
-from nobleflow.streams.caller import REATTACHMENT_SECONDS, Caller
-from nobleflow.streams.config import StreamConfig
-from nobleflow.streams.messages import Query, QueryResult, ReaderUpdate, ReleaseReader, Subscribe, Unsubscribe
-from nobleflow.streams.metrics import StreamMetrics, increment_count
+from nobleflow.protocol.ledger import SettleResult
+from nobleflow.protocol.streams import DoneReason, InterruptionReason, StreamEnd
+from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot
+from nobleflow.streams.caller import Caller
+from nobleflow.streams.context import LeaderContext, RecordSink
+from nobleflow.streams.messages import Query, QueryResult, Subscribe, Unsubscribe
+from nobleflow.streams.metrics import increment_count
+from nobleflow.streams.phases import TRANSITIONS, Event, Phase
 from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled, Unread
+from nobleflow.streams.settlement import build_settlement
 from nobleflow.streams.state import StreamState
-from nobleflow.streams.subscriptions import Subscriptions, build_update
-from nobleflow.streams.vocabularies import VocabularyCatalog
+from nobleflow.streams.subscriptions import Subscriptions
+from nobleflow.streams.view import StreamView
 from nobleflow.streams.writer import InvalidOutputError, StreamWriter
 
 logger = logging.getLogger(__name__)
 
 
-class RecordSink(Protocol):
-    number: int
-    token_listeners: dict["StreamLeader", None]
-    is_forced: bool
-    """An operator closes the segment, whose journal may have lost committed entries."""
-
-    def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
-
-    def call_when_proposed(self, callback: Callable[[], None]) -> None: ...
-
-
-@dataclass(slots=True)
-class LeaderContext:
-    """What all streams that a process leads share."""
-
-    config: StreamConfig
-    clock: Clock
-    outbox: Outbox
-    ledger: LedgerPort
-    handoffs: HandoffContext
-    metrics: StreamMetrics
-    streams: dict[str, "StreamLeader"]
-    local_readers: Container[int]
-    vocabularies: VocabularyCatalog
-    token_store: TokenStore
-    writers: "WriterTable[StreamLeader]"
-    reader_grants: GrantTable = field(default_factory=GrantTable)
-
-
 class StreamLeader:
+    """Implements SlotSeeker and StreamListener."""
+
     __slots__ = (
         "_caller",
         "_cancel_queries",
         "_context",
         "_finish_reason",
-        "_has_consumer",
-        "_is_active",
-        "_lends_slot_at",
-        "_live_readers",
+        "_handoff",
+        "_is_settlement_refused",
+        "_paid_amount",
+        "_phase",
         "_segment",
         "_started_at",
         "_stream_index",
         "_subscriptions",
-        "_unread_since",
-        "_vocabulary",
         "_writer",
-        "handoff",
-        "is_ending",
-        "is_journaling",
         "receipt",
+        "request",
+        "standby",
         "state",
     )
 
-    def __init__(self, context: LeaderContext, segment: RecordSink, state: StreamState) -> None:
-        now = context.clock.monotonic()
+    def __init__(self, context: LeaderContext, segment: RecordSink, state: StreamState, max_tokens: int) -> None:
+        """`max_tokens` is what the ledger has reserved. Call `propose_acceptance` or `resume_stream` next."""
+        now = self._started_at = context.clock.monotonic()
         self._context = context
         self._segment = segment
         self.state = state
-        self.receipt = state.opening.receipt
+        self.receipt, self.request = state.opening.receipt, state.opening.request
         self._stream_index = state.opening.stream_index
-        self._subscriptions = Subscriptions(context.outbox, context.reader_grants, context.local_readers)
-        self._live_readers: list[tuple[ProcessId, int]] = []
-        # An inherited epoch may have a backlog of any age.
-        epoch_started_at = now - context.config.resume_window_seconds
-        self._writer = StreamWriter(context.writers, self, self._get_model(), segment.number, epoch_started_at)
+        self._phase = Phase.PAUSED
+        self._caller = Caller(state, now)
+        self._subscriptions = Subscriptions(context, state)
+        self._writer = StreamWriter(context, self, segment.number, max_tokens, now)
+        self._handoff = Handoff(context.handoffs, StreamView(state, self._writer.row), now)
+        self.standby = self._handoff.standby
         self._cancel_queries: dict[int, ProcessId] = {}
-        self._is_active = True
-        self._caller = Caller(state)
-        self._has_consumer = False
-        self._lends_slot_at = now + REATTACHMENT_SECONDS
-        """The readers of an inherited stream are still reconnecting."""
         self._finish_reason: DoneReason | InterruptionReason | None = None
-        """Of a buffered answer that is complete, but not delivered."""
-        self._started_at = self._unread_since = now
-        self.is_ending = state.end is not None
-        self.is_journaling = False
-        self._vocabulary: Vocabulary | None = None
-        self.handoff = Handoff(context.handoffs, self, now)
-
-    # The state that the proposed records will produce, for the handoff.
-
-    @property
-    def max_tokens(self) -> int:
-        return self._writer.row.max_tokens
-
-    @property
-    def next_offset(self) -> int:
-        return self._writer.row.next_offset
-
-    @property
-    def last_token_at(self) -> float | None:
-        return self._writer.row.last_token_at or None
-
-    @property
-    def writer_handle(self) -> int:
-        return self._writer.row.handle
-
-    # The committed state, for the handoff.
-
-    @property
-    def request(self) -> NewStream:
-        return self.state.opening.request
-
-    @property
-    def is_accepted(self) -> bool:
-        return self.state.info is not None
-
-    @property
-    def assignments(self) -> Sequence[Assignment]:
-        return self.state.assignments
-
-    @property
-    def has_lent_slot(self) -> bool:
-        return self.state.has_lent_slot
-
-    @property
-    def context_token_count(self) -> int:
-        return (self.state.prompt_token_count or self.request.prompt_token_estimate) + self.state.token_count
-
-    def read_token_ids(self, start_offset: int) -> list[int]:
-        token_ids: list[int] = self.state.token_log.get_view().token_ids[start_offset:].tolist()
-        return token_ids
-
-    # Lifecycle.
-
-    def propose_acceptance(self, max_tokens: int) -> None:
-        """Start a new stream, for which the ledger has reserved `max_tokens`."""
-        self._segment.append_record(self.state.opening, len(self.request.generation_request))
-        self._segment.append_record(Accept(self._stream_index, max_tokens))
-        self._writer.row.max_tokens = max_tokens
-        self._lends_slot_at = self._started_at
-        self._register()
-
-    def start(self) -> None:
-        """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
-        self._register()
-        if self.state.end is not None:
-            self._settle_credits()
-        else:
-            self._start_generation(self._started_at)
-
-    def _register(self) -> None:
-        self._context.streams[self.receipt] = self.state.listener = self
+        """Set from COMPLETE on."""
+        self._paid_amount: int | None = None
+        self._is_settlement_refused = False
+        context.streams[self.receipt] = self
+        state.set_listener(self)
         self._load_vocabulary()
 
-    def stop(self) -> None:
-        """The stream has left memory, or this process no longer leads it."""
-        self._is_active = self.is_journaling = False
-        del self._context.streams[self.receipt]
-        self.state.listener = None
+    # Phases.
+
+    def _apply_event(self, event: Event, now: float) -> bool:
+        """Return whether `event` has a transition from the current phase."""
+        previous_phase, phase = self._phase, TRANSITIONS.get((self._phase, event))
+        if phase is None:
+            return False
+        self._phase = phase
+        if phase is Phase.SETTLING or previous_phase is Phase.SETTLING:
+            self._context.metrics.count_pending_settlement(1 if phase is Phase.SETTLING else -1)
+        if phase is Phase.JOURNALING or previous_phase is Phase.JOURNALING:
+            self._writer.set_enabled(phase is Phase.JOURNALING, now)
+            self._handoff.set_needs_tokens(phase is Phase.JOURNALING, now)
+            self.advance_handoff(now)
+        return True
+
+    def propose_acceptance(self, registry_id: ProcessId, offer: OfferSlot, subscription: Subscribe, now: float) -> None:
+        """Start a new stream with the slot of its admission and its local caller."""
+        self._segment.append_record(self.state.opening, len(self.request.generation_request))
+        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens))
+        self._handoff.use_slot(registry_id, offer, now)
+        self.receive_subscribe(self._context.outbox.local_id, subscription, now)
+
+    def resume_stream(self, now: float) -> None:
+        """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
         if self.state.end is not None:
-            self._context.metrics.pending_settlement_count -= 1
-        self.handoff.release_jobs(self._context.clock.monotonic())
+            self._settle_credits(now)
+        elif self._segment.is_forced:
+            self.end_stream("journal_lost", now)
+        elif reason := self._writer.find_finish_reason():  # A leader can fail between the last tokens and their END.
+            self.end_stream(reason, now)
+        else:
+            self._review_consumers(now)
+
+    def release_stream(self) -> None:
+        now = self._context.clock.monotonic()
+        self._apply_event(Event.RELEASED, now)
+        del self._context.streams[self.receipt]
+        self._context.handoff_deadlines.pop(self, None)
+        self.state.set_listener(None)
+        self._handoff.release_jobs(now)
         self._subscriptions.release_readers()
-        if self.state.token_log.row.handle:
-            self._context.token_store.unsubscribe_readers(self.state.token_log.row)
-        self._segment.token_listeners.pop(self, None)
+        self._segment.unwatch_tokens(self)
         self._writer.release()
-        del self.handoff  # Without this cycle, the prompt and tokens are freed at once.
 
     def handle_committed_record(self, record: Record) -> None:
-        state, metrics = self.state, self._context.metrics
+        state, metrics, now = self.state, self._context.metrics, self._context.clock.monotonic()
         match record:
             case Accept():
-                metrics.accepted_stream_count += 1
-                self._send_receipt()
-            case Acknowledge() if self.request.is_buffered:
-                self._publish_info()
+                metrics.count_accepted_stream()
+                self._send_receipt(now)
             case Assign():
                 if record.epoch > 1:
                     increment_count(metrics.handoff_counts, record.cause)
                     fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
                     logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
-                self.handoff.handle_committed_assignment(self._context.clock.monotonic())
-            case Unread():
-                self._update_journaling(self._context.clock.monotonic())
+                self._handoff.handle_committed_assignment(now)
+                self.advance_handoff(now)
             case End():
-                increment_count(metrics.end_counts, record.reason)
-                self._record_latencies()
-                self.handoff.handle_committed_end()
-                self._subscriptions.publish_update(None, state.token_count, state.end)
+                metrics.record_end(record.reason, state, self._writer.row, self._started_at)
+                self._handoff.handle_committed_end()
+                self._subscriptions.publish_update(None, state.end)
                 for request_id, process_id in self._cancel_queries.items():
                     self._context.outbox.send(process_id, QueryResult(request_id, state.build_summary()))
-                self._settle_credits()
+                self._settle_credits(now)
             case Settled():
-                self.stop()
+                if self._paid_amount is not None and not record.is_refused:
+                    self._handoff.report_payment(self._paid_amount)
+                self.release_stream()
+            case Acknowledge() if self.request.is_buffered:
+                self._publish_info()
+            case Unread():
+                self._review_consumers(now)
 
-    def has_timeouts(self) -> bool:
+    # Timers.
+
+    def has_timeouts(self, now: float) -> bool:
         """Return whether `check_timeouts` has anything to do while tokens flow."""
-        return self._subscriptions.has_expired_lease(self._context.clock.monotonic()) or self.handoff.has_timeouts
+        subscriptions = self._subscriptions
+        return self._handoff.has_timeouts or (subscriptions.has_leases and subscriptions.has_expired_lease(now))
 
     def check_timeouts(self, read_at: float, now: float) -> None:
-        if self._vocabulary is None and self._load_vocabulary() and self.state.info and not self.is_ending:
-            self._start_generation(now)
-        self._subscriptions.check_timeouts(self.state.token_count, read_at)
-        self._update_journaling(now)
-        self.handoff.check_timeouts(read_at, now)
-        if not self._has_consumer:
-            self._end_unread_stream(now)
-
-    def _record_latencies(self) -> None:
-        row, metrics = self._writer.row, self._context.metrics
-        if row.first_token_at:
-            metrics.first_token.record_value(row.first_token_at - self._started_at)
-        if self.state.token_count > 1:
-            metrics.stall.record_value(row.longest_stall_seconds)
-            if self.state.epoch > 1:
-                metrics.handoff_stall.record_value(row.longest_stall_seconds)
+        subscriptions = self._subscriptions
+        if now < self._handoff.quiet_until and subscriptions.vocabulary and not subscriptions.has_leases:
+            return
+        if self._apply_event(Event.SETTLED_PROPOSED, now):
+            self._segment.append_record(Settled(self._stream_index, self._is_settlement_refused))
+            return
+        if not subscriptions.vocabulary and self._load_vocabulary() and self.state.info and self._phase < Phase.ENDING:
+            self.resume_stream(now)
+        subscriptions.check_timeouts(read_at)
+        self._review_consumers(now)
+        self._handoff.expire_leases(read_at, now)
+        self.advance_handoff(now)
+        self._end_unread_stream(now)
 
     def _load_vocabulary(self) -> bool:
         request = self.request
-        self._vocabulary = self._context.vocabularies.find_vocabulary(
-            self.receipt, request.model, request.vocabulary_digest
-        )
-        if self._vocabulary:
-            self._writer.set_vocabulary(self._vocabulary)
-        return self._vocabulary is not None
+        vocabulary = self._context.vocabularies.find_vocabulary(self.receipt, request.model, request.vocabulary_digest)
+        if vocabulary:
+            self._writer.set_vocabulary(vocabulary)
+            self._subscriptions.set_vocabulary(vocabulary)
+        return vocabulary is not None
 
-    def _get_model(self) -> ModelConfig:
-        """A model that this router does not serve gets the default limits, and any context size."""
-        name = self.state.opening.request.model
-        return next((model for model in self._context.config.models if model.name == name), ModelConfig(name, "", 0))
+    # The end and the money.
 
-    def _start_generation(self, now: float) -> None:
-        if self._segment.is_forced:
-            self.end_stream("journal_lost")
-        # A leader can fail between the last tokens and their END.
-        elif self._writer.has_stop_match:
-            self.end_stream("stop")
-        elif self.next_offset == self.max_tokens:
-            self.end_stream("length")
-        else:
-            self._update_journaling(now)
-
-    def end_stream(self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0) -> None:
-        if self.is_ending:
-            return
+    def end_stream(self, reason: DoneReason | InterruptionReason, now: float, prompt_token_count: int = 0) -> None:
         if self._caller.awaits_whole_answer and reason in ("stop", "length"):
-            self._finish_reason = self._finish_reason or reason
-            self._segment.token_listeners[self] = None
-            self._deliver_whole_answer()
-        else:
-            self.is_ending = True
+            if self._apply_event(Event.ANSWER_BUFFERED, now):
+                self._finish_reason = reason
+                self._segment.watch_tokens(self)
+            self._deliver_whole_answer(now)
+        elif self._apply_event(Event.END_PROPOSED, now):
             self._segment.append_record(End(self._stream_index, reason, prompt_token_count))
-        self._update_journaling(self._context.clock.monotonic())
 
-    def _deliver_whole_answer(self, remote_offset: int | None = None) -> None:
+    def handle_committed_tokens(self) -> None:
+        if self.state.token_count >= self._writer.row.next_offset:
+            self._segment.unwatch_tokens(self)
+            self._deliver_whole_answer(self._context.clock.monotonic())
+
+    def _deliver_whole_answer(self, now: float, remote_offset: int | None = None) -> None:
         """Charge a buffered answer only when a reader holds all of it, and send END and the response together.
 
         Were the response to wait for the commit, a crash in between would charge for an answer that nobody got. A
         remote reader's process may be dead, so it counts only as it renews its lease at `remote_offset`.
         """
         state = self.state
-        if self.is_ending or not self._finish_reason or state.token_count < self.next_offset:
+        if not self._finish_reason or state.token_count < self._writer.row.next_offset:
             return
-        if remote_offset == state.token_count or self._subscriptions.has_live_local_reader:
-            self.is_ending = True
+        has_reader = remote_offset == state.token_count or self._subscriptions.has_live_local_reader
+        if has_reader and self._apply_event(Event.END_PROPOSED, now):
             self._segment.append_record(End(self._stream_index, self._finish_reason))
             end = StreamEnd(self._finish_reason, state.token_count, state.prompt_token_count)
-            self._segment.call_when_proposed(partial(self._subscriptions.publish_update, None, end.token_count, end))
+            self._segment.call_when_proposed(partial(self._subscriptions.publish_update, None, end))
 
-    # Money.
-
-    def _settle_credits(self) -> None:
-        self._context.metrics.pending_settlement_count += 1
-        summary = self.state.build_summary()
-        assert summary.end is not None, f"receipt={self.receipt} is settled before its end"
-        payee_id, amount = summary.get_payment()
-        last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
-        operation = Settle(
-            self.receipt,
-            summary.token_count,
-            payee_id,
-            amount,
-            summary.info.wallet_id,
-            end_reason=summary.end.reason,
-            replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
-        )
+    def _settle_credits(self, now: float) -> None:
+        self._apply_event(Event.END_COMMITTED, now)
+        operation = build_settlement(self.state.build_summary())
+        self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult) -> None:
-        if not self._is_active:
-            return
-        if result.status == "conflict":
-            self._context.metrics.settlement_conflict_count += 1
+        if self._apply_event(Event.LEDGER_ANSWERED, self._context.clock.monotonic()) and result.status == "conflict":
+            self._is_settlement_refused = True
+            self._context.metrics.count_settlement_conflict()
             logger.error("the ledger refused a settlement", extra={"receipt": self.receipt})
-        self._segment.append_record(Settled(self._stream_index, is_refused=result.status == "conflict"))
 
     # Readers.
 
     def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
-        state = self.state
-        # Until ACKNOWLEDGE commits, an END may discard the tokens of a buffered request, so no client may see them.
-        is_withheld = self.request.is_buffered and not (request.is_buffered or state.is_acknowledged or state.end)
-        if state.info is None or is_withheld:
-            update = ReaderUpdate(request.reader_id, None, None, 0, None)
-        elif self._vocabulary is None:
-            self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
-            return
-        else:
-            tokens = state.token_log.get_view()
-            answer = build_update(request, state.info, self._context.token_store, tokens, self._vocabulary, state.end)
-            if not isinstance(answer, ReaderUpdate):
-                self._context.outbox.send(process_id, answer)
-                return
-            update = answer
-        sent_count = request.next_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
-        is_live = not request.is_paused and sent_count >= state.token_count
-        # The reader of a buffered answer must state its offset until the end.
-        if is_live and state.info and not (state.end or self.request.is_buffered):
-            update.granted_id = request.renewal_id
-        self._subscriptions.renew(process_id, update, now, is_live=is_live)
-        self._caller.handle_reader(is_buffered=request.is_buffered)
-        if state.info and not request.is_buffered:
-            self._acknowledge_receipt()
-        self._deliver_whole_answer(request.next_offset)
-        self._update_journaling(now)
+        if self._subscriptions.answer_request(process_id, request, now):
+            self._caller.handle_reader(is_buffered=request.is_buffered)
+            if self.state.info and not request.is_buffered:
+                self._acknowledge_receipt(now)
+            self._deliver_whole_answer(now, request.next_offset)
+            self._review_consumers(now)
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
-        self._subscriptions.remove(request.reader_id)
+        self._subscriptions.remove_reader(request.reader_id)
         if request.cancels and self._subscriptions.is_empty and not self._caller.consumes_without_reader:
             self._caller.handle_cancelling_close()
-        self._update_journaling(now)
+        self._review_consumers(now)
         if self._caller.has_closed:
             self._end_unread_stream(now)
 
@@ -365,92 +245,104 @@ class StreamLeader:
     def has_uncommitted_close(self) -> bool:
         return self._caller.has_closed and not (self.state.is_closed_by_caller or self.state.end)
 
-    def receive_query(self, process_id: ProcessId, query: Query) -> None:
+    def receive_query(self, process_id: ProcessId, query: Query, now: float) -> None:
         if self.state.info is None:
             return
         if query.wallet_id is not None and self.request.is_background and not query.cancels:
-            self._acknowledge_receipt()
-            self._update_journaling(self._context.clock.monotonic())
+            self._acknowledge_receipt(now)
+            self._review_consumers(now)
         if query.cancels and self.state.end is None:
             self._cancel_queries[query.request_id] = process_id
-            self.end_stream("cancelled")
+            self.end_stream("cancelled", now)
         else:
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
-    def _send_receipt(self) -> None:
+    def _send_receipt(self, now: float) -> None:
         """That of a background stream leaves together with its ACKNOWLEDGE, so that a crash loses both or neither."""
         if not self._subscriptions.has_open_reader:
             self._caller.handle_missed_receipt()
-        elif self.request.is_background and not self.is_ending:
-            self._acknowledge_receipt()
+        elif self.request.is_background and self._phase < Phase.ENDING:
+            self._acknowledge_receipt(now)
             self._segment.call_when_proposed(self._publish_info)
         else:
             self._publish_info()
 
     def _publish_info(self) -> None:
-        self._subscriptions.publish_update(self.state.info, self.state.token_count, None)
+        self._subscriptions.publish_update(self.state.info, None)
 
-    def _acknowledge_receipt(self) -> None:
-        if not self._caller.is_acknowledged and not self.is_ending:
-            self._caller.is_acknowledged = True
+    def _acknowledge_receipt(self, now: float) -> None:
+        if self._phase < Phase.ENDING and self._caller.acknowledge_receipt():
             self._segment.append_record(Acknowledge(self._stream_index))
             if self._finish_reason:
-                self.end_stream(self._finish_reason)
+                self.end_stream(self._finish_reason, now)
 
     def _end_unread_stream(self, now: float) -> None:
-        if reason := self._caller.choose_end(now - self._unread_since, self._context.config.resume_window_seconds):
-            self.end_stream(reason)
+        if reason := self._caller.choose_end(now, self._context.config.resume_window_seconds):
+            self.end_stream(reason, now)
 
-    def _update_journaling(self, now: float) -> None:
+    def _review_consumers(self, now: float) -> None:
         """Billing follows the reader: without one, tokens stay at the worker, whose slot any request may take."""
-        self._update_live_readers()
-        has_consumer = self._caller.consumes_without_reader or not self._subscriptions.is_empty
-        if has_consumer != self._has_consumer:
-            self._has_consumer, self._unread_since = has_consumer, now
-        if not self.is_ending:
-            lends_slot = not has_consumer and now >= self._lends_slot_at
-            if self._caller.record_absence(lends_slot=lends_slot):
-                self._segment.append_record(Unread(self._stream_index, self._caller.has_closed))
-            self.handoff.set_slot_priority(Priority.UNREAD if lends_slot and self.has_lent_slot else Priority.HANDOFF)
-        is_journaling = has_consumer and not (self.is_ending or self._finish_reason)
-        if is_journaling == self.is_journaling:
+        if self._phase >= Phase.ENDING:
             return
-        self.is_journaling = is_journaling
-        self._writer.set_enabled(is_journaling, now)
-        self.handoff.set_needs_tokens(is_journaling, now)
+        caller = self._caller
+        if caller.update_presence(now, has_reader=not self._subscriptions.is_empty):
+            self._segment.append_record(Unread(self._stream_index, caller.has_closed))
+        is_lent = caller.lends_slot and self.state.has_lent_slot
+        self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
+        self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)
 
-    def _update_live_readers(self) -> None:
-        live_readers, log = self._subscriptions.list_live_readers(), self.state.token_log
-        if live_readers != self._live_readers and self._vocabulary:
-            self._live_readers = live_readers
-            first_decoded_offset = len(log.get_view().stored_texts)
-            self._context.token_store.subscribe_readers(log.row, self._vocabulary, first_decoded_offset, live_readers)
+    # Workers.
 
-    # Tokens.
+    def advance_handoff(self, now: float) -> None:
+        """Apply the rule of the handoff's state. Every event that concerns a job ends with this."""
+        effect = self._handoff.advance(self, now)
+        if (deadline := self._handoff.deadline) < inf:
+            self._context.handoff_deadlines[self] = deadline
+        else:
+            self._context.handoff_deadlines.pop(self, None)
+        match effect:
+            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since):
+                epoch, unix_time = self._writer.start_epoch(decodes_since), self._context.clock.time()
+                record = Assign(self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time)
+                self._segment.append_record(record)
+            case EndStream(reason, prompt_token_count):
+                self.end_stream(reason, now, prompt_token_count)
 
-    def start_epoch(self, worker_id: str, prompt_token_count: int, cause: str, decodes_since: float) -> None:
-        self._writer.start_epoch(decodes_since)
-        unix_time = self._context.clock.time()
-        self._segment.append_record(
-            Assign(self._stream_index, self._writer.row.epoch, worker_id, prompt_token_count, cause, unix_time)
-        )
+    def build_slot_request(self) -> RequestSlot:
+        return self._handoff.build_slot_request()
+
+    def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        self._handoff.use_slot(registry_id, offer, now)
+        self.advance_handoff(now)
+
+    def receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        self._handoff.receive_extra_offer(registry_id, offer, now)
+        self.advance_handoff(now)
+
+    def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        self._handoff.receive_report(registry_id, report, now)
+        self.advance_handoff(now)
+
+    def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
+        self._handoff.handle_link_reset(process_id, now)
+        self.advance_handoff(now)
+
+    def handle_stall(self, now: float) -> None:
+        self._handoff.handle_stall(now)
 
     def handle_writer_event(self, event: WriterEvent, finish_code: int, now: float) -> None:
         if event == WriterEvent.GAP:
-            self.handoff.handle_token_gap(now)
+            self._handoff.handle_token_gap(now)
             return
         try:
             reason = self._writer.judge_event(event, finish_code)
         except InvalidOutputError as error:
             increment_count(self._context.metrics.invalid_output_counts, str(error))
-            fields = {"receipt": self.receipt, "worker_id": self.assignments[-1].worker_id, "reason": str(error)}
+            fields = {"receipt": self.receipt, "worker_id": self.state.assignments[-1].worker_id, "reason": str(error)}
             logger.warning("invalid worker output", extra=fields)
-            self.handoff.handle_invalid_output(str(error), now)
-        else:
-            self.end_stream(reason)
-
-    def handle_committed_tokens(self) -> None:
-        if self.state.token_count >= self.next_offset:
-            del self._segment.token_listeners[self]
-            self._deliver_whole_answer()
+            if self._handoff.reject_output(str(error), now):
+                self.advance_handoff(now)
+                return
+            reason = "stop"
+        self.end_stream(reason, now)

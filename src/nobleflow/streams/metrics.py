@@ -1,8 +1,13 @@
 """Counters of one process since its start."""
 
 from bisect import bisect_left
+from typing import TYPE_CHECKING
 
 from msgspec import Struct, field
+
+if TYPE_CHECKING:
+    from nobleflow.dataplane.writers import WriterRow
+    from nobleflow.streams.state import StreamState
 
 STALL_BUCKET_SECONDS = (0.05, 0.1, 0.2, 0.3, 0.45, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0)
 
@@ -42,6 +47,24 @@ class StreamMetrics(Struct):
     """The same, for the streams that were handed off."""
     first_token: Histogram = field(default_factory=Histogram)
     """The time from a stream's reservation to its first token, at its leader."""
+
+    def count_accepted_stream(self) -> None:
+        self.accepted_stream_count += 1
+
+    def count_pending_settlement(self, change: int) -> None:
+        self.pending_settlement_count += change
+
+    def count_settlement_conflict(self) -> None:
+        self.settlement_conflict_count += 1
+
+    def record_end(self, reason: str, state: "StreamState", writer: "WriterRow", started_at: float) -> None:
+        increment_count(self.end_counts, reason)
+        if writer.first_token_at:
+            self.first_token.record_value(writer.first_token_at - started_at)
+        if state.token_count > 1:
+            self.stall.record_value(writer.longest_stall_seconds)
+            if state.epoch > 1:
+                self.handoff_stall.record_value(writer.longest_stall_seconds)
 
 
 def increment_count(counts: dict[str, int], label: str) -> None:

@@ -32,12 +32,12 @@ class SegmentAllocator:
         segment = self._get_segment(now)
         stream_index = self._next_stream_index
         self._next_stream_index += 1
-        segment.allocated_receipt_count += 1
+        segment.count_allocated_receipt(1)
         return segment, Intent(stream_index, build_receipt(segment.segment_id, stream_index, wallet_id), wallet_id)
 
     def seal_segment(self) -> None:
         if self._segment:
-            self._segment.accepts_streams = False
+            self._segment.stop_accepting_streams()
             self._segment = None
 
     def review_followers(self, now: float) -> None:
@@ -62,7 +62,7 @@ class SegmentAllocator:
         if segment is None or not segment.accepts_streams or self._next_stream_index == MAX_STREAMS_PER_SEGMENT:
             self.seal_segment()
             segment = self._segment = self._table.get_segment(self._table.journal.open_segment(self._followers))
-            segment.is_leading = segment.accepts_streams = True
+            segment.start_accepting_streams()
             self._sealed_at = now + self._table.context.config.segment_duration_seconds
             self._next_stream_index = 0
         return segment

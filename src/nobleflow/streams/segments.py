@@ -14,7 +14,8 @@ from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.ledger import ReserveResult, WithdrawReservation
-from nobleflow.streams.leader import LeaderContext, StreamLeader
+from nobleflow.streams.context import LeaderContext
+from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
 from nobleflow.streams.records import Intent, Open, Record, Reject, Tokens, encode_records
 from nobleflow.streams.state import StreamState, apply_entry
@@ -43,9 +44,10 @@ class Segment:
         self.streams: dict[int, StreamState] = {}
         self._log_indexes = np.zeros(64, np.int64)
         """By stream index, the row in the token store."""
-        self.token_listeners: dict[StreamLeader, None] = {}
+        self._token_listeners: dict[StreamLeader, None] = {}
         """The leaders that wait for tokens to commit."""
         self.intents: dict[int, Intent] = {}
+        """Those without an OPEN or a REJECT."""
         self.searcher_ids: set[ProcessId] = set()
         """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
@@ -60,6 +62,15 @@ class Segment:
         self._size_bytes = 0
         self._entries: list[bytes] = []
         self._is_closing = False
+
+    def start_accepting_streams(self) -> None:
+        self.is_leading = self.accepts_streams = True
+
+    def stop_accepting_streams(self) -> None:
+        self.accepts_streams = False
+
+    def count_allocated_receipt(self, change: int) -> None:
+        self.allocated_receipt_count += change
 
     def append_record(self, record: Record, size_bytes: int = 0) -> None:
         if not self._records:
@@ -89,11 +100,15 @@ class Segment:
         while self._proposal_callbacks:
             self._proposal_callbacks.pop()()
 
+    def watch_tokens(self, leader: StreamLeader) -> None:
+        self._token_listeners[leader] = None
+
+    def unwatch_tokens(self, leader: StreamLeader) -> None:
+        self._token_listeners.pop(leader, None)
+
     def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
         """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
-        leader = StreamLeader(self._table.context, self, self.add_stream(opening))
-        leader.propose_acceptance(max_tokens)
-        return leader
+        return StreamLeader(self._table.context, self, self.add_stream(opening), max_tokens)
 
     def withdraw_intent(self, intent: Intent) -> None:
         """Needs no record first: only the leader that proposed an INTENT has its request, so no other can accept it."""
@@ -112,12 +127,12 @@ class Segment:
             self._table.journal.close_segment(self.segment_id)
 
     def start_leading(self) -> None:
-        self.is_leading = True
+        self.is_leading, context = True, self._table.context
         for index, stream in self.streams.items():
             if stream.info is None:
                 self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
             else:
-                StreamLeader(self._table.context, self, stream).start()
+                StreamLeader(context, self, stream, stream.info.max_tokens).resume_stream(context.clock.monotonic())
         for intent in self.intents.values():
             self.withdraw_intent(intent)
         for process_id in sorted(self.searcher_ids):
@@ -128,12 +143,16 @@ class Segment:
         self.is_leading = self.accepts_streams = self._is_closing = False
         for stream in self.streams.values():
             if leader := self._table.context.streams.get(stream.opening.receipt):
-                leader.stop()
+                leader.release_stream()
         self._records, self._entries, self._proposal_callbacks = [], [], []
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
 
-    def handle_committed_intent(self, intent: Intent) -> None:
+    def remove_intent(self, stream_index: int) -> None:
+        self.intents.pop(stream_index, None)
+
+    def add_intent(self, intent: Intent) -> None:
+        self.intents[intent.stream_index] = intent
         if self.is_leading:
             self.allocated_receipt_count -= 1
             self._table.events.handle_committed_intent(self, intent)
@@ -164,7 +183,7 @@ class Segment:
             context.metrics.delivered_token_count += len(record.token_ids) // 4
             for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
                 context.outbox.send(process_id, LiveTokens(batch))
-            for leader in list(self.token_listeners):
+            for leader in list(self._token_listeners):
                 leader.handle_committed_tokens()
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:

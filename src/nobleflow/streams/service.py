@@ -7,13 +7,13 @@ from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.slot_holds import SlotHolds
 from nobleflow.streams.admission import Admission
-from nobleflow.streams.claims import judge_claim
+from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.interface import StreamSink
-from nobleflow.streams.leader import LeaderContext
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import QueryCallback, ReaderRegistry
 from nobleflow.streams.segment_allocator import SegmentAllocator
+from nobleflow.streams.settlement import judge_claim
 
 
 class StreamService:

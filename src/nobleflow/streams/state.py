@@ -95,6 +95,9 @@ class StreamState:
         request = self.opening.request
         return not self.is_acknowledged and (request.is_buffered or (request.is_background and not self.token_count))
 
+    def set_listener(self, listener: StreamListener | None) -> None:
+        self.listener = listener
+
     def build_summary(self, settlement: Settled | None = None, *, includes_prompt: bool = False) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
@@ -146,10 +149,9 @@ class StreamState:
 
 
 class SegmentObserver(Protocol):
-    intents: dict[int, Intent]
-    """Those without an OPEN or a REJECT."""
+    def add_intent(self, intent: Intent) -> None: ...
 
-    def handle_committed_intent(self, intent: Intent) -> None: ...
+    def remove_intent(self, stream_index: int) -> None: ...
 
     def handle_opened_stream(self, stream: StreamState) -> None: ...
 
@@ -175,15 +177,14 @@ def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: Segme
             )
             stream.token_log.append_text_lines(record.line)
         elif isinstance(record, Intent):
-            observer.intents[record.stream_index] = record
-            observer.handle_committed_intent(record)
+            observer.add_intent(record)
         elif isinstance(record, Open):
-            observer.intents.pop(record.stream_index, None)
+            observer.remove_intent(record.stream_index)
             if record.stream_index not in streams:  # The member that proposed it has built the state already.
                 stream = observer.add_stream(record)
                 observer.handle_opened_stream(stream)
         elif isinstance(record, Reject):
-            observer.intents.pop(record.stream_index, None)
+            observer.remove_intent(record.stream_index)
             if rejected := streams.get(record.stream_index):
                 assert rejected.info is None, f"{record} follows the stream's acceptance"
                 observer.remove_stream(record.stream_index)

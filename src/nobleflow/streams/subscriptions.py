@@ -1,15 +1,14 @@
 """The source's side of reading: answers to `Subscribe`, and the readers attached to a stream that is led here."""
 
-from collections.abc import Container
 from dataclasses import dataclass
 from math import inf
 
-from nobleflow.cluster.lease_grants import Grant, GrantTable
-from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.lease_grants import Grant
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 from nobleflow.protocol.vocabulary import Vocabulary
+from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.messages import (
     MAX_READERS_PER_RECEIPT,
     READER_LIMIT_MESSAGE,
@@ -19,6 +18,7 @@ from nobleflow.streams.messages import (
     ReleaseReader,
     Subscribe,
 )
+from nobleflow.streams.state import StreamState
 from nobleflow.streams.token_log import TokenView
 
 _BACKLOG_TOKENS = 512
@@ -64,13 +64,18 @@ class _Subscription:
 
 
 class Subscriptions:
-    __slots__ = ("_grants", "_local_readers", "_outbox", "_subscriptions")
+    __slots__ = ("_context", "_live_readers", "_outbox", "_state", "_subscriptions", "has_leases", "vocabulary")
 
-    def __init__(self, outbox: Outbox, grants: GrantTable, local_readers: Container[int]) -> None:
-        self._grants = grants
-        self._outbox = outbox
-        self._local_readers = local_readers
+    def __init__(self, context: LeaderContext, state: StreamState) -> None:
+        self._context = context
+        self._outbox = context.outbox
+        self._state = state
         self._subscriptions: dict[int, _Subscription] = {}
+        self._live_readers: list[tuple[ProcessId, int]] = []
+        """As the token store has them."""
+        self.has_leases = False
+        """Whether a reader is in another process."""
+        self.vocabulary: Vocabulary | None = None
 
     @property
     def is_empty(self) -> bool:
@@ -82,46 +87,72 @@ class Subscriptions:
     @property
     def has_open_reader(self) -> bool:
         """A local reader may have closed while its `Unsubscribe` is still queued."""
-        return any(
-            entry.process_id != self._outbox.local_id or reader_id in self._local_readers
-            for reader_id, entry in self._subscriptions.items()
-        )
+        return self.has_leases or any(map(self._context.local_readers.__contains__, self._subscriptions))
 
     @property
     def has_live_local_reader(self) -> bool:
-        return any(entry.is_live and id_ in self._local_readers for id_, entry in self._subscriptions.items())
+        return any(reader_id in self._context.local_readers for _, reader_id in self._list_live_readers())
 
-    def renew(self, process_id: ProcessId, update: ReaderUpdate, now: float, *, is_live: bool) -> None:
+    def set_vocabulary(self, vocabulary: Vocabulary) -> None:
+        self.vocabulary = vocabulary
+        if self._subscriptions:
+            self._update_readers()
+
+    def answer_request(self, process_id: ProcessId, request: Subscribe, now: float) -> bool:
+        """Attach the reader or renew its lease. Return False if it was refused or sent to another source."""
+        state, is_buffered = self._state, self._state.opening.request.is_buffered
+        # Until ACKNOWLEDGE commits, an END may discard the tokens of a buffered request, so no client may see them.
+        is_withheld = is_buffered and not (request.is_buffered or state.is_acknowledged or state.end)
+        update: ReaderUpdate | Refusal | ReleaseReader
+        if state.info is None or is_withheld:
+            update = ReaderUpdate(request.reader_id, None, None, 0, None)
+        elif self.vocabulary is None:
+            update = ReleaseReader(request.reader_id)
+        else:
+            tokens = state.token_log.get_view()
+            update = build_update(request, state.info, self._context.token_store, tokens, self.vocabulary, state.end)
+        if not isinstance(update, ReaderUpdate):
+            self._outbox.send(process_id, update)
+            return False
+        sent_count = request.next_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
+        is_live = not request.is_paused and sent_count >= state.token_count
+        # The reader of a buffered answer must state its offset until the end.
+        if is_live and state.info and not (state.end or is_buffered):
+            update.granted_id = request.renewal_id
+        self._renew_lease(process_id, update, now, is_live=is_live)
+        return True
+
+    def _renew_lease(self, process_id: ProcessId, update: ReaderUpdate, now: float, *, is_live: bool) -> None:
         """Send `update`. Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
-        reader_id = update.reader_id
+        reader_id, grants = update.reader_id, self._context.reader_grants
         self._outbox.send(process_id, update)
         if previous := self._subscriptions.get(reader_id):
             previous.revoke_grant()
         elif len(self._subscriptions) >= MAX_READERS_PER_RECEIPT:
             self._outbox.send(process_id, Refusal(reader_id, "concurrency_limit", READER_LIMIT_MESSAGE))
             return
-        is_local, grant = process_id == self._outbox.local_id, None
-        if update.granted_id and not is_local:
-            grant = self._grants.grant_renewal(process_id, update.granted_id, now)
+        is_local = process_id == self._outbox.local_id
+        grant = grants.grant_renewal(process_id, update.granted_id, now) if update.granted_id and not is_local else None
         renewed_at = inf if is_local else now
         self._subscriptions[reader_id] = _Subscription(process_id, renewed_at, is_live, grant, update.token_count)
+        if previous is None or previous.is_live != is_live:
+            self._update_readers()
 
-    def remove(self, reader_id: int) -> None:
+    def remove_reader(self, reader_id: int) -> None:
         if subscription := self._subscriptions.pop(reader_id, None):
             subscription.revoke_grant()
+            self._update_readers()
 
-    def check_timeouts(self, token_count: int, read_at: float) -> None:
+    def check_timeouts(self, read_at: float) -> None:
         """Remove the expired readers. The others must state their offset, because no later run may reveal a loss."""
-        for reader_id, subscription in list(self._subscriptions.items()):
+        for reader_id, subscription in list(self._subscriptions.items()) if self.has_leases else ():
             if subscription.is_expired(read_at):
-                self.remove(reader_id)
-            elif subscription.token_count != token_count:
+                self.remove_reader(reader_id)
+            elif subscription.token_count != self._state.token_count:
                 subscription.revoke_grant()
 
-    def list_live_readers(self) -> list[tuple[ProcessId, int]]:
-        return [(entry.process_id, reader_id) for reader_id, entry in self._subscriptions.items() if entry.is_live]
-
-    def publish_update(self, info: StreamInfo | None, token_count: int, end: StreamEnd | None) -> None:
+    def publish_update(self, info: StreamInfo | None, end: StreamEnd | None) -> None:
+        token_count = end.token_count if end else self._state.token_count
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()
             self._outbox.send(subscription.process_id, ReaderUpdate(reader_id, info, None, token_count, end))
@@ -129,5 +160,18 @@ class Subscriptions:
     def release_readers(self) -> None:
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()
-            self._outbox.send(subscription.process_id, ReleaseReader(reader_id))
+            if subscription.process_id != self._outbox.local_id or reader_id in self._context.local_readers:
+                self._outbox.send(subscription.process_id, ReleaseReader(reader_id))
         self._subscriptions.clear()
+        if self._state.token_log.row.handle:
+            self._context.token_store.unsubscribe_readers(self._state.token_log.row)
+
+    def _list_live_readers(self) -> list[tuple[ProcessId, int]]:
+        return [(entry.process_id, reader_id) for reader_id, entry in self._subscriptions.items() if entry.is_live]
+
+    def _update_readers(self) -> None:
+        self.has_leases = any(entry.renewed_at < inf for entry in self._subscriptions.values())
+        live_readers, log = self._list_live_readers(), self._state.token_log
+        if live_readers != self._live_readers and self.vocabulary:
+            self._live_readers = live_readers
+            self._context.token_store.subscribe_readers(log.row, self.vocabulary, len(log.stored_texts), live_readers)

@@ -37,29 +37,29 @@ def parse_text_lines(lines: bytes) -> tuple[list[int], list[str]]:
 
 
 class TokenLog:
-    __slots__ = ("_store", "_stored_texts", "row", "text_lines", "vocabulary_digest")
+    __slots__ = ("_store", "row", "stored_texts", "text_lines", "vocabulary_digest")
 
     def __init__(self, store: TokenStore, vocabulary_digest: bytes) -> None:
         self._store = store
-        self._stored_texts: Sequence[str] = ()
+        self.stored_texts: Sequence[str] = ()
         self.row = store.create_log()
         self.vocabulary_digest = vocabulary_digest
         self.text_lines = b""
 
     def get_view(self) -> TokenView:
         """It is valid until the next commit."""
-        return TokenView(self.vocabulary_digest, self._store.get_token_ids(self.row), self._stored_texts)
+        return TokenView(self.vocabulary_digest, self._store.get_token_ids(self.row), self.stored_texts)
 
     def append_text_lines(self, lines: bytes) -> None:
         token_ids, texts = parse_text_lines(lines)
         self._store.reserve_capacity(self.row, self.row.token_count + len(token_ids))
         self.row.token_count += len(token_ids)
-        self._store.get_token_ids(self.row)[len(self._stored_texts) :] = np.array(token_ids, np.uint32)
-        self._stored_texts = [*self._stored_texts, *texts]
+        self._store.get_token_ids(self.row)[len(self.stored_texts) :] = np.array(token_ids, np.uint32)
+        self.stored_texts = [*self.stored_texts, *texts]
         self.text_lines += lines
 
     def clear(self) -> None:
-        self.row.token_count, self._stored_texts, self.text_lines = 0, (), b""
+        self.row.token_count, self.stored_texts, self.text_lines = 0, (), b""
 
     def release(self) -> None:
         self.row = self._store.release_log(self.row)

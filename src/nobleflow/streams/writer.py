@@ -1,13 +1,15 @@
 """The control plane's side of a stream's fence: it opens the writer for one epoch, and judges why it closed."""
 
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
 
-from nobleflow.dataplane.writers import WriterEvent, WriterTable
+from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import FINISH_REASONS
+from nobleflow.streams.context import LeaderContext
 
 if TYPE_CHECKING:
     from nobleflow.streams.leader import StreamLeader
@@ -25,33 +27,34 @@ class InvalidOutputError(Exception):
 
 
 class StreamWriter:
-    __slots__ = ("_is_enabled", "_is_fenced", "_model", "_state", "_table", "has_stop_match", "row")
+    __slots__ = ("_has_stop_match", "_is_enabled", "_is_fenced", "_model", "_state", "_table", "row")
 
     def __init__(
-        self,
-        table: "WriterTable[StreamLeader]",
-        leader: "StreamLeader",
-        model: ModelConfig,
-        segment_number: int,
-        epoch_started_at: float,
+        self, context: LeaderContext, leader: "StreamLeader", segment_number: int, max_tokens: int, now: float
     ) -> None:
         """Continue from the committed state. The writer takes tokens once it has a vocabulary and is enabled."""
-        self._table = table
-        self._model = model
+        self._table = context.writers
         self._state = state = leader.state
-        self._is_enabled = self._is_fenced = self.has_stop_match = False
-        self.row = row = table.table.allocate_row(leader)
+        self._model = _find_model(context.config.models, state.opening.request.model)
+        self._is_enabled = self._is_fenced = self._has_stop_match = False
+        self.row = row = context.writers.table.allocate_row(leader)
         row.segment_number, row.stream_index = segment_number, state.opening.stream_index
-        row.epoch, row.next_offset = state.epoch, state.token_count
-        row.max_tokens = state.info.max_tokens if state.info else 0
-        row.max_tokens_per_second, row.epoch_started_at = model.max_tokens_per_second, epoch_started_at
+        row.epoch, row.next_offset, row.max_tokens = state.epoch, state.token_count, max_tokens
+        row.max_tokens_per_second = self._model.max_tokens_per_second
+        row.epoch_started_at = now - context.config.resume_window_seconds  # An inherited backlog may have any age.
+
+    def find_finish_reason(self) -> FinishReason | None:
+        """Return why the inherited tokens complete the answer, if they do."""
+        if self._has_stop_match:
+            return "stop"
+        return "length" if self.row.next_offset == self.row.max_tokens else None
 
     def set_vocabulary(self, vocabulary: Vocabulary) -> None:
         self._table.set_vocabulary(self.row, vocabulary)
         if stop_strings := self._state.opening.request.stop:
             tokens = self._state.token_log.get_view()
             text, token_ids = "".join(tokens.stored_texts), tokens.token_ids[len(tokens.stored_texts) :]
-            self.has_stop_match = self._table.set_stop_strings(self.row, stop_strings, text, token_ids)
+            self._has_stop_match = self._table.set_stop_strings(self.row, stop_strings, text, token_ids)
         self._update_row()
 
     def set_enabled(self, is_enabled: bool, now: float) -> None:
@@ -61,13 +64,14 @@ class StreamWriter:
         self._is_enabled = is_enabled
         self._update_row()
 
-    def start_epoch(self, decodes_since: float) -> None:
-        """Fence the previous worker: from now on, only runs with the next epoch pass."""
+    def start_epoch(self, decodes_since: float) -> int:
+        """Fence the previous worker, and return the next epoch. From now on, only its runs pass."""
         row = self.row
         row.epoch += 1
         row.epoch_started_at, row.epoch_token_count, row.epoch_empty_token_count = decodes_since, 0, 0
         self._is_fenced = False
         self._update_row()
+        return row.epoch
 
     def judge_event(self, event: WriterEvent, finish_code: int) -> FinishReason:
         """Return why the answer is complete, or raise InvalidOutputError. Either way the epoch writes no more."""
@@ -97,3 +101,11 @@ class StreamWriter:
 
     def _update_row(self) -> None:
         self.row.is_open = self._is_enabled and not self._is_fenced and self.row.vocabulary_size > 0
+
+
+def _find_model(models: Sequence[ModelConfig], name: str) -> ModelConfig:
+    """A model that this router does not serve gets the default limits, and any context size."""
+    for model in models:
+        if model.name == name:
+            return model
+    return ModelConfig(name, "", 0)

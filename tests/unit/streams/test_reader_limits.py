@@ -14,9 +14,11 @@ from nobleflow.dataplane.templates import TOKEN_IDS
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
-from nobleflow.protocol.streams import StreamEnd, StreamInfo
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
 from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.records import Open
+from nobleflow.streams.state import StreamState
 from nobleflow.streams.subscriptions import Subscriptions, build_update
 from nobleflow.streams.token_log import TokenView
 from tests.unit.api.fakes import PROCESSES, SEGMENT_ID, FakeMembership
@@ -88,14 +90,19 @@ def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> N
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
     outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
-    subscriptions = Subscriptions(outbox, GrantTable(), {})
+    store = TokenStore(VocabularyTable(), Random(0))
+    request = NewStream(
+        wallet_id="alice", key_id="key", model="model", generation_request=b"", prompt_token_estimate=1, max_tokens=1
+    )
+    state = StreamState(Open(0, "receipt", 0, request), store)
+    subscriptions = Subscriptions(SimpleNamespace(outbox=outbox, reader_grants=GrantTable(), token_store=store), state)
+    subscriptions.set_vocabulary(get_simulated_vocabulary())
     for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
-        subscriptions.renew(
-            PROCESSES[1 + reader_id % 2].process_id, ReaderUpdate(reader_id, None, None, 0, None), 0.0, is_live=True
-        )
+        message = Subscribe("receipt", reader_id, None, 0, needs_info=True, is_paused=False)
+        subscriptions.answer_request(PROCESSES[1 + reader_id % 2].process_id, message, 0.0)
     [refusal] = [item for batch in outbox.take_batches().values() for item in batch if type(item) is not ReaderUpdate]
     assert (refusal.request_id, refusal.code) == (MAX_READERS_PER_RECEIPT, "concurrency_limit")
-    assert len(subscriptions.list_live_readers()) == MAX_READERS_PER_RECEIPT
+    assert len(store) == 1 + MAX_READERS_PER_RECEIPT  # The log, and one subscription for each reader.
 
 
 def test_replay_takes_a_quarter_of_the_time_in_short_ticks_and_completes() -> None:

@@ -1,8 +1,24 @@
-"""Answers a worker's question about its pay from a stream's committed state."""
+"""What a stream's committed state means in credits: its settlement, and the answer to a worker's claim."""
 
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.ledger import Settle
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
+
+
+def build_settlement(summary: StreamSummary) -> Settle:
+    assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
+    payee_id, amount = summary.get_payment()
+    last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
+    return Settle(
+        summary.info.receipt,
+        summary.token_count,
+        payee_id,
+        amount,
+        summary.info.wallet_id,
+        end_reason=summary.end.reason,
+        replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
+    )
 
 
 def judge_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestError) -> ClaimResult:
