@@ -49,7 +49,7 @@ pair of runs; a second pair, on a disturbed host, gave 1.0. This gain is on the 
 | Young collections every second instead of every 100 ms | The same 0.18 µs per token, in pauses of 7 ms. The cost is per surviving object. |
 | Log files filled with zeros instead of `fallocate` | 0.67 µs per token in the writer thread against 0.70 |
 
-## What remains
+## What remained
 From the sampler, in µs per request. It charges time in C to the nearest Python frame, so these are estimates.
 
 | Part | |
@@ -62,5 +62,74 @@ From the sampler, in µs per request. It charges time in C to the nearest Python
 | Ledger calls in the router, without the leader's start | 150 |
 | Young collections | 100 |
 
-No item dominates. 0.6 ms needs a request path without aiohttp's two tasks and a prompt that is never turned into Python
-objects, and then fewer steps in admission. Neither was tried.
+No item dominates. The second round began with this table.
+
+## Second round: behind the handler
+
+This covers a request from its decoded body on. **The target is still missed:** about 1.9 ms remain of 2.5, without the
+HTTP server and the ledger's process.
+
+### Method
+The same workload and machines. Exclusive thread-CPU timers wrapped about twenty entry points for 28 s of steady load, on
+all three routers. One host ran one build at 15.4 and at 18.6 µs per token within minutes, so every figure is scaled by
+the time of `ReaderTable.write_tokens` in the same run, which no variant changed, to a host where that takes 2,440 µs per
+request. Scaled figures of one build repeat within 1 to 6%. The sums include the timers' own cost, for about 70 calls per
+request, and the writes of a response's first and last event.
+
+`py-spy --nonblocking` was of no use: it failed to read 12% of its samples and tore others, most of all in short calls.
+Counting bytecodes in the simulator was: a request made about 1,200 Python calls, and 160 of them were in the handoff.
+
+### Changes
+| Change | µs per request before | After | Gain |
+|---|---|---|---|
+| A compiled loop turns the prompt's JSON array into the same MessagePack as before, so no format and no request hash changed | 253 (one run) | 120, 122 | 130 |
+| A table keeps its rows' ctypes views, and clears a row by a slice assignment | 2,185, 2,160 | 2,161, 2,142 | 20, within noise |
+| A serving follower applies entries in groups: records | 320, 336 | 275, 264 | 60 |
+| The same: appending the tokens | 255, 264 | 200, 193 | 60 |
+| The handoff is not advanced while a new worker answers or prefills, nor for its first token: 5.5 calls instead of 13 | 291, 294 | 145, 148 | 145 |
+| The periodic round skips quiet streams after one comparison | 105, 107 | 47, 47 | 60 |
+| The leader reports `paid` unasked, so the worker sends no claim. The further frame's cost is included. | 314, 321 | 214, 238 | 90, and one read of a socket |
+| SETTLED is proposed in the periodic round, about 15 at a time, instead of one by one | 377, 386 | 320, 336 | 55 |
+| The ledger reads its links once per small batch | 0.76, 0.73 µs per token | 0.66, 0.64 | 55 |
+
+The handoff, the round, the payment and SETTLED were one commit; each row is its own timer in the same two pairs of runs.
+Together they saved 406 and 346 µs. With the followers, the sum of all timers fell by 430 and 450 in two further pairs.
+
+**The costs.** A follower's copy lags by up to 12 entries, which a takeover must apply first, and it fetches a missing
+vocabulary that much later. `is_settled` turns true up to 0.5 s after the ledger has settled. The settlement itself is as
+prompt as before.
+
+### Tried and rejected
+| Attempt | Result |
+|---|---|
+| Admit every 100 ms instead of every 20, so that six requests share warm caches | Admission's steps cost 15 to 50% less, but a router only 2.5% less; every 60 ms, 1%. Not built into the core. |
+| Hold settlements for a common ledger batch every 80 ms | Not built. A wallet with a concurrency limit of 1, or with little credit, would be refused its next request on another router. |
+| SQLite pages of 1 KiB, and fewer checkpoints | 0.75 µs per token twice: no gain |
+| A blocking sleep between the ledger's batches | 0.59 and 0.58 µs per token, a little better than pausing the links. It would also stop scans and the retention task. |
+| Followers apply only at a heartbeat timer | 140 µs, but it delayed an idle follower too. Now a group ends when the last entry commits. |
+
+### Wrong guesses
+- **That the request path is slow only because it is cold.** Six admissions in a row still cost three quarters each. The rest is
+  the number of calls.
+- **That followers gain nothing from groups.** [The first attempt](data-plane.md#what-each-later-change-gained) compared
+  totals, whose noise was three times the gain.
+- **That the prompt cost 400 µs.** The sampler had charged it with reading the body.
+
+### What remains
+| Part | µs per request |
+|---|---|
+| Applying six records on three members, with the archive, and decoding every entry | 270 |
+| Commands to the registry, half of it four writes to the worker's socket | 205 |
+| Choosing the worker among 48 or more | 185 |
+| The reader's messages, with the first and last event | 180 |
+| The handoff, and the reports to it | 170 |
+| The prompt: validating its JSON, packing it, and the conversation key | 120 |
+| Seven reports of prefill progress, the first token and the last | 120 |
+| Holding the slot; starting the leader; the reader and the receipt | 110; 105; 95 |
+| The leader's reactions to commits and to the last token | 155 |
+| Ledger calls; the worker's `Accepted`; the periodic round | 65; 60; 45 |
+
+Not tried: placement in a compiled loop, estimated at 90 µs, would split the cost function between two packages. Prefill
+progress could stay in the data plane, and `Stop` could share a write with the payment. Together these might reach 1.3 ms.
+0.6 ms needs the common life of a stream, from INTENT to SETTLED, on rows and in loops, with objects only for a stream
+that has a fault. That is a second implementation of the state machine, beside the one that the simulator checks.
