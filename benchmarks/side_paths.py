@@ -6,6 +6,7 @@ Usage: python -m benchmarks.side_paths [resume] [prompts] [reconnect] [handshake
 import argparse
 import asyncio
 import contextlib
+import dataclasses
 import re
 import ssl
 import statistics
@@ -168,7 +169,13 @@ async def measure_prompts(directory: Path, options: argparse.Namespace) -> None:
         "97000 ids": {"prompt_token_ids": random.choices(range(128_000), k=97_000)},
         "32000 as text": {"messages": [{"role": "user", "content": " the" * LONG_TOKEN_COUNT}]},
     }
-    async with start_cluster(directory, 4) as (cluster, session), run_load(cluster, OBSERVER_LOAD) as load:
+    # A worker needs milliseconds to decode a long prompt, so most idle ones are outside the observers' process.
+    async with (
+        start_cluster(directory, 4) as (cluster, session),
+        run_load(cluster, dataclasses.replace(OBSERVER_LOAD, worker_count=OBSERVER_LOAD.reader_count + 2)) as load,
+        run_load(cluster, dataclasses.replace(OBSERVER_LOAD, process_count=2, reader_count=0)),
+    ):
+        load.take_sample()
         await asyncio.sleep(2)
         print(f"prompts, ms to acceptance (median/longest); idle {format_observed_gap(load)}")
         for name, prompt in prompts.items():

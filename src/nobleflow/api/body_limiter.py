@@ -13,6 +13,8 @@ from nobleflow.streams.time_budget import TimeBudget
 BodyT = TypeVar("BodyT")
 
 SMALL_BODY_BYTES = 16 << 10
+LATER_WORK_SECONDS_PER_BYTE = 15e-9
+"""For packing a prompt, journaling it and sending it to a worker. See journal/side-paths.md."""
 MAX_LARGEST_BODIES = 64
 """The limit on all bodies in flight, as a multiple of `max_request_bytes`."""
 
@@ -70,4 +72,5 @@ class BodyLimiter:
             try:
                 return decode(body)
             finally:
-                self._decode_budget.charge_work(time.thread_time() - start_cpu_seconds, time.monotonic())
+                work_seconds = time.thread_time() - start_cpu_seconds + LATER_WORK_SECONDS_PER_BYTE * len(body)
+                self._decode_budget.charge_work(work_seconds, time.monotonic())

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from nobleflow.api.body_limiter import MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
+from nobleflow.api.body_limiter import LATER_WORK_SECONDS_PER_BYTE, MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
 from nobleflow.api.http import chunk_parser
 from nobleflow.api.http.chunk_parser import MAX_BODY_CHUNKS
 from nobleflow.api.http.connection import MAX_HEAD_BYTES
@@ -107,6 +107,15 @@ async def test_large_bodies_yield_to_other_work_and_to_other_wallets() -> None:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
     await decode_slowly("alice")
+
+
+async def test_large_body_is_charged_for_the_work_after_its_decoding() -> None:
+    body = bytes(int(0.1 / LATER_WORK_SECONDS_PER_BYTE))
+    limiter, started_at = BodyLimiter(len(body)), time.monotonic()
+    for _ in range(2):
+        with limiter.reserve_bytes("alice", len(body)):
+            await limiter.decode_body("alice", len, body)
+    assert time.monotonic() - started_at > 0.2
 
 
 def test_bodies_of_many_wallets_stay_within_the_total_limit() -> None:
