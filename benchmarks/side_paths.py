@@ -1,4 +1,4 @@
-"""Times the paths beside the hot one on a local cluster. docs/side-paths.md describes each.
+"""Times the paths beside the hot one on a local cluster. docs/performance.md describes each.
 
 Usage: python -m benchmarks.side_paths [resume] [prompts] [reconnect] [handshakes] [empty-disk]
 """
