@@ -8,11 +8,11 @@ import pytest
 from bench_fastpath import TimerGroup, TimerQueue
 
 from nobleflow.bench.load.offload import LendingGenerator, OffloadingAgent
+from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Assign, Extend, Move, Ping, Prepare, Report, Stop, Welcome, encode_frame
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.simulated import SimulatedGenerator
-from nobleflow.worker.testing import StaleWorkerAgent
 from tests.unit.worker.support import FakeConnection
 
 

@@ -2,12 +2,12 @@
 
 from random import Random
 
+from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.spare import SpareConnection
-from nobleflow.worker.testing import StaleWorkerAgent
 from tests.simulation.cluster.events import Machine, OrderedChannel
 from tests.worker_frames import decode_worker_frame
 

@@ -3,6 +3,7 @@ import itertools
 import msgspec
 import pytest
 
+from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.worker import (
     MAX_JOBS,
@@ -23,7 +24,6 @@ from nobleflow.protocol.worker import (
     encode_frame,
 )
 from nobleflow.worker.simulated import get_prefill_seconds
-from nobleflow.worker.testing import StaleWorkerAgent
 from tests.unit.worker.support import FakeWorker
 
 CHAT_REQUEST = GenerationRequest(messages=[ChatMessage("user", "Tell me about the sea.")])

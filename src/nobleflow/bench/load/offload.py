@@ -19,13 +19,13 @@ from bench_fastpath import (
     draw_token_ids,
 )
 
+from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, REPORT_INTERVAL_SECONDS, ClaimResult, Ping, RouterFrame, Welcome
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS
 from nobleflow.worker.job import Job
 from nobleflow.worker.reports import MAX_REPORT_RUNS, Reporter
 from nobleflow.worker.simulated import BATCH_COST_RATIO, SimulatedGenerator, SimulatedJob
-from nobleflow.worker.testing import StaleWorkerAgent
 
 MAX_LENT_STEPS = 1024
 """Bounds the tokens that are copied in vain when an event comes early."""
