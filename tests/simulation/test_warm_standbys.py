@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.worker import Assign, Move
 from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.behaviors import FakePrefill
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 400
@@ -308,3 +309,19 @@ def test_worker_that_moves_before_it_learns_of_its_committed_early_tokens_is_rep
 
     assert len(finish_stream(cluster, client)) == 3
     assert client.get_longest_stall() < 1
+
+
+def test_standby_competes_with_a_primary_that_only_pretends_to_prefill():
+    cluster = create_cluster(worker_count=0)
+    liar = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=100)
+    liar.behavior = [fake_prefill := FakePrefill()]
+    fake_prefill.start(liar)
+    cluster.advance_time(0.5)
+    client = open_stream(cluster)
+    cluster.run_until(lambda: any(job.epoch for job in liar.agent.jobs.values()))
+    correct_worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.run_until(lambda: list_standbys(cluster), timeout_seconds=5)
+
+    cluster.run_until(lambda: client.token_ids, timeout_seconds=12)
+
+    assert cluster.get_assigned_worker(client) is correct_worker

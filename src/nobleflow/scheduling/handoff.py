@@ -303,10 +303,7 @@ class Handoff:
         candidates, rule = self._candidates, RULES[state]
         self._review_primary(state, now)
         decodes_early = self._decodes_early(rule, now)
-        if self._primary and state is State.STARTING:
-            self.standby.follow_primary(self._primary, now)
-        else:
-            self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
+        self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
         candidates.review_jobs(now, decodes_early=decodes_early)
         if successor := self._select_successor(rule.fence, now):
             return self._promote_candidate(successor, state, now)

@@ -17,7 +17,8 @@ The primary is the job with the last epoch.
     any that is timed       No candidate accepts for REPLACEMENT_TIMEOUT_SECONDS   END proposed, then PAUSED
 
 Only a token moves the progress deadline, so no worker can keep a stream out of BLOCKED and FAILED without serving it.
-A warm standby is kept in STARTING and SERVING, and becomes a candidate in each state that searches.
+A warm standby is kept in STARTING and SERVING, and becomes a candidate whenever the leader searches. In STARTING it
+searches only if the first token is late, or if other workers have failed the stream.
 """
 
 from enum import Enum, IntEnum, auto
