@@ -179,20 +179,28 @@ def test_slot_for_a_newcomer_survives_changes_of_the_pools(change, router_index)
     assert count_outcomes(send_in_sequence(cluster, 3)) == {"stop": 3}
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_wallet_below_its_share_keeps_many_streams_against_a_flood(seed):
+def run_wallet_against_flood(seed):
+    """Return the mean of the wallet's open streams, and its outcomes."""
     cluster = create_cluster(seed=seed)
     RequestLoops(cluster, 50, answer_length=8)
     cluster.advance_time(1)
     other = RequestLoops(cluster, 10, wallet_id=OTHER_WALLET_ID, answer_length=8)
-
     open_counts = []
     for _ in range(120):
         cluster.advance_time(0.1)
         open_counts.append(other.count_open_streams())
+    cluster.advance_time(1.5)
+    return mean(open_counts), count_outcomes(other.clients)
+
+
+def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
+    """A single run's mean is 8.47 with a deviation of 0.1, and any change to the product draws it anew."""
+    open_counts, outcomes = zip(*map(run_wallet_against_flood, range(6)), strict=True)
 
     # The loops pause between requests, and their first requests wait for the flood's streams to end.
-    assert mean(open_counts) >= 8.25 and not count_outcomes(other.clients)["overloaded"]
+    assert mean(open_counts) >= 8.33
+    assert mean(counts["stop"] for counts in outcomes) >= 42
+    assert not any(counts["overloaded"] for counts in outcomes)
 
 
 def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares():
