@@ -93,7 +93,8 @@ Counting bytecodes in the simulator was: a request made about 1,200 Python calls
 | The ledger reads its links once per small batch | 0.76, 0.73 µs per token | 0.66, 0.64 | 55 |
 
 The handoff, the round, the payment and SETTLED were one commit; each row is its own timer in the same two pairs of runs.
-Together they saved 406 and 346 µs. With the followers, the sum of all timers fell by 430 and 450 in two further pairs.
+Together they saved 406 and 346 µs. With the followers, the sum of all timers fell by 320 and 530 in two further pairs.
+All of that was at a tick of 20 ms. At 30 ms, which also calls the handoff less often, that commit saved 10% in one pair.
 
 **The costs.** A follower's copy lags by up to 12 entries, which a takeover must apply first, and it fetches a missing
 vocabulary that much later. `is_settled` turns true up to 0.5 s after the ledger has settled. The settlement itself is as
