@@ -77,6 +77,7 @@ async def test_retiring_a_router_fails_while_its_segments_have_no_quorum(start_p
     await wait_until(lambda: stream.failures)
     arguments = ["drain", lost_routers[0].node_id, "--force", "--data-dir", probe.cluster.config.directory]
     assert "segment force-close" in (await run_command(*arguments, expected_code=1)).stderr
+    assert (await run_json_command(probe.cluster, "status", expected_code=4))["totals"]["unavailable_segment_count"] > 0
 
     await run_json_command(probe.cluster, "segment", "force-close", stream.receipt, "--force")
     await run_json_command(probe.cluster, "drain", lost_routers[1].node_id, "--force")

@@ -41,6 +41,8 @@ class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):
     peer_address: str
     client_url: str
     worker_url: str
+    is_retiring: bool = False
+    """It is beyond its router's `processes`, and only keeps its segments."""
 
 
 class Peer(Protocol):

@@ -52,7 +52,6 @@ class Driver:
         *,
         config: RouterConfig,
         info: ProcessInfo,
-        is_retiring: bool,
         security: Security,
         members_file: Path,
         storage: Storage,
@@ -93,7 +92,7 @@ class Driver:
             random=random,
             storage=storage,
             vocabularies=VocabularyFiles(config.models, members_file.parent / "vocabularies"),
-            membership=RetiringMembership(self.membership) if is_retiring else self.membership,
+            membership=RetiringMembership(self.membership) if info.is_retiring else self.membership,
             ledger=ledger,
             host=self,
         )

@@ -78,7 +78,6 @@ class RouterProcess:
         self._config = config
         self._log_handler = log_handler
         self._process_index = process_index
-        self._is_retiring = process_index >= config.processes
         self._data_directory = DataDirectory(config.data_dir, config.router_id)
         self._list_process_indexes = partial(self._data_directory.list_process_indexes, config.processes)
         self._peer_port = config.peer_port + process_index
@@ -93,6 +92,7 @@ class RouterProcess:
             peer_address=format_address(config.get_advertise_host(), self._peer_port),
             client_url=config.get_client_url(),
             worker_url=config.get_worker_url(),
+            is_retiring=process_index >= config.processes,
         )
         directory = self._data_directory.get_process_directory(process_index)
         self._storage = FileStorage(directory / "journal")
@@ -104,7 +104,6 @@ class RouterProcess:
         self._driver = Driver(
             config=config,
             info=self._info,
-            is_retiring=self._is_retiring,
             security=security,
             members_file=directory / "members.json",
             storage=self._storage,
@@ -159,7 +158,7 @@ class RouterProcess:
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
-            exit_code = await (self._serve_segments() if self._is_retiring else self._serve_clients())
+            exit_code = await (self._serve_segments() if self._info.is_retiring else self._serve_clients())
         for task in background_tasks:
             task.cancel()
         self._storage.stop_writers()

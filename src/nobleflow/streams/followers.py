@@ -21,7 +21,7 @@ def select_followers(
     process_index = info.process_id % MAX_PROCESSES_PER_ROUTER
     peers_by_router: dict[str, list[Peer]] = {}
     for peer in sorted(peers, key=lambda peer: peer.info.process_id):
-        if peer.info.router_id != info.router_id:
+        if peer.info.router_id != info.router_id and not peer.info.is_retiring:
             peers_by_router.setdefault(peer.info.router_id, []).append(peer)
     if len(peers_by_router) < 2:
         return None

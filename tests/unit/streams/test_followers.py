@@ -1,6 +1,8 @@
 from collections import Counter
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.streams.followers import select_followers
@@ -35,6 +37,13 @@ def test_every_process_follows_two_others_on_other_routers():
 def test_members_are_in_three_zones():
     peers = build_peers(8, 2, zone_count=3)
     assert all(len({member.info.zone for member in (peer, *select_for(peer, peers))}) == 3 for peer in peers)
+
+
+def test_retiring_process_is_not_chosen_while_the_rest_of_its_router_starts():
+    leader, _, healthy, _, starting, retiring = peers = build_peers(3, 2)
+    starting.is_alive, retiring.info = False, replace(retiring.info, is_retiring=True)
+
+    assert select_for(leader, peers) == (healthy, starting)
 
 
 def test_dead_router_is_the_third_member_but_never_the_second():
