@@ -1,8 +1,8 @@
 # Comparing with Dynamo, sglang-router and nginx
 
-Figures and method are in docs/comparison.md. This entry records how the method was chosen, and what is doubtful.
+Figures and method are in docs/performance.md. This entry records how the method was chosen, the earlier figures, and what is doubtful.
 
-## CPU: the goal of half of Dynamo's is missed
+## CPU: release 0.1.0 missed the goal of half of Dynamo's
 Nobleflow needs 57 to 71 µs per token with one token per frame and event. Dynamo needs 72 to 85 µs, and nginx, which
 only reads and writes, 24 to 26 µs. So half of Dynamo's leaves about 12 µs above a proxy in C for the Python runtime,
 three synced copies and a ledger, of which the ledger alone takes 7 µs at this small scale.
@@ -11,12 +11,17 @@ Three tokens per event cost 37 to 43 µs. Solving the two rows for a cost per ev
 event and 27 µs per token that coalescing does not touch. Nobleflow's rounds also vary more than the peers' (20% against
 2 to 9%); we did not find out why. Pinning each router to a core made no difference.
 
+Its routers first shared the four cores. Pinned, three more pairs gave 59.9, 57.6 and 70.7 µs against Dynamo's 72.3, 72.3 and 84.7,
+with a contended host in the last. Dynamo with one frontend per core needed 79.0, 80.2 and 80.4 µs. Only Dynamo detokenized in those
+rounds, because the workers of 0.1.0 sent text.
+
 | Choice | Reason |
 |---|---|
 | One slot per Nobleflow worker | With several, a frame carries a token of each stream, which the peers cannot do. |
 | The chat route for all | The native API's events are shorter. |
 | Both one Dynamo frontend and one per core | An earlier prototype measured Dynamo cheaper on one core (54 µs against 63 to 76). Here the single frontend won by 5%, so it is the reference. |
 | A late worker does not catch up | A burst would let a server merge writes. The price: a slow worker lowers the load, as Dynamo's did by 4 to 10%. |
+| A tick of 20 ms in Nobleflow's row with one token per event | Tokens come every 25 ms, so the default of 30 ms would put two into some events. |
 | 300 streams per core | Dynamo's cores are 85% busy, so this is about the most at which nothing saturates. |
 
 ## Stalls: tuning Dynamo
@@ -37,7 +42,31 @@ streams and least-loaded with 2 s interrupted 15, so `kv` has had no fair trial.
 p50 of 0.72 s and a longest stall of 1.91 s among the affected streams.
 
 We chose 2 s because an interrupted stream is an infinite stall. On an idle machine, 1 s would probably give the better
-median. The final runs should be repeated on one, with more seeds.
+median. That was not tried again.
+
+## Stalls: the first comparison was not valid
+It ran release 0.1.0 and Dynamo at scale 0.01, at the same time on a heavily loaded machine. `nobleflow bench` marked two of its three
+runs as invalid, and nothing measured the lateness of Dynamo's 300 worker processes. With 100 streams, a p99 is the longest or second longest stall.
+
+| Three seeds, 7,319 requests | Nobleflow 0.1.0 | Dynamo |
+|---|---|---|
+| Storm stall p50 / p90 / p99, s | 0.73 / 1.06 / 2.58 (91 streams) | 1.76 / 4.29 / 15.3 (92) |
+| Burst stall p50 / p90 / p99, s | 0.87 / 1.14 / 1.98 (115) | 2.41 / 4.61 / 7.11 (100) |
+| Unaffected stall p50 / p99, s | 0.33 / 0.98 | 0.52 / 1.78 |
+| Interrupted; rejected | 0; 26 | 1; 0 |
+
+The comparison now pools six seeds at scale 0.03. Each process that drives Dynamo samples its own lag ten times a second, and a run
+is invalid by the limits of `nobleflow bench`.
+
+## Stalls: Dynamo's side is still not valid
+Nobleflow's six runs (57108e0) were valid, and none of Dynamo's was. I had chosen the scale to reach 1,000 streams in six runs, and
+expected 18 busy cores of 32 to leave enough slack. The runs averaged about 19, start and drain included, and the virtual CPUs waited
+15 to 56 s per run for their host. The limit applies to each of 900 processes, so it is harder to meet than with Nobleflow's two.
+Its median stall, 1.99 s, is that of the tuning runs at a third of the scale, and is close to its timeout. The tail may be inflated.
+The next attempt should be twelve seeds at scale 0.015. A run at 0.002 was valid even on a busy machine.
+
+With one token per event, 57108e0 needed 30 and 46 µs per token on two 8-core machines, with three routers and SQLite, and 21 and
+30 µs with its defaults. Dynamo did not run on those machines, so the figures give no ratio.
 
 ## What failed
 - With `/v1/completions` and a 1 s timeout, 19 of 92 requests failed in prefill. Dynamo's HTTP layer has a second timeout

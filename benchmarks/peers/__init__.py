@@ -1,1 +1,1 @@
-"""Comparisons with NVIDIA Dynamo, sglang-router and nginx. See docs/comparison.md."""
+"""Comparisons with NVIDIA Dynamo, sglang-router and nginx. See docs/performance.md."""

@@ -1,7 +1,7 @@
 """Measures server CPU per token of Nobleflow, Dynamo, sglang-router and nginx, in turn, with one client.
 
 Usage: python -m benchmarks.peers.cpu_per_token --rounds 3
-Its workers and clients need about three more CPUs for each server CPU. docs/comparison.md describes the method.
+Its workers and clients need about three more CPUs for each server CPU. docs/performance.md describes the method.
 """
 
 import argparse
