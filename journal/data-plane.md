@@ -78,7 +78,7 @@ each, on virtual machines that needed 17 to 25 µs per token for the same build.
 | The write starts when the previous tick's leaders have been heard, instead of after a fixed 5 ms, which a busy peer often missed. Timeouts are checked inside the tick. | 0.5 and 0.6; the writer's thread fell from 1.2 to 0.8 | One against two |
 | With those: no heartbeat to a follower that exchanges entries; one kernel call for all destinations; a log's region allocated with its row; cached guard wrappers | 0.9 and 1.1 together, so about 0.4 for these four, which were not separated | A pair on each of two machines |
 | A tick of 30 ms instead of 20 | 2.9, and 2.1 before the first row | A pair each |
-| A hold of 50 ms instead of 60, which pays for that tick's latency | A loss of about 1, from the number of socket calls. Runs gave 0.3 to 1.4 per 10 ms. | |
+| A hold of 50 ms instead of 60, which pays for that tick's latency | A loss of about 1, from the number of socket calls. Single pairs gave 0.3 and 1.9 per 10 ms. | An estimate |
 | Without TLS, a compiled loop calls `recv` and unmasks whole reports. Everything else still goes to picows. | 0.85: the reads fell from 0.75 to 0.53-0.54 times the writes to clients | Three alternating pairs |
 | [Full collections only on evidence](process-model.md#full-collections-only-on-evidence) | Pauses of 0.08 to 0.18 s, not CPU time | |
 
