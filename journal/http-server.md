@@ -46,21 +46,35 @@ first of their batch with 20 ms, and 26% with 60 ms. 20 ms gained little: +0.2, 
 So the listener and all client sockets share a private epoll instance. Batching only the accepts would not do for TLS,
 whose request follows a round trip later, nor for clients that reuse their connections.
 
-The price is time to first token: 30 ms on average, and about 90 ms for a new TLS connection, which waits twice. A
-cancellation or a disconnect is seen up to 60 ms later. A process with fewer than 256 client connections would rarely
-have two requests in a batch, so it waits for nothing. The clients of a failed router must not wait twice for 60 ms, so a
-backlog of 12 connections makes the process read in every tick for a second.
+The price is time to first token: with 60 ms, about 80 ms for a new TLS connection, which waits twice. A cancellation or
+a disconnect is seen later too. A process with fewer than 256 client connections would rarely have two requests in a
+batch, so it waits for nothing. With 60 ms, a backlog of 12 connections made the process read in every tick for a second,
+for the clients of a failed router.
 
 One of five TLS routers was killed in `router-losses` at scale 0.03. Three seeds, alternating, all valid and without a
 violation:
 
-| `max_request_hold_seconds` | Its streams' stall p50, s | p99, s | First token p50, s | Server µs per token |
+| Interval, s | Its streams' stall p50, s | p99, s | First token p50, s | Server µs per token |
 |---|---|---|---|---|
 | 0 | 0.61, 0.57, 0.58 | 1.22, 1.11, 1.24 | 1.08, 1.09, 1.14 | 36.8, 35.8, 36.4 |
 | 0.06 | 0.64, 0.62, 0.64 | 1.21, 1.11, 1.26 | 1.16, 1.16, 1.21 | 32.3, 35.3, 33.5 |
 
-## What TLS costs now
-All changes, a tick of 20 ms, and the peak's 37,600 tokens/s per process; three alternating runs on one machine, with the
+**The interval became the tick.** Once a tick was 30 ms, reading in every tick gained as much as 60 ms did. With TLS at
+the peak's 37,500 tokens/s per process, rotated within five runs on two machines, with the timers:
+
+| Reads | Router's µs per token | A connection, µs per request |
+|---|---|---|
+| At once | 23.0, 23.6, 24.0, 24.1, 23.7 | 1,720-1,830 |
+| **Every 30 ms** | 20.3, 23.2, 23.1, 23.2, 23.0 | 1,310-1,580 |
+| Every 60 ms | 20.5, 23.3, 23.5, 23.5, 22.7 | 1,220-1,500 |
+
+So the interval, its setting and the rule for bursts are gone; commit 99ecdd7 has them. The gain is smaller than at
+27,000 tokens/s, probably because a nearly saturated loop batches by itself. Whole runs on two machines, one of each, did
+not resolve it: 22.5 and 23.0 µs with 60 ms against 23.0 and 22.9, with added latency of 122 and 131 ms at p99 against 120
+and 114. Starting a batch 13 ms before the tick instead of 5 did not lower that: 129 and 158 ms.
+
+## What TLS costs
+Reads every 60 ms, a tick of 20 ms, and the peak's 37,600 tokens/s per process; three alternating runs on one machine, with the
 timers.
 
 | | Plaintext | TLS |
@@ -87,6 +101,6 @@ and missed the latency limit.
 
 ## Wrong guesses
 - **That aiohttp was the cost.** It was 270 of 920 µs. The rest is a dozen small steps on cold caches, so running them
-  for several requests in a row gained as much as the rewrite, and three times as much with TLS.
+  for several requests in a row gained as much as the rewrite, and more with TLS.
 - **That encryption is what TLS costs per token.** The profile shows no cipher among the top functions, but the first
   access to each of a connection's objects: `EVP_CIPHER_CTX_get_iv_length`, `BIO_ctrl`, the transport's `write`.

@@ -81,8 +81,6 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The time for a new connection to send its request head, and for any request to send its body."""
     idle_timeout_seconds: Duration = 75.0
     """The time for which a client connection is kept between requests."""
-    max_request_hold_seconds: Annotated[float, Meta(ge=0, le=0.25)] = 0.06
-    """Time between two reads of a busy process's client connections. 0 reads them at once, for more CPU time."""
     max_connections: PositiveCount = 20000
     """The most client connections of one process."""
     max_worker_connections: PositiveCount = 10000

@@ -62,7 +62,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self.request_batch = RequestBatch(config.max_request_hold_seconds)
+        self.request_batch = RequestBatch()
         self.worker_sockets = ReportReader(lambda *reports: self.core.receive_reports(*reports))
         self.read_worker_sockets = self.worker_sockets.read_sockets
         self.defer_worker_reads = self.worker_sockets.set_deferred

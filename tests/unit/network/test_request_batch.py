@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import socket
-from types import SimpleNamespace
 
 import pytest
 
@@ -9,20 +8,17 @@ from nobleflow.network import request_batch
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL, create_listener
 from nobleflow.network.reader_batch import BatchedProtocol
-from nobleflow.network.request_batch import BURST_CONNECTION_COUNT, BURST_SECONDS, RequestBatch
+from nobleflow.network.request_batch import RequestBatch
 from nobleflow.network.tls import build_public_server_options, create_client_context, create_server_context
 from tests.certificates import create_certificates
 from tests.support import wait_until
 
-HOLD_SECONDS = 64.0
-
 
 class Server:
-    """A port whose connections are read by a batch, on a manual clock."""
+    """A port whose connections are read by a batch."""
 
-    def __init__(self, hold_seconds):
-        self.now = 0.0
-        self.batch = RequestBatch(hold_seconds, SimpleNamespace(time=lambda: self.now, monotonic=lambda: self.now))
+    def __init__(self):
+        self.batch = RequestBatch()
         self.listener = create_listener("127.0.0.1", 0, reserved_descriptors=0)
         self.resources = contextlib.ExitStack()
         self.requests = []
@@ -44,8 +40,7 @@ class Server:
         client.sendall(b"request")
         return client
 
-    def run_tick(self, elapsed_seconds=0.0, *, is_busy=True):
-        self.now += elapsed_seconds
+    def run_tick(self, *, is_busy=True):
         self.batch.read_requests(is_busy=is_busy)
 
     async def wait_for_requests(self, count):
@@ -58,9 +53,9 @@ class Server:
 
 @pytest.fixture
 def run_server(monkeypatch):
-    def run(scenario, *, min_connection_count=0, hold_seconds=HOLD_SECONDS, tls_context=None):
+    def run(scenario, *, min_connection_count=0, tls_context=None):
         async def main():
-            server = Server(hold_seconds)
+            server = Server()
             options = build_public_server_options(tls_context, 60)
             create_server = asyncio.get_running_loop().create_server
             asyncio_server = await create_server(server.create_protocol, sock=server.listener, backlog=512, **options)
@@ -75,20 +70,19 @@ def run_server(monkeypatch):
     return run
 
 
-def test_new_and_reused_connections_are_read_once_per_interval(run_server):
+def test_new_and_reused_connections_are_read_once_per_tick(run_server):
     async def scenario(server):
         client = server.connect_client()
         for count in range(2):
-            server.run_tick(HOLD_SECONDS / 2)
             await server.assert_request_count_stays(count)
-            server.run_tick(HOLD_SECONDS / 2)
+            server.run_tick()
             await server.wait_for_requests(count + 1)
             client.sendall(b"request")
 
     run_server(scenario)
 
 
-def test_tls_request_takes_one_interval_for_each_round_trip(run_server, tmp_path):
+def test_tls_request_takes_one_tick_for_each_round_trip(run_server, tmp_path):
     ca_file, cert_file, key_file = create_certificates(tmp_path)
 
     async def scenario(server):
@@ -98,44 +92,34 @@ def test_tls_request_takes_one_interval_for_each_round_trip(run_server, tmp_path
         await asyncio.sleep(0.05)
         assert not connecting.done()
         await wait_until(server.batch.sockets.has_input)
-        server.run_tick(HOLD_SECONDS)
+        server.run_tick()
         _, writer = await connecting
         server.resources.callback(writer.transport.abort)
         writer.write(b"request")
         await server.assert_request_count_stays(0)
-        server.run_tick(HOLD_SECONDS)
+        server.run_tick()
         await server.wait_for_requests(1)
 
     run_server(scenario, tls_context=create_server_context(cert_file, key_file))
 
 
-@pytest.mark.parametrize("count", [BURST_CONNECTION_COUNT, 3 * MAX_ACCEPTS_PER_POLL])
-def test_burst_is_read_in_one_tick_and_later_connections_in_every_tick_for_a_while(run_server, count):
+def test_one_tick_reads_a_backlog_of_several_polls(run_server):
     async def scenario(server):
-        for _ in range(count):
+        for _ in range(3 * MAX_ACCEPTS_PER_POLL):
             server.connect_client()
         await server.assert_request_count_stays(0)
         server.run_tick()
-        await server.wait_for_requests(count)
-        server.run_tick()
-        server.connect_client()
-        await server.assert_request_count_stays(count)
-        server.run_tick(BURST_SECONDS / 2)
-        await server.wait_for_requests(count + 1)
-        server.connect_client()
-        server.run_tick(BURST_SECONDS)
-        await server.assert_request_count_stays(count + 1)
+        await server.wait_for_requests(3 * MAX_ACCEPTS_PER_POLL)
 
     run_server(scenario)
 
 
-@pytest.mark.parametrize("options", [{"min_connection_count": 3}, {"hold_seconds": 0}], ids=["light_load", "no_hold"])
-def test_requests_wait_for_no_tick(run_server, options):
+def test_process_with_few_connections_reads_without_a_tick(run_server):
     async def scenario(server):
         server.connect_client()
         await server.wait_for_requests(1)
 
-    run_server(scenario, **options)
+    run_server(scenario, min_connection_count=3)
 
 
 def test_idle_process_reads_without_a_tick(run_server):
