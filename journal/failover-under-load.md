@@ -87,3 +87,14 @@ clients now give a hedge 1.2 s. That is tested, but was not measured: the benchm
 | A pause with TLS, up to 2.05 s | The same, with 1.2 s until the hedge |
 | Half of the routers cut off, with TLS | The side with the ledger gets all new requests and is overloaded. A worker with streams on both sides serves one side at a time. |
 | Repeated kills | A segment has two followers, so two processes share a dead one's takeover. More, smaller segments would spread it, at a cost in every tick. |
+
+## A drain that hung its readers
+
+An integration test of a drain hung in 5 of 82 runs on a loaded machine, and in none of 19 on a quiet one. The guesses were
+a stopped timer, the grouped leases and the delay probes. A log of each reader's lease showed that none had been told of the
+step-down. Tokens that a registry releases between ticks were proposed after the last delivery of local messages. That proposal
+could complete a transfer of the leadership, and its `ReleaseReader` messages then left with the frames for peers, addressed to
+the process itself. A local lease never times out, so the readers waited for ever.
+
+The simulator's network delivered such frames, and the real one drops them. Local messages are now delivered after every
+proposal, and the outbox asserts that none is left. With the assertion alone, 2 of 8 seeds of a scripted drain fail.

@@ -43,5 +43,6 @@ class Outbox:
         return self._batches.pop(self.local_id, None)
 
     def take_batches(self) -> dict[ProcessId, list[Struct]]:
+        assert self.local_id not in self._batches, "local messages are never repeated, so they must be taken first"
         batches, self._batches = self._batches, {}
         return batches

@@ -412,8 +412,9 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
-        if self._has_local_runs:
+        while self._has_local_runs:
             # Between ticks, the registry releases tokens only for a stream that has stalled, so they do not wait.
             self._propose_entries()
+            self._deliver_local_messages()
         for process_id, messages in self._outbox.take_batches().items():
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))
