@@ -58,7 +58,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
         (job_proxy, "PrepareJob", reverse_prefix),
         (leader.StreamLeader, "_settle_credits", lambda self, now: None),
-        (ReaderTable, "send_keepalives", lambda self: None),
+        (ReaderTable, "send_keepalives", lambda self, is_late: None),
         (TokenOutput, "hide_stop_strings", lambda self, strings: None),
         (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1, claim.epoch)),
     ],

@@ -124,9 +124,14 @@ class ReaderTable:
             if is_complete:
                 return
 
-    def send_keepalives(self) -> None:
-        """Write one to each receiving reader to which nothing was written since the previous call."""
+    def send_keepalives(self, *, is_late: bool = False) -> None:
+        """Write one to each receiving reader to which nothing was written since the previous call.
+
+        If the call `is_late`, every one gets it, because its last write may be as old as that call.
+        """
         has_written = self.table.get_column("has_written")
+        if is_late:
+            has_written[:] = False
         indexes = np.flatnonzero(self.table.get_column("is_receiving") & ~has_written)
         has_written[:] = False
         has_written[indexes] = True

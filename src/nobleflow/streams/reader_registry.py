@@ -148,8 +148,9 @@ class ReaderRegistry:
             reader.renew_lease(now)
         self._repeat_closes(now)
         if now >= self._next_silence_check_at:
+            is_late = now > self._next_silence_check_at + KEEPALIVE_CHECK_SECONDS / 2
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
-            self._context.outputs.send_keepalives()
+            self._context.outputs.send_keepalives(is_late=is_late)
             for reader, _ in list(takewhile(lambda item: now > item[1], self._context.start_deadlines.items())):
                 reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
         for query in list(self._queries.values()):

@@ -113,3 +113,10 @@ def test_keepalive_follows_each_period_without_a_write():
         client.readers.send_keepalives()
         message_counts.append(client.messages.count(b"keepalive"))
     assert message_counts == [0, 1, 1, 2]
+
+
+def test_late_check_does_not_wait_for_another_period():
+    client = Client(TokenFormat(template=RUN_TEMPLATE))
+    client.receive_texts(0, ["a"])
+    client.readers.send_keepalives(is_late=True)
+    assert client.messages.count(b"keepalive") == 1
