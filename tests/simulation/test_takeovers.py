@@ -1,7 +1,8 @@
-"""A new leader knows what the previous one knew about a stream that lost its reader."""
+"""A change of leader loses nothing that the previous one knew about a stream's readers and its search."""
 
 import pytest
 
+from nobleflow.scheduling.config import REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -95,6 +96,39 @@ def test_close_that_was_revoked_by_a_resume_cancels_nothing_under_a_new_leader()
     client.disconnect()
     cluster.advance_time(6)
     client.connect(cluster.routers[2])
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 150)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_readers_of_a_leader_that_hands_over_as_tokens_arrive_find_the_new_one(seed):
+    """The tokens' proposal then ends the leadership, after the other local messages have been delivered."""
+    cluster = SimulatedCluster(seed=seed).start()
+    router = cluster.routers[0]
+    for _ in range(4):
+        cluster.add_worker(router=router, slot_count=4, decode_tokens_per_second=100)
+    cluster.advance_time(0.5)
+    clients = [cluster.open_stream(router=router, api="chat", answer_length=150) for _ in range(12)]
+    cluster.run_until(lambda: all(client.token_times for client in clients))
+
+    router.processes[0].core.start_drain()
+    cluster.run_until(lambda: all(client.is_finished for client in clients))
+
+    assert {client.end for client in clients} == {("stop", 150)}
+
+
+def test_search_does_not_end_after_its_leader_has_lost_the_quorum():
+    cluster, client = start_stream()
+    cluster.workers[0].drop()
+    cluster.advance_time(REPLACEMENT_TIMEOUT_SECONDS - 0.3)
+
+    for router in cluster.routers[1:]:
+        router.pause()
+    cluster.advance_time(2)
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=40)
+    for router in cluster.routers[1:]:
+        router.resume()
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("stop", 150)

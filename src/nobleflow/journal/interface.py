@@ -80,6 +80,9 @@ class JournalPort(Protocol):
 
     def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...
 
+    def get_quorum_silence_seconds(self, segment_id: SegmentId) -> float:
+        """Return the time since a follower of a segment that is led here last answered."""
+
     def is_repairing(self) -> bool:
         """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
 

@@ -169,6 +169,9 @@ class Journal:
         """Return whether a segment has no leader, or streams wait for this process to replay one that it leads."""
         return self.awaits_election() or any(replica.is_replay_urgent() for replica in self._replicas.values())
 
+    def get_quorum_silence_seconds(self, segment_id: SegmentId) -> float:
+        return self._get_leadership(segment_id).get_quorum_silence_seconds()
+
     def list_open_segments(self) -> list[SegmentId]:
         return list(self._replicas)
 

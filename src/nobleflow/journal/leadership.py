@@ -109,6 +109,9 @@ class Leadership:
         if pending and commit_index >= pending[0]:
             self._replica.adopt_roster(pending[1])
 
+    def get_quorum_silence_seconds(self) -> float:
+        return self._context.clock.now - self._quorum_time
+
     def receive_reply(self, sender: ProcessId, reply: AppendAccepted | AppendRejected) -> None:
         progress = self._followers[sender]
         progress.reply_time = self._context.clock.now
@@ -169,7 +172,7 @@ class Leadership:
         for peer_id, progress in self._followers.items():
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)
-        if now - self._quorum_time >= 1.5 * timeout_seconds and not self._replica.is_forced():
+        if self.get_quorum_silence_seconds() >= 1.5 * timeout_seconds and not self._replica.is_forced():
             self._replica.step_down("no quorum")
 
     def count_serving_members(self) -> int:

@@ -484,7 +484,10 @@ class Handoff:
         if self._counted_at is not None:
             self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
         self._counted_at = now
-        is_expired = self._search_seconds > REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS
+        if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
+            return None
+        # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
+        is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS
         return self._end_search() if is_expired else None
 
     def _end_search(self) -> EndStream:

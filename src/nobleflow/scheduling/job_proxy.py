@@ -72,6 +72,9 @@ class ManagedStream(Protocol):
     @property
     def context_token_count(self) -> int: ...
 
+    def get_quorum_silence_seconds(self) -> float:
+        """Return the time since the leader last heard from a follower."""
+
     def read_token_ids(self, start_offset: int) -> list[int]: ...
 
 

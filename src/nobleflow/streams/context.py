@@ -29,6 +29,8 @@ class RecordSink(Protocol):
 
     def call_when_proposed(self, callback: Callable[[], None]) -> None: ...
 
+    def get_quorum_silence_seconds(self) -> float: ...
+
     def watch_tokens(self, leader: "StreamLeader") -> None:
         """Call its `handle_committed_tokens` whenever tokens of the segment commit."""
 

@@ -65,7 +65,7 @@ class StreamLeader:
         self._caller = Caller(state, now)
         self._subscriptions = Subscriptions(context, state)
         self._writer = StreamWriter(context, self, segment.number, max_tokens, now)
-        self._handoff = Handoff(context.handoffs, StreamView(state, self._writer.row), now)
+        self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
         self._cancel_queries: dict[int, ProcessId] = {}
         self._finish_reason: DoneReason | InterruptionReason | None = None

@@ -91,6 +91,9 @@ class Segment:
         """Call back in the flush that sends the appended records to the followers, unless the leadership ends."""
         self._proposal_callbacks.append(callback)
 
+    def get_quorum_silence_seconds(self) -> float:
+        return self._table.journal.get_quorum_silence_seconds(self.segment_id)
+
     def propose_entries(self) -> None:
         if self._records:
             self._cut_entry()

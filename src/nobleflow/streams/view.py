@@ -5,19 +5,21 @@ from collections.abc import Sequence
 from nobleflow.dataplane.tables import RowField
 from nobleflow.dataplane.writers import WriterRow
 from nobleflow.protocol.streams import Assignment
+from nobleflow.streams.context import RecordSink
 from nobleflow.streams.state import StreamState
 
 
 class StreamView:
     """Implements ManagedStream. It is valid until the writer's row is released."""
 
-    __slots__ = ("_state", "receipt", "request", "row")
+    __slots__ = ("_segment", "_state", "receipt", "request", "row")
 
     max_tokens = RowField[int]()
     next_offset = RowField[int]()
     last_token_at = RowField[float]()
 
-    def __init__(self, state: StreamState, row: WriterRow) -> None:
+    def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow) -> None:
+        self._segment = segment
         self._state = state
         self.row = row
         self.receipt = state.opening.receipt
@@ -42,6 +44,9 @@ class StreamView:
     @property
     def context_token_count(self) -> int:
         return (self._state.prompt_token_count or self.request.prompt_token_estimate) + self._state.token_count
+
+    def get_quorum_silence_seconds(self) -> float:
+        return self._segment.get_quorum_silence_seconds()
 
     def read_token_ids(self, start_offset: int) -> list[int]:
         if start_offset >= self._state.token_count:
