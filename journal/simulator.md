@@ -108,6 +108,7 @@ so thousands of mutants would take days of CPU time, and most would be about met
 | First, with the simulator above and all unit tests | 89 | 40 | 1 made a test hang |
 | After scripted tests for those | 125 | 4 | 1 has a written reason |
 | After four more | 129 | 0 | The same one |
+| With grouped leases, the run history and journaled absences, 153 mutants | 147 | 4, which then got tests | The same one, and 1 that did not finish before its code was removed |
 
 The random scenarios killed nearly every defect that changes a token or an amount. The first run's survivors were of three kinds:
 
@@ -122,6 +123,8 @@ seeds that had since changed. About 50 mutants still meet a seed first, so expec
 
 The reason that is written: a request may take only slots of a lower priority, but the check of the wallet's share refuses
 it earlier, so allowing an equal priority changes nothing.
+
+One mutant came to read a field that had been renamed, so any test killed it. The check catches undefined names, but not attributes.
 
 Two mistakes of the runner itself are worth knowing. A run in which the unchanged product failed one seed reported every
 mutant as killed, so it now stops there. And a seed that kills a mutant today draws another run after the next commit,

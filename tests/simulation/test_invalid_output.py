@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
 from tests.simulation.cluster.behaviors import FinishEarly, Misreport
@@ -84,3 +85,16 @@ def test_worker_that_reports_more_prompt_tokens_than_the_request_has_bytes_is_no
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("no_replacement", 0)
+
+
+def test_fenced_writer_stays_closed_when_it_is_enabled_again():
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=200)
+    cluster.run_until(lambda: client.token_ids)
+    writer = cluster.routers[0].processes[0].core._streams[client.receipt]._writer
+    assert writer.row.is_open
+
+    writer.judge_event(WriterEvent.STOP_STRING, 0)
+    writer.set_enabled(True, 0.0)
+
+    assert not writer.row.is_open
