@@ -7,7 +7,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
-from nobleflow.protocol.credentials import sign_api_key
+from nobleflow.protocol.credentials import sign_api_key, sign_worker_credential
+from nobleflow.protocol.worker import SPARE_FRAME
 from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done
 from tests.support import wait_until
@@ -55,6 +56,20 @@ async def test_any_process_reports_for_its_whole_router_and_cluster(start_probe:
     status = await run_json_command(probe.cluster, "status")
     assert [(router["state"], router["alive_process_count"]) for router in status["routers"]] == [("serving", 3)] * 3
     assert (status["totals"]["delivered_token_count"], status["stall_seconds"]["count"]) == (30, 6)
+
+
+async def test_spare_connection_is_not_counted_as_a_worker(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker(probe.cluster.routers[0])
+    headers = {"Authorization": f"Bearer {sign_worker_credential(probe.cluster.secrets, worker.worker_id)}"}
+
+    async with probe.session.ws_connect(probe.cluster.routers[1].worker_url, headers=headers) as spare:
+
+        async def has_one_worker() -> bool:
+            await spare.send_bytes(SPARE_FRAME)
+            status = await probe.get_document("/admin/status", token=probe.cluster.admin_token)
+            return [router["worker_count"] for router in status["routers"]] == [1, 0, 0]
+
+        await wait_until(has_one_worker)
 
 
 async def test_status_exit_code_and_readiness_follow_the_quorum_but_health_does_not(probe: Probe) -> None:

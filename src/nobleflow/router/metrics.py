@@ -88,7 +88,11 @@ METRIC_DEFINITIONS = (
         lambda status: status.streams.first_token,
         bounds=STALL_BUCKET_SECONDS,
     ),
-    Definition("worker_connections", "Open worker connections.", lambda status: status.runtime.worker_connection_count),
+    Definition(
+        "worker_connections",
+        "Open worker connections, without spare ones.",
+        lambda status: status.runtime.worker_connection_count,
+    ),
     Definition(
         "worker_rejections_total",
         "Connections closed for an invalid frame or a limit.",

@@ -292,7 +292,7 @@ class RouterProcess:
                 resident_bytes=read_resident_bytes(),
                 max_collection_seconds=self._garbage_collector.max_pause_seconds,
                 client_connection_count=self._api_server.connection_count,
-                worker_connection_count=self._worker_endpoint.connection_count,
+                worker_connection_count=len(self._worker_endpoint.attached_sockets),
                 worker_rejection_count=self._worker_endpoint.rejection_count,
                 quarantine_counts=dict(self._core.penalties.cause_counts),
                 peer_link_count=self._driver.network.get_link_count(),
