@@ -23,7 +23,6 @@ from tests.unit.worker.support import FakeWorker
 from tests.worker_frames import decode_worker_frame
 
 FUZZ_SETTINGS = settings(derandomize=True, database=None, deadline=None, max_examples=300)
-DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 WORKER_FRAMES = [
     frames.Hello(1, "model", "hash", 4, 1000.0, 40.0, 512, 1, [frames.JobStatus("a", 0, 1, 0, 9, False)]),
