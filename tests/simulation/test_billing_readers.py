@@ -4,6 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from nobleflow.protocol.ledger import SettleResult
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.timing_checks import READER_LEASE_SECONDS
@@ -164,3 +166,32 @@ def test_reader_that_leaves_while_it_searches_its_own_process_is_not_billed(is_d
     cluster.advance_time(12)
 
     assert cluster.query_stream(client.receipt).token_count <= len(client.token_ids) + 2
+
+
+def test_close_beside_another_reader_cancels_nothing_when_that_reader_leaves_later():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=150)
+    cluster.run_until(lambda: client.token_times)
+    reader = Client(cluster, replace(client.request, api="native"), client.receipt)
+    reader.connect(cluster.routers[0])
+    cluster.advance_time(0.5)
+    client.disconnect()
+    cluster.advance_time(0.5)
+    reader.disconnect()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 1)
+    reader.connect(cluster.routers[0])
+
+    cluster.run_until(lambda: reader.is_finished)
+
+    assert reader.end == ("stop", 150)
+
+
+def test_worker_is_not_told_that_a_refused_settlement_paid_it():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.apply_operation = lambda settlement: SettleResult("conflict")
+
+    cluster.run_until(lambda: cluster.workers[0].claim_results)
+
+    assert [amount for *_, amount in cluster.workers[0].claim_results] == [0]
