@@ -86,6 +86,10 @@ was slow: a late token with four more waiting behind it was not kept for a gap.
 That false alarm was a single frame. A hung worker sent the last tokens of its three streams with its heartbeat, 0.1 s
 later, and the frame drew a long jitter. The rule now allows for both, and requires three different workers.
 
+The proxy's test later failed once on a busy machine. Only 4 handoffs could be judged. All 4 had a late token, but two fell
+in seconds with a backlog, which left two workers. Its workers now decode 10 tokens/s, so that more streams are open at a
+drop and a backlog needs a longer delay. Six runs then had late tokens of 12 to 16 workers, and three without the hold had none.
+
 ## Speed
 
 Records are partitioned by receipt, so 32 partitions are checked independently, and only reservations and payments are

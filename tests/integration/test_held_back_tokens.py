@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import subprocess
 from functools import partial
 from pathlib import Path
@@ -14,6 +15,9 @@ from aiohttp import web
 from nobleflow.localcluster.node_factory import build_command
 
 HOLD_SECONDS = 0.4
+DECODE_TOKENS_PER_SECOND = 10
+"""The checker ignores each second in which a token had a backlog. At this speed that takes a delay of over 0.4 s, so
+a busy machine does not remove the evidence. More streams are also decoding when their workers drop."""
 WORKLOAD_TEMPLATE = Path(__file__).parents[2] / "workloads" / "short-storm.toml"
 FAULTS = """
 [[faults]]
@@ -73,8 +77,9 @@ async def forward_request(session, router_url, request):
 async def test_benchmark_fails_routers_that_hold_the_newest_token_back(start_cluster, allocate_port, tmp_path):
     cluster = await start_cluster(worker_count=0)
     description = json.loads(cluster.cluster_file.read_text())
-    workload = WORKLOAD_TEMPLATE.read_text().partition("[[faults]]")[0].replace("median = 485", "median = 150")
-    (tmp_path / "workload.toml").write_text(workload.replace("max = 2000 }", "max = 200 }") + FAULTS)
+    workload = WORKLOAD_TEMPLATE.read_text().partition("[[faults]]")[0].replace("max = 2000 }", "max = 80 }")
+    workload = re.sub(r"(?<=decode_tokens_per_s = )\d+", str(DECODE_TOKENS_PER_SECOND), workload)
+    (tmp_path / "workload.toml").write_text(workload + FAULTS)
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
         for router in description["routers"]:
