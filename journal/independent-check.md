@@ -119,13 +119,13 @@ choose? Each suspicion became an input for real processes. The first four inputs
 | 15 | 871bd27 | A drain or a kill 0.5 s after a Stop button lost the cancellation, and the whole wallet stayed reserved. | Fixed in ab17d27 |
 | 16 | ab17d27 | Invented jobs still searched for their leaders. With 0, 6, 18 and 36 such workers, three routers used 0.5, 0.9, 1.7 and 2.5 cores, and other streams stalled for 0.13, 0.25, 1.04 and 1.85 s. | Further jobs search ever less often. With 36 workers: 1.1 cores and 0.27 s. |
 | 17 | ab17d27 | A wallet that closed non-streaming requests shortly before their end held 30 of 32 slots and paid nothing. Four wallets with one stream each got 429 on 56 of 74 requests. | df6734e leaves a slot for each waiting wallet: 2 of 16 got 429 once the flood's first streams had ended, and 45 of 52 before. The flood still pays nothing. |
-| 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | Fixed in 36b3352 |
+| 18 | 871bd27 | `ledger audit` against a ledger of 0.1.0 printed ten tracebacks a second, and had not ended after 9 minutes. | Fixed in 36b3352. At 5b653c5 it names the cause and exits with 3 in 0.9 s. |
 | 19 | e2a0ed9 | After `processes` was lowered, all routers crashed and one returned with an empty disk. It never started its surplus process, for which the other two waited: 5 of 12 streams got 503. A new case of the upgrade test showed it. | Fixed in d07f8e3: 12 of 12 complete. |
 | 20 | 871bd27 | SIGTERM to all routers at once took 30 s and ended with code 1, also when they were idle. | Fixed in d6de7fc: 5 s and code 0, under load. |
-| 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | Open |
-| 22 | 8cfc686 | Finding 11 returned once a calm fleet kept standbys. The only correct worker held the warm standby of a stream whose worker pretended to prefill, so it could not compete: 65.6 s to the first token, against 8.2 s without standbys. The old scenario met this by chance, and `workers.correct_worker_holds_standby` always does. | The fix lets the standby compete: 8.2 s. |
-| 23 | Seeds 2390 and 4390 | The 10 s go on counting between the loss of a quorum and the leader's step down, at most 1 s later. In each run three interruptions were decided then, and committed 12 s later beside workers that had returned. | Open |
-| 24 | 99ecdd7, seed 7780, 920 clients | A restarted router regained its quorum and took over 16 segments in 1.1 s. Meanwhile 179 of its responses were silent for 1.00 to 1.07 s. No token or charge was wrong. | Open |
+| 21 | 490320b | One stream that stays open keeps every log file that it writes to, with other streams' prompts: 8 or 9 files after four minutes. Nothing limits a stream's lifetime while a reader returns within each resume window. | Not fixed. `docs/journal.md` states the limit. |
+| 22 | 8cfc686 | Finding 11 returned once a calm fleet kept standbys. The only correct worker held the warm standby of a stream whose worker pretended to prefill, so it could not compete: 65.6 s to the first token, against 8.2 s without standbys. The old scenario met this by chance, and `workers.correct_worker_holds_standby` always does. | The fix lets the standby compete: 8.1 s at 5b653c5. |
+| 23 | Seeds 2390 and 4390 | The 10 s go on counting between the loss of a quorum and the leader's step down, at most 1 s later. In each run three interruptions were decided then, and committed 12 s later beside workers that had returned. | Fixed in 5b653c5; see [the last check](#the-last-check). |
+| 24 | 99ecdd7, seed 7780, 920 clients | A restarted router regained its quorum and took over 16 segments in 1.1 s. Meanwhile 179 of its responses were silent for 1.00 to 1.07 s. No token or charge was wrong. | Addressed in 7ed11d8, and not seen again |
 
 | Tried without a finding | Commit | Result |
 |---|---|---|
@@ -165,6 +165,45 @@ No unit was run under systemd, and no prompt cache or real model was tried again
 | Fair share judged by open streams (f70a552) | No. The old count was at its edge, but open streams also rise when they stall. It needs a count of completed streams too: 43 to 46 after 13.5 s. |
 | A surplus process returns (d07f8e3) | It tests the recovery instead of the defect, but was the only test in which `status` counted an unavailable segment. |
 | 9a53716, 7fcb925, f469eca, eb19929 | Yes. They follow the manual, or a constant that a seed shrinks. |
+
+## The last check
+
+The stream leader, the HTTP server, leases, ticks and the drain had all been rewritten, so the check was repeated at 5b653c5.
+
+| Run | Result |
+|---|---|
+| All 64 scenarios, five at a time, at a load average of 15 to 30 | 63 passed; finding 25 |
+| `local` with 920 clients: seed 7780 three times, and five new seeds | All passed, with 211,637 streams. |
+| `local` with 3 to 5 routers of 1 or 2 processes: seeds 2390, 4390 and ten new ones | All passed, with 76,440 streams. |
+| `local` with PostgreSQL, seed 8201 | Passed, with 5,729 streams |
+
+Each `local` run had 200 s of faults, and those with SQLite had an 8-core machine each. Inconclusive were 540 preemptions, 34
+pauses of billing and 26 handoffs; they were not traced this time.
+
+A pass proves a fix only if the same input fails without it. So each of the last three fixes also ran against the
+commit before them, with real processes. The first two inputs were temporary scenarios; the simulator has a test of each.
+
+| Input | Before | 5b653c5 |
+|---|---|---|
+| SIGTERM to the router that has 13 Chat streams of 100 tokens/s, their leader and their workers; six clusters on 8 cores | [All readers hung](failover-under-load.md#a-drain-that-hung-its-readers) in 17 of 72 drains. | 0 of 72 |
+| Finding 23: the only worker is killed, both followers pause 9.75 s later for 4 s, and a worker starts 1 s into the pause | 9 of 9 interrupted | 9 of 9 completed |
+| Finding 24: seed 7780 with 920 clients | Passed twice, so the seed does not reproduce it. | No silence above 1 s in 916,399 responses of 20 runs. Only a unit test shows that the fix has an effect. |
+
+| | Commit | What happened | Afterwards |
+|---|---|---|---|
+| 25 | 5b653c5, and 871bd27 | A process gives the first request of each empty wallet a slot, until the ledger has refused it. When 140 such wallets begin to flood 12 slots, that lasts about 3 s, in which another wallet got 429 in each of four runs: on 13 of the 77 requests of the first 8 s, and 16 of 79 at 871bd27. The scenario begins to count after 3 s, and failed with one 429 in 60 requests, most likely its first. Eleven instrumented repeats had none. | Open |
+| 26 | dca935d | Every router now imports private names of Numba, whose version has no upper bound. | Open |
+
+| Changed test | As strict as before? |
+|---|---|
+| Fair share as the mean of six seeds | Stricter. The old count of 50 held for 2 of 12 seeds at either commit, so it tested its seed. Means of 12 seeds at 871bd27 and 5b653c5: 8.47 and 8.46 open streams, 44.3 and 43.8 completed. |
+| `unavailable_segment_count` is asserted again (74409bc) | Nearly. It requires more than 0 instead of 1, and two routers are down, so no test shows that this count alone makes `status` fail. |
+| A cut-off leader may name further routers (ae516f7) | Slightly looser: the list's length is free. It must still have both followers and not the leader, and a new test checks its first entry. |
+| Chunks of a refused request | Stricter: an exact count, and none after a 401 or 417. |
+| The mutant `deposed_leader_records_settlement` is gone | Yes. The ledger's answer only changes a phase, a released leader has no transitions, and the mutant's test remains. |
+| aiohttp has no upper bound | The product uses none of its private names any more. But no test now keeps the lower bound that excludes 3.14.0. |
+| The order of handshakes is read in two batches, and the lending generator's reference shares its token source | Slightly looser. Neither checks a promise. |
+| Slower workers in the test of held-back tokens (83f4764) | Yes, by reading. It expects a detection, and the hold, the checker and the assertions are the same. |
 
 ## What failed in the check itself
 
