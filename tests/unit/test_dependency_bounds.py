@@ -11,7 +11,7 @@ from packaging.version import Version
 REPOSITORY = Path(__file__).parents[2]
 
 
-@pytest.mark.parametrize("name", ["aiofastnet", "patroni", "uvloop"])
+@pytest.mark.parametrize("name", ["aiofastnet", "numba", "patroni", "uvloop"])
 def test_only_the_locked_release_and_its_later_patches_are_admitted(name: str) -> None:
     project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
     groups = [project["dependencies"], *project["optional-dependencies"].values()]
@@ -23,3 +23,9 @@ def test_only_the_locked_release_and_its_later_patches_are_admitted(name: str) -
     assert specifiers
     for specifier in specifiers:
         assert list(specifier.filter(candidates)) == [locked_text]
+
+
+def test_aiohttp_with_an_unbounded_request_queue_is_not_admitted() -> None:
+    dependencies = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]["dependencies"]
+    [specifier] = [item.specifier for item in map(Requirement, dependencies) if item.name == "aiohttp"]
+    assert "3.14.0" not in specifier
