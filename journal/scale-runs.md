@@ -18,7 +18,7 @@ noise hides the gain of about 8% that `evening-peak` shows there. On a quiet 32-
 raised the median time to first token from 0.90 to 1.02 s and the median stall of unaffected streams from 0.18 to 0.28 s,
 while it more than halved both p99s.
 
-## The peak
+## The peak with release 0.1.0
 
 The plan was 16 routers of 4 cores, which needs at most about 24 µs per token. At 35 µs that cannot work, so we measured
 what 64 cores carry and how many cores the peak needs. Each router shared its 8-core machine with its clients and workers.
@@ -32,6 +32,23 @@ what 64 cores carry and how many cores the peak needs. Each router shared its 8-
 
 No run had a violation or an interruption, and every run is invalid by the load generator's own limit of 2%.
 
+The last two rows in full, and a run at twice the peak. All are in plaintext. No load process was over 0.27 s late.
+
+| | 16 routers × 4 cores | 33 routers × 3 cores | 56 routers × 4 cores |
+|---|---|---|---|
+| Workload and scale | `game-release`, 0.5 | `game-release`, **1** | `evening-peak`, 2, for 120 s |
+| Tokens/s | 1,181,000 | **2,357,000** | 4,695,000 |
+| Streams | 716,292 | 1,429,084 | 954,341 |
+| Violations and interruptions | 0 | 0 | 0 |
+| Storm stall p50 / p99, s | 0.48 / 1.45 | 0.48 / 1.39 | |
+| Burst stall p99, s | 1.80 | 1.73 | |
+| The killed router's streams, p99, s | 1.71 | 1.58 | |
+| Unaffected streams' stall p99, s | 0.54 | 0.53 | 0.52 |
+| Time to first token p99, s | 3.06 | 3.08 | 4.09 |
+| Added latency p99, ms | 167 | 145 | 200 |
+| Server µs per token | 36.5 | 33.6 | 35.0 |
+| Share of the time that the worst load process was late | 24% | 6.5% | 30% |
+
 - **The instrument became the limit.** A simulated worker runs the product's agent and a client parses every event, which
   costs 30 to 34 µs per token. With three router processes per machine instead of four, the load's
   lateness fell from 19% to 6.5% although each router process carried more.
@@ -39,3 +56,83 @@ No run had a violation or an interruption, and every run is invalid by the load 
   99 and 35.0 with 224 at twice the peak. It is not flat at equal total load: at 90,000 tokens/s, 64 routers took 230 µs
   and 4 took 35, because of the [fixed cost of a process](cpu-per-token.md#the-fixed-cost-of-a-process).
 - **Twice the peak did not break** on 56 routers. Time to first token rose from 3.1 to 4.1 s at p99, and we did not isolate why.
+
+## The peak with the batched data plane
+
+[Performance](../docs/performance.md#the-peak) has the runs and their set-up: 16 routers of four processes, with the load on
+the other cores of the same machines. One earlier run is not in that table. At ab17d27, with the previous load generator,
+`storm-with-router-crash` at scale 0.55 with TLS cost 42 µs per token in the routers, at 75 to 82% CPU. It was invalid (late
+9.5% of the time), with no violation, 0.6% overload rejections, an added latency p99 of 0.27 s and a storm p99 of 2.8 s. The
+killed router's streams stalled for 2.8 s at p50 and 4.6 s at p99. Its profile was lost. The same run at b2978ce cost 37.5 µs.
+
+**The set-up costs CPU too.** The virtual network is a tunnel in user space, which took 0.8 to 1.1 cores of a machine at scale
+0.7. It is not pinned, and had 2.5 to 6% of the router's cores. The hosts differ: at scale 1, the same share of the load kept one
+machine's router cores 42% busy before the storm and another's 95%, and the slowest machine sets the tails and the validity.
+
+### The profile
+
+py-spy sampled one process on each of three machines at 100 Hz, without blocking it. The main thread's 3,000 to 9,400 samples
+per column are scaled to those processes' CPU time, over a 64th of the cluster's tokens. The TLS run is the long one at scale 0.55
+(40-70, 90-130 and 130-150 s), and the plaintext run has scale 0.7 (25-45, 45-65 and 65-85 s). The sampled machines were slower
+than the mean, by about a tenth. The profiler ran on the load's cores, also in the short TLS run, and may have added to the lateness.
+
+| µs per token | TLS: calm | Storm with standbys | After the kill | Plaintext: calm | Storm with standbys | After the kill |
+|---|---|---|---|---|---|---|
+| Writes to clients | 8.5 | 9.3 | 11.1 | 5.5 | 5.9 | 7.6 |
+| Reads from workers | 5.5 | 5.6 | 5.7 | 2.8 | 2.9 | 3.2 |
+| The event loop, without a Python frame | 7.0 | 5.8 | 4.6 | 6.0 | 6.0 | 4.1 |
+| Accepting connections, and handshakes | 2.0 | 2.1 | 2.2 | 0.4 | 0.3 | 0.3 |
+| HTTP, admission, slot holds and the ledger's client | 1.8 | 2.3 | 2.2 | 1.4 | 1.9 | 1.9 |
+| **Peer links: sending and receiving frames** | 1.5 | **3.3** | **3.5** | 0.9 | **1.8** | **2.6** |
+| The stages, except the readers' | 1.6 | 2.3 | 2.1 | 1.3 | 1.4 | 1.9 |
+| The journal, with applying entries | 1.2 | 1.7 | 1.8 | 0.9 | 0.9 | 1.5 |
+| Timers and pings | 1.3 | 1.8 | 1.6 | 0.8 | 1.3 | 1.3 |
+| Other stream and scheduling code | 1.2 | 1.6 | 2.0 | 1.0 | 1.5 | 1.7 |
+| Standbys' own code | 0.0 | 0.5 | 0.5 | 0.1 | 0.7 | 0.6 |
+| **Link resets** | 0.0 | 0.1 | **2.3** | 0.0 | 0.1 | **2.0** |
+| Membership and load sharing | 0.3 | 0.4 | 0.4 | 0.2 | 0.4 | 0.4 |
+| Garbage collection and the rest | 1.0 | 0.9 | 1.5 | 0.6 | 0.6 | 0.9 |
+| Other threads, estimated from one reading of `top` | 1 | 1 | 1 | 1 | 1 | 1 |
+| **Measured total** | **33.8** | **38.6** | **42.7** | **23.3** | **26.8** | **31.1** |
+
+The event loop's row is the least certain: a sample that does not block can count a thread that has just gone to sleep, which
+also understates the other rows. By `perf` on a fourth machine, a calm TLS router spends 37% in the interpreter, 31% in the
+kernel, 13% in OpenSSL, 6% in libc and 3% in compiled loops.
+
+### Costs of a large cluster
+
+- **A storm doubles the peer traffic.** A machine sent 5,000 to 6,000 packets/s when calm, 9,000 to 11,000 in the storm and
+  13,000 to 17,000 after the kill, while its bytes rose by only about a third, catch-up aside. Presumably a standby or a
+  relayed stream in one of 63 other pools rarely shares a frame; with three processes, every tick has a frame for each peer
+  anyway. Peer links are 1.8 of the storm's 4.8 µs with TLS, and the standbys' own code is 0.5.
+- **A dead router costs every process 2 µs per token.** Each failed dial, repeated after 0.1 s for each dead process, calls
+  `RouterCore.handle_link_reset`, which advances the handoff of every stream. That cost is per process and stream, and comes
+  when the CPUs are fullest.
+- **The cost outlasts the crash.** At 240 to 270 s, with the standbys gone, a machine still sent 9,000 to 10,000 packets/s.
+  Part of that, and of the dearer writes after the kill, belongs to the set-up: the killed router's clients and workers now cross the tunnel.
+- **Gossip is not a cost:** 0.4 µs with 63 peers.
+- **With TLS, resident memory kept growing:** most routers' largest process went from about 380 MB at 120 s to 460 MB at 360 s,
+  at a constant load. We did not find whether it levels off.
+
+### The silent responses
+
+The killed router's machine went from 9,000 packets/s to between 50,000 and 80,000, and to 113,000 at scale 1. When the router
+restarted and caught up, that machine's interface dropped outgoing packets. No other machine dropped more than one.
+
+| Run | Restart, s | Silences, s | Dropped packets |
+|---|---|---|---|
+| Plaintext, 0.7 | 80 | 126. Of the 20 listed, 19 are within 84.7-89.7, and one began at 77.6. | 20,297 together with the preceding run, not timed |
+| TLS, 0.55, long | 145 | 2, within 152.9-154.8 | 3,533 at 153-154 s, and 118 at 150 s |
+| Plaintext, 1 | 80 | 8, within 81.1-83.1 | 5,122 at 81-82 s, and 1,301 at 92-93 s |
+
+Every listed response was opened on another router between the kill and 0.5 s after the restart, as that machine's clients
+do. So the keepalives were probably written and delayed. That is not proven: no run had the clients on separate machines.
+Handoffs from healthy workers peak in the same seconds; the first of these runs had 826.
+
+### Wrong guesses, and what is next
+
+- **That plaintext would stop near scale 0.7,** where the routers used 43 cores. At scale 1 they used 48: 21.0 µs per token
+  instead of 27.1. A fuller process probably batches more, but the hosts' other load also changed between the runs. So µs per
+  token at half of the peak overstates what the peak needs, perhaps with TLS too, which was not run above 0.55.
+- **Next,** by the profile: handle a link reset only for the streams that involve that process; read workers' TLS sockets
+  without picows, since TLS doubles that row; send fewer peer frames in a storm; and limit the rate of a restarted router's catch-up.
