@@ -102,7 +102,7 @@ kernel, 13% in OpenSSL, 6% in libc and 3% in compiled loops.
 ### Costs of a large cluster
 
 - **A storm doubles the peer traffic.** A machine sent 5,000 to 6,000 packets/s when calm, 9,000 to 11,000 in the storm and
-  13,000 to 17,000 after the kill, while its bytes rose by only about a third, catch-up aside. Presumably a standby or a
+  13,000 to 17,000 after the kill, although the storm added only 10 to 30% to its bytes. Presumably a standby or a
   relayed stream in one of 63 other pools rarely shares a frame; with three processes, every tick has a frame for each peer
   anyway. Peer links are 1.8 of the storm's 4.8 µs with TLS, and the standbys' own code is 0.5.
 - **A dead router costs every process 2 µs per token.** Each failed dial, repeated after 0.1 s for each dead process, calls
@@ -128,6 +128,7 @@ restarted and caught up, that machine's interface dropped outgoing packets. No o
 Every listed response was opened on another router between the kill and 0.5 s after the restart, as that machine's clients
 do. So the keepalives were probably written and delayed. That is not proven: no run had the clients on separate machines.
 Handoffs from healthy workers peak in the same seconds; the first of these runs had 826.
+The TLS run at scale 0.45 had no dropped packet, and no silence.
 
 ### Wrong guesses, and what is next
 
