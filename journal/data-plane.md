@@ -6,10 +6,17 @@ Release 0.1.0 cost 26 µs of server CPU per token, and [its journal entry](cpu-p
 code could go further. A token crossed about 23 files, six serialization passes and four offset checks, each on objects
 that had left the cache since the stream's previous token. The goal was half of that cost, in Python.
 
-**The goal is missed so far:** 20.6 µs against 26.0 on the same nine processes, and 18.1 on six, which 0.1.0 cannot
-carry. [Performance](../docs/performance.md#cpu-and-latency) has the runs. The new load generator alone lowers a server's
-figure by 4 to 9%, so part of that gain is not the router's. A [second pass](#the-second-pass-fewer-ticks-and-less-in-each),
-with a new HTTP server, gave 18.4 and 15.4 µs against 21.4 and 24.2 in alternating runs on a virtual machine.
+**The goal is narrowly missed so far.** Medians of three alternating runs on a quiet machine, in µs per token:
+
+| | 0.1.0, nine processes | Nine processes | Six, which 0.1.0 cannot carry |
+|---|---|---|---|
+| The first pass | 26.0 | 20.6 | 18.1 |
+| The [second](#the-second-pass-fewer-ticks-and-less-in-each), with a new HTTP server and cheaper requests (5b653c5) | 25.7 | 15.1 | 13.0 |
+
+The third round of the last series was slower for no known reason: 16.5 and 15.6, while 0.1.0 had its best run.
+[Performance](../docs/performance.md#cpu-and-latency) has every run. The first new load generator alone lowered a server's figure by
+4 to 9%, and the second somewhat more, so part of the gain is not the router's. On a virtual machine the second pass gave
+18.4 and 15.4 µs against 21.4 and 24.2 in alternating runs.
 
 ## Options
 
@@ -171,6 +178,6 @@ The extrapolation is not comparable with the 0.19 core below, which came from ad
 
 ## Next
 
-13 µs needs another 5 off the 13 above the floor, and requests are 6.4 of those, with the ledger. Then come one heartbeat
+On the virtual machines, 13 µs needs another 5 off the 13 above the floor, and requests are 6.4 of those, with the ledger. Then come one heartbeat
 per peer, and the relayed streams of a large cluster: each is a frame of its own there, and their cost is not measured.
 With TLS, the reads from workers still go through picows.

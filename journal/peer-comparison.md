@@ -68,6 +68,11 @@ The next attempt should be twelve seeds at scale 0.015. A run at 0.002 was valid
 With one token per event, 57108e0 needed 30 and 46 µs per token on two 8-core machines, with three routers and SQLite, and 21 and
 30 µs with its defaults. Dynamo did not run on those machines, so the figures give no ratio.
 
+## CPU with the batched data plane
+At 5b653c5, in turn on one quiet machine and with one token per event: 33.8, 43.9 and 37.9 µs against Dynamo's 76.1, 73.8 and 74.0.
+The medians' ratio is 0.51, and single rounds gave 0.44 to 0.59. Release 0.1.0 had taken 57.2, 69.6 and 64.0 against 74.1, 75.1 and 77.0,
+and 42.8, 39.3 and 36.7 with its defaults of three tokens per event.
+
 ## What failed
 - With `/v1/completions` and a 1 s timeout, 19 of 92 requests failed in prefill. Dynamo's HTTP layer has a second timeout
   of twice the setting, and only its chat route counts an empty output as activity.
