@@ -132,3 +132,9 @@ All in the model unless stated.
 - **A worker that vanishes within a second of its router's crash** stalls for the takeover and the 3 s that it is awaited. That is the
   outlier of 4.5 s that we could not reproduce before: 10 of 290 storm streams with three overloaded routers, and 2 of 1,494 with six.
   A shorter wait would cost the pay of workers that are only slow to reconnect, and was not tried.
+
+## Repeated after the leader's rewrite
+
+Three new seeds of `game-release` at scale 0.1 on 54b9c9f, valid and without a violation, gave a storm p50 / p99 of 0.37 / 0.87 s
+over 1,196 streams, and a burst p99 of 1.59 s. The three seeds before the rewrite had given 0.40 / 0.88 s over 1,167, and 1.49 s.
+Single runs spread from 0.78 to 0.96 s, so a pool of 1,000 streams can also fall above the target.
