@@ -1,7 +1,7 @@
 """Sends a few new streams from a fuller pool to emptier ones, so that every pool has slots for warm standbys.
 
 Pools get equal shares of the requests but unequal shares of the workers. The tokens of such a stream are relayed, so
-this is done only while standbys need the slots. See journal/warm-standbys.md.
+this is done only while standbys need the slots. See journal/storm-tail.md.
 """
 
 from collections.abc import Mapping

@@ -1,4 +1,4 @@
-"""Decides whether the fleet loses workers unusually fast. journal/warm-standbys.md has its delays and false alarms."""
+"""Decides whether the fleet loses workers unusually fast. journal/storm-tail.md has its delays and false alarms."""
 
 from math import exp, inf, sqrt
 

@@ -1,4 +1,4 @@
-"""The runs that this process has just relayed. See journal/router-stalls.md.
+"""The runs that this process has just relayed. See journal/failover-under-load.md.
 
 A new leader, or one whose reader has returned, gets the tokens that it lacks from here, without a worker's round trip.
 """

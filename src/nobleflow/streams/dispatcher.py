@@ -142,8 +142,8 @@ class StreamDispatcher:
             self._table.record_search(message.receipt, process_id)
             if isinstance(message, Subscribe):
                 self._table.journal.prioritize_replay(parse_receipt(message.receipt).segment_id)
-            if isinstance(message, Subscribe) and process_id == self._context.outbox.local_id:
-                send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
+                if process_id == self._context.outbox.local_id:
+                    send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
             return
         except _ExpiredError:
             retention = "the stream's tokens are past their retention period"

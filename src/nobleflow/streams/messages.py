@@ -65,6 +65,10 @@ class ReaderUpdate(RelayMessage, tag="r_update"):
     end: StreamEnd | None
     granted_id: int = 0
 
+    def get_end_offset(self, requested_offset: int) -> int:
+        """Return the offset that a reader at `requested_offset` reaches with this update's backlog."""
+        return requested_offset + (len(self.backlog.token_ids) // 4 if self.backlog else 0)
+
 
 class LiveTokens(RelayMessage, tag="r_tokens"):
     """The newly committed tokens of all readers in one process."""

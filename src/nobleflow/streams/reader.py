@@ -178,7 +178,7 @@ class Reader:
 
     def _is_wrongly_behind(self, update: ReaderUpdate) -> bool:
         """Live tokens overtook the request, by more than its answer holds, so the source has stopped sending them."""
-        answered_offset = self._requested_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
+        answered_offset = update.get_end_offset(self._requested_offset)
         return answered_offset < update.token_count <= self._next_offset and not self._is_paused
 
     def _replay_backlog(self, backlog: TextBatch) -> None:

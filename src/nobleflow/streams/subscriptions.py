@@ -114,7 +114,7 @@ class Subscriptions:
         if not isinstance(update, ReaderUpdate):
             self._outbox.send(process_id, update)
             return False
-        sent_count = request.next_offset + (len(update.backlog.token_ids) // 4 if update.backlog else 0)
+        sent_count = update.get_end_offset(request.next_offset)
         is_live = not request.is_paused and sent_count >= state.token_count
         # The reader of a buffered answer must state its offset until the end.
         if is_live and state.info and not (state.end or is_buffered):
