@@ -15,15 +15,15 @@ restarted another gracefully 60 s later: 42 of 75 open streams hung for the 400 
 | With two routers, a member that shuts down cleanly leaves a proof with the other | Not built. On paper, the proof needs a single witness and a handshake, or a restored backup can use it twice. It does not cover a crash. |
 | Change the segment's members through its own log | Chosen. It stays inside the journal, the leader keeps leading, and a new member is a member with an empty disk, which the restart rules already handle. It copies the whole log, not only the unsettled streams. |
 
-**A vacant seat replaces the proof of a clean restart.** The two-router hang comes from doubt: the dead member may have
+**A configuration of two voters replaces the proof of a clean restart.** The two-router hang comes from doubt: the dead member may have
 committed something with the restarted one, whose disk may have lost it. Once both survivors have committed the dead
 member's removal, every commit and election needs both, so either alone knows everything. The other can then restart
 gracefully, crash, or lose its disk. The price is that the removed member is no help until it is added again: a
-partition that moves from one router to the next would stop the segment. So a seat is vacated only after 30 s, or at
+partition that moves from one router to the next would stop the segment. So a voter is removed only after 30 s, or at
 once when a survivor drains.
 
 **Closed segments need no consensus.** An archive never changes, so its holders are a set that only grows. We first
-sketched a versioned roster for them too. A stale member could then adopt it as if the segment were open.
+sketched a versioned configuration for them too. A stale member could then adopt it as if the segment were open.
 
 ## The model
 
@@ -36,7 +36,7 @@ and that commits agree. It does not check progress; the simulations do.
 |---|---|---|---|---|---|
 | 3 | 2 | 2 | 2 | 3,331,947 | No violation |
 | 3 | 2 | 3 | 2 | 45,501,827 | No violation |
-| 3 | 3 | 2 | 1 | 197,956,736 | No violation; not repeated after rosters named the added boot |
+| 3 | 3 | 2 | 1 | 197,956,736 | No violation; not repeated after configurations named the added boot |
 | 4 | 2 | 2 | 1 | 66,835,323 | No violation |
 | 4 | 2 | 2 | 2 | 237,647,131 | No violation, in 22 minutes |
 
@@ -46,23 +46,23 @@ writes are durable at once; the [restart rules' model](restart-rules.md) covered
 restart with an intact disk is left out, because it only takes abilities away. With it, the search did not finish in a
 minute at the smallest useful bounds. States are stored as 64-bit fingerprints.
 
-| Weakening | Shortest counterexample | Test in `test_journal_rosters.py` that fails when the code is weakened so |
+| Weakening | Shortest counterexample | Test in `test_journal_configurations.py` that fails when the code is weakened so |
 |---|---|---|
-| The roster commits with any two members | 10 steps | `roster_does_not_commit_with_the_member_that_it_removes` |
-| A pending roster does not restrict elections | 12 | `pending_roster_changes_no_member_and_needs_the_votes_of_both_stayers` |
-| A roster takes effect when it is appended | 10 | Both of these |
+| The configuration commits with any two members | 10 steps | `configuration_does_not_commit_with_the_member_that_it_removes` |
+| A pending configuration does not restrict elections | 12 | `pending_configuration_changes_no_member_and_needs_both_retained_voters` |
+| A configuration takes effect when it is appended | 10 | Both of these |
 | Messages of an earlier generation are handled | 17 | `removed_member_gets_no_vote_and_cannot_raise_the_term` |
-| An added member is not recovering | 9 | `new_member_is_recovering_until_both_stayers_know_its_generation` |
+| An added member is not recovering | 9 | `new_member_is_recovering_until_both_retained_voters_know_its_generation` |
 | A returning member is not recovering | 17 | The same |
 | Any boot of an added member may vote without the log | 17 | `later_boot_of_an_added_member_must_catch_up_before_it_votes` |
 | A removed member forgets that it left | 15 | `former_members_do_not_revive_the_first_generation` |
-| Former members may lose their disks freely | 22 | The same, when the leader stops repeating the roster to them |
+| Former members may lose their disks freely | 22 | The same, when the leader stops repeating the configuration to them |
 
 The tests script each counterexample up to the step that the rule forbids. The random simulation of the journal caught
 only three of the first eight that we tried in its 40 seeds. Our first test of the election rule passed without the
 rule: the winner could not commit, so it never announced itself.
 
-**The model corrected the design once.** We had argued that a member that was only partitioned can return to its seat
+**The model corrected the design once.** We had argued that a member that was only partitioned can return as a voter
 as a full voter, since it has lost nothing. The checker answered in 3 s. The leader and the returned member elect in the
 new generation while the other survivor is still in the old one. The leader then loses its disk, recovers from that
 survivor in the old generation, and the term is won twice. A returning member now recovers like a new one, which makes
@@ -70,9 +70,9 @@ both survivors adopt its generation first.
 
 ## What the simulations and real processes found
 
-`python -m tests.simulation.journal_faults 0 400 rosters` changes rosters at random, also of healthy members, under all
+`python -m tests.simulation.journal_faults 0 400 configurations` changes configurations at random, also of healthy members, under all
 of the journal's faults. `python -m tests.simulation.cluster attrition 200 100` loses or retires routers for good under
-long streams. Both pass. Before rosters named the added boot, 2,000 and 200 seeds passed, as did 300 of `faults`, half
+long streams. Both pass. Before configurations named the added boot, 2,000 and 200 seeds passed, as did 300 of `faults`, half
 of which shorten the delays to a second or less.
 
 - **A drain outran the failure detector** (`attrition`, 1 of the first 80 seeds). A router with nothing to move exited
@@ -95,7 +95,7 @@ Scale 0.078 is the peak's load per process. This set-up could not carry it: thou
 over a second began long before the first fault, and we did not find out whether the network or the disks were the limit.
 That made it the better test. Fetching the logs took up to 30 s, so the second loss fell inside the transfer, and left
 one voter where it hit the leader. No simulation had shown this, because their logs are copied in milliseconds. The
-roster now names the added boot, as a segment's header does for the first three. That boot has nothing to lose, so it
+configuration now names the added boot, as a segment's header does for the first three. That boot has nothing to lose, so it
 can vote with an empty log; the model confirms it, and shows that a later boot cannot.
 
 At scale 0.025, every new member could vote within 6 s of the loss. The p99 stalls of the two losses were 5.9 and 7.6 s,
@@ -132,7 +132,7 @@ the log before the process serves took 1.0 s after 160 s of load and 2.8 s after
 
 ## Finding a segment
 
-The receipt names the first members, and all three may be gone. Gossiping every changed roster would cost each of 64
+The receipt names the first members, and all three may be gone. Gossiping every changed configuration would cost each of 64
 processes about 190 messages a second after the loss of one router in 16, by our estimate. Asking everyone during each
 search would open a full mesh of links just when a router has died. So a search asks the members that it knows, which
 answer even during an election, and asks everyone only if none of them holds the segment.

@@ -10,8 +10,8 @@ from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
-from nobleflow.journal.roster import list_holders
 from nobleflow.journal.storage import StorageQueue
+from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
@@ -182,7 +182,7 @@ class JournalCluster:
 
     def send_message(self, sender: Node, receiver_id: ProcessId, message: JournalMessage) -> None:
         message = _decode_message(msgspec.msgpack.encode(message))
-        if added_ids := getattr(getattr(message, "roster", message), "added_ids", ()):
+        if added_ids := getattr(getattr(message, "configuration", message), "added_ids", ()):
             self.added_ids[message.segment_id] = tuple({*self.added_ids.get(message.segment_id, ()), *added_ids})
         for delay_seconds in self.draw_delays() if receiver_id in self._nodes_by_id else []:
             packet = Packet(sender, self._nodes_by_id[receiver_id], message, self.now + delay_seconds)

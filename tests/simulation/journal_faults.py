@@ -1,4 +1,4 @@
-"""One seeded run of journals under random faults. `python -m tests.simulation.journal_faults 0 99 [rosters]`."""
+"""One seeded run of journals under random faults. `python -m tests.simulation.journal_faults 0 99 [configurations]`."""
 
 import logging
 import sys
@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.replica import Replica
-from nobleflow.journal.roster import Roster
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
@@ -16,17 +16,17 @@ MAX_OPEN_SEGMENTS = 4
 
 
 class FaultRun:
-    def __init__(self, seed: int, *, changes_rosters: bool = False) -> None:
+    def __init__(self, seed: int, *, changes_configurations: bool = False) -> None:
         config = JournalConfig(
             retention_seconds=(4, 600)[seed % 2],
             journal_file_bytes=4096,
             journal_window_bytes=1024,
             journal_buffer_bytes=256 if seed % 5 == 0 else 1 << 20,
         )
-        node_count = 3 + (seed % 3 if changes_rosters else seed % 3 == 0)
+        node_count = 3 + (seed % 3 if changes_configurations else seed % 3 == 0)
         self.cluster = cluster = JournalCluster(node_count=node_count, seed=seed, config=config)
-        self.changes_rosters = changes_rosters
-        self.rosters: dict[tuple[SegmentId, int], Roster] = {}
+        self.changes_configurations = changes_configurations
+        self.configurations: dict[tuple[SegmentId, int], VoterConfiguration] = {}
         self.random = random = cluster.random
         self.snapshots = {node: [node.disk.copy()] for node in cluster.nodes}
         self.lost_segment_ids: dict[Node, list[SegmentId]] = {node: [] for node in cluster.nodes}
@@ -102,19 +102,22 @@ class FaultRun:
                 self.closing_segment_ids.add(segment_id)
             elif choice < 0.03:
                 node.journal.transfer_leadership(segment_id)
-            elif choice < 0.15 and self.changes_rosters:
-                self._change_roster(node, segment_id)
+            elif choice < 0.15 and self.changes_configurations:
+                self._change_configuration(node, segment_id)
             elif choice < 0.7 and segment_id not in self.closing_segment_ids:
                 self.entry_count += 1
                 node.journal.propose_entry(segment_id, b"%d " % self.entry_count + bytes(random.randrange(100)))
 
-    def _change_roster(self, leader: Node, segment_id: SegmentId) -> None:
+    def _change_configuration(self, leader: Node, segment_id: SegmentId) -> None:
         """Replace or remove any member, also a healthy one, which is the harder case."""
-        if stayer_ids := leader.journal.list_possible_stayers(segment_id):
-            stayer_id, member_ids = self.random.choice(stayer_ids), leader.journal.get_roster(segment_id).member_ids
+        if retained_ids := leader.journal.list_retainable_voters(segment_id):
+            retained_id, member_ids = (
+                self.random.choice(retained_ids),
+                leader.journal.get_configuration(segment_id).member_ids,
+            )
             candidates = [node.member for node in self.cluster.nodes if node.process_id not in member_ids]
             added = self.random.choice(candidates + [None] * (len(member_ids) == 3))
-            leader.journal.propose_roster(segment_id, stayer_id, added)
+            leader.journal.propose_configuration(segment_id, retained_id, added)
 
     def _inject_fault(self, node: Node) -> None:
         random = self.random
@@ -185,13 +188,16 @@ class FaultRun:
             return False
         match node.journal.get_phase(segment_id):
             case "active":
-                return (segment_id, node.journal.get_roster(segment_id).generation + 1) not in self.rosters
+                return (
+                    segment_id,
+                    node.journal.get_configuration(segment_id).generation + 1,
+                ) not in self.configurations
             case "closed" | "deleted" as phase:
                 store = node.journal._store
                 is_durable = not store._pending.has_catalog and "archive" not in node.storage.batches
                 return is_durable and (phase == "deleted" or None not in node.read_archive(segment_id))
-            case "unknown" if roster := node.journal.get_roster(segment_id):
-                is_latest = (segment_id, roster.generation + 1) not in self.rosters
+            case "unknown" if configuration := node.journal.get_configuration(segment_id):
+                is_latest = (segment_id, configuration.generation + 1) not in self.configurations
                 return is_latest and not node.journal._store.is_releasing(segment_id)
             case phase:
                 # A tombstone is synced state too, so only a segment that never began needs no recovery.
@@ -217,7 +223,10 @@ class FaultRun:
     def _check_replica(self, replica: Replica) -> None:
         """No two entries commit at one index, and every leader of the commit term or later holds the entry."""
         log, committed = replica.log, self.committed_terms.setdefault(replica.segment_id, [(0, 0)])
-        assert self.rosters.setdefault((replica.segment_id, log.roster.generation), log.roster) == log.roster
+        assert (
+            self.configurations.setdefault((replica.segment_id, log.configuration.generation), log.configuration)
+            == log.configuration
+        )
         committed += [
             (log.get_entry_term(index), log.term) for index in range(len(committed), replica.commit_index + 1)
         ]
@@ -255,6 +264,6 @@ if __name__ == "__main__":
     logging.disable()
     for seed in range(int(sys.argv[1]), int(sys.argv[2])):
         try:
-            FaultRun(seed, changes_rosters=sys.argv[3:] == ["rosters"]).run()
+            FaultRun(seed, changes_configurations=sys.argv[3:] == ["configurations"]).run()
         except AssertionError as error:
             print(f"{seed=}: {error}", flush=True)

@@ -4,7 +4,7 @@ import pytest
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.messages import Append, Entry, EntryKind, SegmentClosed
-from nobleflow.journal.roster import build_first_roster
+from nobleflow.journal.voter_configuration import build_first_configuration
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
@@ -298,7 +298,17 @@ def test_stale_leader_cannot_truncate_a_log_that_is_known_to_be_closed() -> None
 
     node.journal.receive_message(peer.process_id, SegmentClosed(segment_id, 1, 1, 0, 600))
     conflict = Append(
-        segment_id, (0, 0, 0), build_first_roster(segment_id), 0, 2, 0, 0, [Entry(2, EntryKind.NO_OP)], 0, None, 0
+        segment_id,
+        (0, 0, 0),
+        build_first_configuration(segment_id),
+        0,
+        2,
+        0,
+        0,
+        [Entry(2, EntryKind.NO_OP)],
+        0,
+        None,
+        0,
     )
     node.journal.receive_message(stale_leader.process_id, conflict)
     node.stalled_queues.clear()

@@ -9,7 +9,7 @@ import pytest
 from nobleflow.journal import write_ahead_log
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.messages import Append, TermQuery
-from nobleflow.journal.roster import build_first_roster
+from nobleflow.journal.voter_configuration import build_first_configuration
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.journal_faults import FaultRun
@@ -278,7 +278,7 @@ def test_messages_of_non_members_are_ignored() -> None:
     cluster = JournalCluster(node_count=4)
     segment_id = start_segment(cluster)
     leader, follower, _, outsider = cluster.nodes
-    envelope = segment_id, (1, 2, 3), build_first_roster(segment_id), 4, 9
+    envelope = segment_id, (1, 2, 3), build_first_configuration(segment_id), 4, 9
     follower.journal.receive_message(outsider.process_id, Append(*envelope, 0, 0, [], 0, None, 0))
     outsider.journal.receive_message(leader.process_id, TermQuery(*envelope))
 

@@ -22,10 +22,11 @@ def start_stream(router_count, process_count=1):
 
 
 def get_generation(cluster, client):
-    rosters = [
-        item.core.journal.get_roster(parse_receipt(client.receipt).segment_id) for item in cluster.list_processes()
+    configurations = [
+        item.core.journal.get_configuration(parse_receipt(client.receipt).segment_id)
+        for item in cluster.list_processes()
     ]
-    return max(roster.generation for roster in rosters if roster)
+    return max(configuration.generation for configuration in configurations if configuration)
 
 
 def assert_progress(cluster, client):
@@ -76,7 +77,7 @@ def test_graceful_restart_just_after_a_silent_loss_hangs_no_stream(drained_index
 
 
 @pytest.mark.parametrize("router_count", [3, 5])
-def test_routine_restart_changes_no_roster(router_count):
+def test_routine_restart_changes_no_configuration(router_count):
     cluster, client, members = start_stream(router_count)
     for router in members:
         drain_router(cluster, router)
@@ -97,7 +98,7 @@ def test_three_routers_keep_their_quorum_through_a_partition_that_moves():
         assert_progress(cluster, client)
 
 
-def test_vacant_seat_returns_to_the_process_that_has_the_log():
+def test_vacancy_goes_to_the_process_that_has_the_log():
     cluster, client, members = start_stream(3, process_count=3)
     segment_id = parse_receipt(client.receipt).segment_id
     members[2].kill()
@@ -105,5 +106,7 @@ def test_vacant_seat_returns_to_the_process_that_has_the_log():
     assert get_generation(cluster, client) == 1
     members[2].start()
     cluster.run_until(lambda: get_generation(cluster, client) == 2 and cluster.is_ready())
-    rosters = [process.core.journal.get_roster(segment_id) for process in cluster.list_processes()]
-    assert [set(roster.member_ids) for roster in rosters if roster] == [set(get_segment_members(segment_id))] * 3
+    configurations = [process.core.journal.get_configuration(segment_id) for process in cluster.list_processes()]
+    assert [set(configuration.member_ids) for configuration in configurations if configuration] == [
+        set(get_segment_members(segment_id))
+    ] * 3

@@ -7,8 +7,8 @@ from nobleflow.journal.catalog import CATALOG_NAME, Catalog, CloseMarker, decode
 from nobleflow.journal.context import Context
 from nobleflow.journal.interface import LogPosition, SegmentPhase
 from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
-from nobleflow.journal.roster import Roster
 from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
@@ -137,12 +137,12 @@ class ArchiveStore:
         self.catalog.add_tombstone(segment_id, self._context.config.journal_tombstone_count)
         self._finish_segment(segment_id)
 
-    def leave_segment(self, segment_id: SegmentId, roster: Roster) -> None:
+    def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:
         """Drop the copy of a segment that goes on without this member."""
         self._delete_archive(segment_id)
         self._finish_segment(segment_id)
-        self._context.add_holders(segment_id, roster.added_ids)
-        self.catalog.add_departure(segment_id, roster, self._context.config.journal_tombstone_count)
+        self._context.add_holders(segment_id, configuration.added_ids)
+        self.catalog.add_departure(segment_id, configuration, self._context.config.journal_tombstone_count)
 
     def is_releasing(self, segment_id: SegmentId) -> bool:
         """Return whether the segment's log is about to be released, with any record that is appended until then."""

@@ -10,7 +10,7 @@ from nobleflow.journal.records import (
     encode_file_header,
     remove_checksum,
 )
-from nobleflow.journal.roster import Roster
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members, get_segment_time
 
 CATALOG_NAME = "catalog"
@@ -32,12 +32,12 @@ class Catalog(msgspec.Struct, array_like=True):
     horizons: dict[ProcessId, int] = {}
     """For each opener, the newest segment time among the tombstones that were dropped."""
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
-    departures: dict[SegmentId, Roster] = {}
-    """The open segments that have replaced this member, each with the roster that it learned last."""
+    departures: dict[SegmentId, VoterConfiguration] = {}
+    """The open segments that have replaced this member, each with the configuration that it learned last."""
 
-    def add_departure(self, segment_id: SegmentId, roster: Roster, max_count: int) -> None:
+    def add_departure(self, segment_id: SegmentId, configuration: VoterConfiguration, max_count: int) -> None:
         """A close or a tombstone normally ends the entry. `max_count` covers a member that missed both."""
-        self.departures[segment_id] = roster
+        self.departures[segment_id] = configuration
         while len(self.departures) > max_count:
             oldest_id = min(self.departures)
             del self.departures[oldest_id]

@@ -8,8 +8,8 @@ from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
 from nobleflow.journal.messages import JournalMessage
-from nobleflow.journal.roster import REPLICA_COUNT, list_holders
 from nobleflow.journal.statistics import CommitDurations
+from nobleflow.journal.voter_configuration import REPLICA_COUNT, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 

@@ -7,12 +7,12 @@ from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
+    ConfigurationNotice,
     ItemReply,
     ItemRequest,
     JournalMessage,
     Notice,
     ReplicaMessage,
-    RosterNotice,
     SegmentClosed,
     SegmentDeleted,
     SegmentQuery,
@@ -20,7 +20,7 @@ from nobleflow.journal.messages import (
 )
 from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
 from nobleflow.journal.replica_set import ReplicaSet
-from nobleflow.journal.roster import Roster, build_first_roster, list_holders
+from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MAX_STUCK_SEGMENT_QUERIES = 16
@@ -42,13 +42,13 @@ class MessageDispatcher:
         self._store = store
         self._anti_entropy = anti_entropy
         self._locator = locator
-        self._roster_time = 0.0
+        self._configuration_time = 0.0
         self._leaderless_ids: set[SegmentId] = set()
 
     def check_timeouts(self) -> None:
-        if self._context.clock.now >= self._roster_time:
-            self._roster_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
-            self._exchange_rosters()
+        if self._context.clock.now >= self._configuration_time:
+            self._configuration_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
+            self._exchange_configurations()
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
         self._anti_entropy.recent_peer_ids.add(sender)
@@ -56,7 +56,7 @@ class MessageDispatcher:
         match message:
             case ReplicaMessage():
                 self._receive_replica_message(sender, message, replica)
-            case RosterNotice() | SegmentClosed() | SegmentDeleted():
+            case ConfigurationNotice() | SegmentClosed() | SegmentDeleted():
                 self._receive_notice(sender, message, replica)
             case SegmentQuery():
                 self._answer_query(sender, message.segment_id)
@@ -65,13 +65,13 @@ class MessageDispatcher:
             case ItemReply():
                 self._anti_entropy.receive_reply(sender, message)
 
-    def _exchange_rosters(self) -> None:
+    def _exchange_configurations(self) -> None:
         """Tell former members where a segment went, and ask everyone about segments that may have gone on elsewhere."""
         for replica in self._replicas.by_id.values():
-            if replica.leadership is not None and replica.log.roster.generation:
+            if replica.leadership is not None and replica.log.configuration.generation:
                 holder_ids = self._context.list_other_holders(replica.segment_id)
-                self._replicas.send_roster(
-                    replica.segment_id, replica.log.roster, set(holder_ids) - set(replica.peer_ids)
+                self._replicas.send_configuration(
+                    replica.segment_id, replica.log.configuration, set(holder_ids) - set(replica.peer_ids)
                 )
         leaderless_ids = {key for key, replica in self._replicas.by_id.items() if replica.leader_id is None}
         stuck_ids, self._leaderless_ids = sorted(leaderless_ids & self._leaderless_ids), leaderless_ids
@@ -79,11 +79,16 @@ class MessageDispatcher:
             self._locator.broadcast_query(segment_id)
 
     def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
-        segment_id, roster = message.segment_id, message.roster
-        known_roster = self._replicas.get_roster(segment_id)
-        is_valid = roster == known_roster or roster.is_valid(segment_id)
+        segment_id, configuration = message.segment_id, message.configuration
+        known = self._replicas.get_configuration(segment_id)
+        is_valid = configuration == known or configuration.is_valid(segment_id)
         process_id = self._context.member.process_id
-        if not (is_valid and sender != process_id and sender in roster.member_ids and process_id in roster.member_ids):
+        if not (
+            is_valid
+            and sender != process_id
+            and sender in configuration.member_ids
+            and process_id in configuration.member_ids
+        ):
             logger.warning("journal message from a non-member", extra={"sender": sender})
             return
         self._anti_entropy.record_boot_id(sender, message.boot_id)
@@ -93,51 +98,57 @@ class MessageDispatcher:
         if notice is not None:
             self._context.send_message(sender, notice)
             return
-        if known_roster is not None and roster != known_roster and roster.generation <= known_roster.generation:
-            self._replicas.send_roster(segment_id, known_roster, [sender])
+        if known is not None and configuration != known and configuration.generation <= known.generation:
+            self._replicas.send_configuration(segment_id, known, [sender])
             return
         if replica is None:
             if self._store.is_releasing(segment_id):
                 return
-            replica = self._replicas.create_replica(segment_id, message.header_boot_ids, roster)
-        elif roster != known_roster:
-            replica.adopt_roster(roster)
+            replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
+        elif configuration != known:
+            replica.adopt_configuration(configuration)
         replica.receive_message(sender, message)
         self._replicas.apply_eagerly(replica)
 
     def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:
         catalog = self._store.catalog
-        if (roster := self._replicas.get_roster(segment_id)) is not None:
-            self._replicas.send_roster(segment_id, roster, [sender])
+        if (configuration := self._replicas.get_configuration(segment_id)) is not None:
+            self._replicas.send_configuration(segment_id, configuration, [sender])
         elif segment_id in catalog.markers or segment_id in catalog.tombstones:
             self._anti_entropy.send_notice(segment_id, [sender])
 
     def _receive_notice(self, sender: ProcessId, notice: Notice, replica: Replica | None) -> None:
         self._locator.receive_notice(sender, notice)
-        added_ids = notice.roster.added_ids if isinstance(notice, RosterNotice) else notice.added_ids
+        added_ids = notice.configuration.added_ids if isinstance(notice, ConfigurationNotice) else notice.added_ids
         if replica is None and self._context.member.process_id not in list_holders(notice.segment_id, added_ids):
             return
         match notice:
-            case RosterNotice():
-                self._receive_roster_notice(notice.segment_id, notice.roster, replica)
+            case ConfigurationNotice():
+                self._receive_configuration_notice(notice.segment_id, notice.configuration, replica)
             case SegmentClosed():
                 self._receive_close_notice(notice, replica)
             case SegmentDeleted():
                 self._receive_delete_notice(sender, notice, replica)
 
-    def _receive_roster_notice(self, segment_id: SegmentId, roster: Roster, replica: Replica | None) -> None:
-        known_generation = (self._replicas.get_roster(segment_id) or build_first_roster(segment_id)).generation
-        if roster.generation <= known_generation or not roster.is_valid(segment_id):
+    def _receive_configuration_notice(
+        self, segment_id: SegmentId, configuration: VoterConfiguration, replica: Replica | None
+    ) -> None:
+        known_generation = (
+            self._replicas.get_configuration(segment_id) or build_first_configuration(segment_id)
+        ).generation
+        if configuration.generation <= known_generation or not configuration.is_valid(segment_id):
             return
-        is_member = self._context.member.process_id in roster.member_ids
+        is_member = self._context.member.process_id in configuration.member_ids
         if replica is None:
             if not is_member and self._store.get_phase(segment_id) == "unknown":
-                self._store.leave_segment(segment_id, roster)
+                self._store.leave_segment(segment_id, configuration)
             return
-        # A member whose seat is still vacant keeps its log, because it is the first choice to fill that seat.
-        awaits_return = not is_member and roster.has_vacancy() and roster.generation == known_generation + 1
+        # A removed voter keeps its log until it is replaced, because it is the first choice for the vacancy.
+        awaits_return = (
+            not is_member and configuration.has_vacancy() and configuration.generation == known_generation + 1
+        )
         if replica.close_notice is None and not awaits_return:
-            replica.adopt_roster(roster)
+            replica.adopt_configuration(configuration)
             self._replicas.apply_eagerly(replica)
 
     def _receive_close_notice(self, notice: SegmentClosed, replica: Replica | None) -> None:

@@ -111,10 +111,10 @@ class Election:
         if votes is None or not is_current or not reply.is_granted:
             return
         votes[sender] = reply.is_recovering
-        if not has_election_quorum(votes, len(replica.log.roster.member_ids)):
+        if not has_election_quorum(votes, len(replica.log.configuration.member_ids)):
             return
         # The next generation may consist of these two alone, so both must know every term that was won.
-        if not replica.log.get_stayer_ids().issubset(votes):
+        if not replica.log.get_retained_ids().issubset(votes):
             return
         if reply.is_pre_vote:
             self.start_campaign()

@@ -19,10 +19,10 @@ from nobleflow.journal.messages import (
     JournalMessage,
 )
 from nobleflow.journal.replica_set import ReplicaSet
-from nobleflow.journal.roster import Roster, build_first_roster, list_holders
 from nobleflow.journal.scrubber import Scrubber
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
+from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
@@ -79,7 +79,7 @@ class Journal:
         assert len(set(member_ids)) == 3, f"{member_ids=} must be distinct"
         boot_ids = opener.boot_id, first.boot_id, second.boot_id
         segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random)
-        replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_roster(segment_id))
+        replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_configuration(segment_id))
         replica.lead_first_term()
         replica.send_periodic_messages()
         return segment_id
@@ -100,29 +100,29 @@ class Journal:
         self._get_leadership(segment_id).is_transfer_requested = True
         self._context.request_flush()
 
-    def list_possible_stayers(self, segment_id: SegmentId) -> list[ProcessId]:
-        """Return the followers that `propose_roster` accepts now, which are none unless this process leads."""
+    def list_retainable_voters(self, segment_id: SegmentId) -> list[ProcessId]:
+        """Return the followers that `propose_configuration` accepts now, which are none unless this process leads."""
         leadership = self._replicas[segment_id].leadership
-        return leadership.list_possible_stayers() if leadership else []
+        return leadership.list_retainable_voters() if leadership else []
 
-    def propose_roster(self, segment_id: SegmentId, stayer_id: ProcessId, added: Member | None) -> None:
-        """Continue the segment with this process, `stayer_id` and `added`. With None, the third seat is vacant."""
-        self._get_leadership(segment_id).propose_roster(stayer_id, added)
+    def propose_configuration(self, segment_id: SegmentId, retained_id: ProcessId, added: Member | None) -> None:
+        """Continue the segment with this process, `retained_id` and `added`. With None, two voters remain."""
+        self._get_leadership(segment_id).propose_configuration(retained_id, added)
 
     def add_holder(self, segment_id: SegmentId, process_id: ProcessId) -> None:
         """Make that process fetch a copy of a closed segment."""
         self._store.add_holders(segment_id, (process_id,))
         self._anti_entropy.send_marker(segment_id)
 
-    def get_roster(self, segment_id: SegmentId) -> Roster | None:
-        """Return the last roster that this present or former member of an open segment knows."""
-        return self._replica_set.get_roster(segment_id)
+    def get_configuration(self, segment_id: SegmentId) -> VoterConfiguration | None:
+        """Return the last configuration that this present or former member of an open segment knows."""
+        return self._replica_set.get_configuration(segment_id)
 
     def find_members(self, segment_id: SegmentId) -> Sequence[ProcessId]:
         """Return the processes to ask about a segment. While nobody answers, later calls return a better guess."""
         catalog = self._store.catalog
         if (replica := self._replicas.get(segment_id)) is not None:
-            return replica.log.roster.member_ids
+            return replica.log.configuration.member_ids
         if segment_id in catalog.markers or segment_id in catalog.tombstones:
             return self.list_holders(segment_id)
         return self._locator.find_members(segment_id)
@@ -194,7 +194,7 @@ class Journal:
 
     def is_repairing(self) -> bool:
         return any(
-            0 < replica.count_serving_members() < len(replica.log.roster.member_ids)
+            0 < replica.count_serving_members() < len(replica.log.configuration.member_ids)
             for replica in self._replicas.values()
         )
 

@@ -14,7 +14,7 @@ from nobleflow.journal.messages import (
     EntryKind,
     TransferLeadership,
 )
-from nobleflow.journal.roster import encode_roster
+from nobleflow.journal.voter_configuration import encode_configuration
 from nobleflow.protocol.identifiers import ProcessId
 
 if TYPE_CHECKING:
@@ -68,19 +68,19 @@ class Leadership:
             for peer_id in self._replica.peer_ids
         }
 
-    def list_possible_stayers(self) -> list[ProcessId]:
-        """Return the followers with which this leader could commit a new roster now."""
+    def list_retainable_voters(self) -> list[ProcessId]:
+        """Return the followers with which this leader could commit a new configuration now."""
         is_free = self.is_announced and not (self.is_closing or self._replica.is_forced())
-        if not is_free or self._log.get_pending_roster() or not self._context.storage.is_healthy():
+        if not is_free or self._log.get_pending_configuration() or not self._context.storage.is_healthy():
             return []
         return [peer_id for peer_id, progress in self._followers.items() if progress.is_serving]
 
-    def propose_roster(self, stayer_id: ProcessId, added: Member | None) -> None:
-        assert stayer_id in self.list_possible_stayers(), f"{stayer_id=} cannot commit a roster now"
-        roster = self._log.roster.build_successor(
-            self._replica.segment_id, (self._replica.process_id, stayer_id), added
+    def propose_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
+        assert retained_id in self.list_retainable_voters(), f"{retained_id=} cannot commit a configuration now"
+        configuration = self._log.configuration.build_successor(
+            self._replica.segment_id, (self._replica.process_id, retained_id), added
         )
-        self.append_entry(EntryKind.ROSTER, encode_roster(roster))
+        self.append_entry(EntryKind.CONFIGURATION, encode_configuration(configuration))
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
         self._log.append_entry(Entry(self._log.term, kind, payload))
@@ -94,20 +94,20 @@ class Leadership:
         indexes = {peer_id: progress.counted_index for peer_id, progress in self._followers.items()}
         indexes[self._replica.process_id] = durable_index
         commit_index = sorted(indexes.values())[-2]
-        pending = self._log.get_pending_roster()
+        pending = self._log.get_pending_configuration()
         if self._replica.is_forced():
             commit_index, pending = durable_index, None
         elif pending:
-            # From a roster entry on, nothing may depend on the member that it removes.
-            stayer_index = min(indexes[stayer_id] for stayer_id in self._log.get_stayer_ids())
-            commit_index = min(commit_index, max(stayer_index, pending[0] - 1))
+            # From a configuration entry on, nothing may depend on the member that it removes.
+            retained_index = min(indexes[retained_id] for retained_id in self._log.get_retained_ids())
+            commit_index = min(commit_index, max(retained_index, pending[0] - 1))
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
         self._replica.commit_index = commit_index
         while self._proposal_times and self._proposal_times[0][0] <= commit_index:
             self._context.commit_durations.record_duration(self._context.clock.now - self._proposal_times.popleft()[1])
         if pending and commit_index >= pending[0]:
-            self._replica.adopt_roster(pending[1])
+            self._replica.adopt_configuration(pending[1])
 
     def get_quorum_silence_seconds(self) -> float:
         return self._context.clock.now - self._quorum_time

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from math import inf
 
 from nobleflow.journal.context import Context
-from nobleflow.journal.messages import Notice, RosterNotice, SegmentClosed, SegmentDeleted, SegmentQuery
-from nobleflow.journal.roster import list_holders
+from nobleflow.journal.messages import ConfigurationNotice, Notice, SegmentClosed, SegmentDeleted, SegmentQuery
+from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 QUERY_INTERVAL_SECONDS = 0.2
@@ -57,11 +57,13 @@ class SegmentLocator:
         if (location := self._locations.get(notice.segment_id)) is None:
             return
         match notice:
-            case RosterNotice(roster=roster) if roster.generation > location.generation:
-                location.process_ids, location.generation = roster.member_ids, roster.generation
+            case ConfigurationNotice(configuration=configuration) if configuration.generation > location.generation:
+                location.process_ids, location.generation = configuration.member_ids, configuration.generation
                 location.is_answered = True
-            case RosterNotice(roster=roster):
-                location.is_answered |= roster.generation == location.generation and sender in roster.member_ids
+            case ConfigurationNotice(configuration=configuration):
+                location.is_answered |= (
+                    configuration.generation == location.generation and sender in configuration.member_ids
+                )
             case SegmentClosed() | SegmentDeleted(has_tombstone=True):
                 location.process_ids = list_holders(notice.segment_id, (*notice.added_ids, sender))
                 location.generation, location.is_answered = inf, True

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from nobleflow.journal.roster import ProcessIdField, Roster
+from nobleflow.journal.voter_configuration import ProcessIdField, VoterConfiguration
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
 
 SegmentIdField = Annotated[bytes, msgspec.Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
@@ -22,8 +22,8 @@ class EntryKind(IntEnum):
     DATA = 1
     NO_OP = 2
     CLOSE = 3
-    ROSTER = 4
-    """The payload is the next `Roster`, which takes effect when the entry commits."""
+    CONFIGURATION = 4
+    """The payload is the next `VoterConfiguration`, which takes effect when the entry commits."""
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -40,7 +40,7 @@ class ReplicaMessage(JournalMessageBase):
     """A message about an open segment. It carries the header, so any of them introduces the segment to a member."""
 
     header_boot_ids: HeaderBootIds
-    roster: Roster
+    configuration: VoterConfiguration
     boot_id: int
     term: Term
 
@@ -109,10 +109,10 @@ class SegmentQuery(JournalMessageBase, tag="jl"):
     """Any process may ask. One that knows the segment answers with a `Notice`."""
 
 
-class RosterNotice(JournalMessageBase, tag="jm"):
+class ConfigurationNotice(JournalMessageBase, tag="jm"):
     """Sent in answer to a message of an older generation, and periodically to former members."""
 
-    roster: Roster
+    configuration: VoterConfiguration
 
 
 class SegmentClosed(JournalMessageBase, tag="jc"):
@@ -132,7 +132,7 @@ class SegmentDeleted(JournalMessageBase, tag="jd"):
     added_ids: tuple[ProcessIdField, ...] = ()
 
 
-Notice = RosterNotice | SegmentClosed | SegmentDeleted
+Notice = ConfigurationNotice | SegmentClosed | SegmentDeleted
 
 
 class ItemRequest(JournalMessageBase, tag="jf"):
@@ -154,7 +154,7 @@ JournalMessage = (
     | TermQuery
     | TermReport
     | SegmentQuery
-    | RosterNotice
+    | ConfigurationNotice
     | SegmentClosed
     | SegmentDeleted
     | ItemRequest

@@ -11,7 +11,7 @@ FORMAT_VERSION = 2
 """Version 2 only adds record kinds and trailing fields, so the files of version 1 are read as they are."""
 
 STATE_RECORD_KIND = 0
-"""A member's term and roster, and the segment's header. The other kinds are those of `EntryKind`."""
+"""A member's term and configuration, and the segment's header. The other kinds are those of `EntryKind`."""
 
 _MAGIC = b"NOBLEJNL"
 _CHECKSUM = struct.Struct("<I")

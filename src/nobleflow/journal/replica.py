@@ -24,8 +24,8 @@ from nobleflow.journal.messages import (
     VoteRequest,
 )
 from nobleflow.journal.recovery import Recovery
-from nobleflow.journal.roster import Roster
 from nobleflow.journal.segment_log import SegmentLog
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 logger = logging.getLogger(__name__)
@@ -61,9 +61,11 @@ class Replica:
         """Whether readers may be waiting for a leader."""
         self.disowning_peer_ids: set[ProcessId] = set()
         """The peers that consider this segment older than their tombstones."""
-        self.excluding_roster: Roster | None = None
-        """A committed roster without this member, which must then drop its copy."""
-        is_named_boot = log.roster.generation == 0 and log.header_boot_ids[self._get_member_index()] == self.boot_id
+        self.excluding_configuration: VoterConfiguration | None = None
+        """A committed configuration without this member, which must then drop its copy."""
+        is_named_boot = (
+            log.configuration.generation == 0 and log.header_boot_ids[self._get_member_index()] == self.boot_id
+        )
         self._recovery = None if is_named_boot else Recovery(set(self.peer_ids))
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
@@ -94,9 +96,9 @@ class Replica:
     def is_forced(self) -> bool:
         return self.log.term >= FORCED_TERM_STEP
 
-    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, Roster, int, int]:
+    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, VoterConfiguration, int, int]:
         """Return the fields of `ReplicaMessage`."""
-        return self.segment_id, self.log.header_boot_ids, self.log.roster, self.boot_id, self.log.term
+        return self.segment_id, self.log.header_boot_ids, self.log.configuration, self.boot_id, self.log.term
 
     def send_message(self, peer_id: ProcessId, message: JournalMessage) -> None:
         """No message leaves before its term is durable. Until then, the newest of each type waits."""
@@ -170,14 +172,14 @@ class Replica:
             self._recovery.catch_up_index = None
         self.context.request_flush()
 
-    def adopt_roster(self, roster: Roster) -> None:
+    def adopt_configuration(self, configuration: VoterConfiguration) -> None:
         """Move to a later, committed generation. Messages of earlier ones no longer reach this replica."""
-        if self.process_id not in roster.member_ids:
-            self.excluding_roster = roster
+        if self.process_id not in configuration.member_ids:
+            self.excluding_configuration = configuration
             return
         # A member that stays sees every generation, so one that skips any was removed in between.
-        must_recover = self._recovery is not None or roster.generation > self.log.roster.generation + 1
-        self.log.write_roster(roster)
+        must_recover = self._recovery is not None or configuration.generation > self.log.configuration.generation + 1
+        self.log.write_configuration(configuration)
         self._update_peers()
         self.disowning_peer_ids.clear()
         self._deferred_messages.clear()
@@ -265,11 +267,11 @@ class Replica:
             self.context.observer.start_leading(self.segment_id)
 
     def _update_peers(self) -> None:
-        self.peer_ids = [member_id for member_id in self.log.roster.member_ids if member_id != self.process_id]
-        self.context.add_holders(self.segment_id, self.log.roster.added_ids)
+        self.peer_ids = [member_id for member_id in self.log.configuration.member_ids if member_id != self.process_id]
+        self.context.add_holders(self.segment_id, self.log.configuration.added_ids)
 
     def _get_member_index(self) -> int:
-        return self.log.roster.member_ids.index(self.process_id)
+        return self.log.configuration.member_ids.index(self.process_id)
 
     def _receive_append(self, sender: ProcessId, message: Append) -> None:
         log = self.log
@@ -342,7 +344,7 @@ class Replica:
             return
         # An earlier boot may have voted in this term, and in none above it.
         self.election.voted_for = self.process_id
-        if self.log.roster.has_added(Member(self.process_id, self.boot_id)):
+        if self.log.configuration.has_added(Member(self.process_id, self.boot_id)):
             # It votes before it has the log, so that the segment survives the loss of its leader during the transfer.
             self._finish_recovery(inf)
         if self.leader_id is None:

@@ -5,13 +5,13 @@ from collections.abc import Iterable
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
 from nobleflow.journal.messages import (
+    ConfigurationNotice,
     HeaderBootIds,
-    RosterNotice,
 )
 from nobleflow.journal.replica import Replica
-from nobleflow.journal.roster import REPLICA_COUNT, Roster
 from nobleflow.journal.segment_log import SegmentLog
 from nobleflow.journal.startup import restore_logs
+from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration
 from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_time
@@ -41,14 +41,16 @@ class ReplicaSet:
             replica.is_awaited = newest_time - get_segment_time(segment_id) < RECENT_SEGMENT_SECONDS
         self._replay_end_time = clock.monotonic()
 
-    def get_roster(self, segment_id: SegmentId) -> Roster | None:
+    def get_configuration(self, segment_id: SegmentId) -> VoterConfiguration | None:
         replica = self.by_id.get(segment_id)
-        return replica.log.roster if replica else self._store.catalog.departures.get(segment_id)
+        return replica.log.configuration if replica else self._store.catalog.departures.get(segment_id)
 
-    def create_replica(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, roster: Roster) -> Replica:
+    def create_replica(
+        self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, configuration: VoterConfiguration
+    ) -> Replica:
         log = SegmentLog(segment_id, header_boot_ids, self._write_ahead_log)
         self._store.catalog.departures.pop(segment_id, None)
-        log.write_header(roster)
+        log.write_header(configuration)
         replica = self.by_id[segment_id] = Replica(self._context, log)
         for key in sorted(self.by_id, reverse=True):
             self.by_id[key] = self.by_id.pop(key)
@@ -82,9 +84,9 @@ class ReplicaSet:
         return replica.commit_index - replica.applied_index >= (FOLLOWER_APPLY_COUNT if is_deferrable else 1)
 
     def apply_eagerly(self, replica: Replica) -> None:
-        if (roster := replica.excluding_roster) is not None:
-            self.send_roster(replica.segment_id, roster, roster.member_ids)
-            self._store.leave_segment(replica.segment_id, roster)
+        if (configuration := replica.excluding_configuration) is not None:
+            self.send_configuration(replica.segment_id, configuration, configuration.member_ids)
+            self._store.leave_segment(replica.segment_id, configuration)
             self.remove_replica(replica)
             return
         if not self.is_apply_due(replica):
@@ -124,6 +126,8 @@ class ReplicaSet:
         self._store.close_segment(replica.segment_id, replica.close_position)
         self.remove_replica(replica)
 
-    def send_roster(self, segment_id: SegmentId, roster: Roster, process_ids: Iterable[ProcessId]) -> None:
+    def send_configuration(
+        self, segment_id: SegmentId, configuration: VoterConfiguration, process_ids: Iterable[ProcessId]
+    ) -> None:
         for process_id in sorted(process_ids):
-            self._context.send_message(process_id, RosterNotice(segment_id, roster))
+            self._context.send_message(process_id, ConfigurationNotice(segment_id, configuration))

@@ -8,7 +8,7 @@ import msgspec
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds
 from nobleflow.journal.records import RECORD_HEADER_BYTES, STATE_RECORD_KIND, Record
-from nobleflow.journal.roster import Roster, build_first_roster, decode_roster
+from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, decode_configuration
 from nobleflow.journal.write_ahead_log import Position, WriteAheadLog
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
@@ -23,7 +23,7 @@ class _StateRecord(msgspec.Struct, array_like=True):
     first_boot_id: int
     second_boot_id: int
     third_boot_id: int
-    roster: Roster | None = None
+    configuration: VoterConfiguration | None = None
     """Absent in format 1."""
 
 
@@ -33,7 +33,7 @@ class SegmentLog:
     def __init__(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, write_ahead_log: WriteAheadLog) -> None:
         self.segment_id = segment_id
         self.header_boot_ids = header_boot_ids
-        self.roster = build_first_roster(segment_id)
+        self.configuration = build_first_configuration(segment_id)
         self.term = FIRST_TERM
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
@@ -42,7 +42,7 @@ class SegmentLog:
         self._positions = array("Q", [0])
         self._cumulative_bytes = array("Q", [0])
         self._cache: dict[int, Entry] = {}
-        self._roster_entries: list[tuple[int, Roster]] = []
+        self._configuration_entries: list[tuple[int, VoterConfiguration]] = []
 
     def restore_record(self, position: Position, record: Record) -> None:
         """Replay a record of an earlier boot.
@@ -54,15 +54,15 @@ class SegmentLog:
         if record.kind == STATE_RECORD_KIND:
             state = msgspec.msgpack.decode(record.payload, type=_StateRecord)
             self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
-            self.roster = state.roster or self.roster
+            self.configuration = state.configuration or self.configuration
             return
         index = record.entry_index
         if self.has_entry(index - 1, record.previous_term) and not self.has_entry(index, record.term):
             self.truncate_entries(index)
             self._index_entry(record, position)
 
-    def write_header(self, roster: Roster) -> None:
-        self.roster = roster
+    def write_header(self, configuration: VoterConfiguration) -> None:
+        self.configuration = configuration
         self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -70,23 +70,26 @@ class SegmentLog:
         self.term = term
         self._term_position = self._append_state_record()
 
-    def write_roster(self, roster: Roster) -> None:
-        self.roster = roster
+    def write_configuration(self, configuration: VoterConfiguration) -> None:
+        self.configuration = configuration
         self.write_term(self.term)
 
-    def get_pending_roster(self) -> tuple[int, Roster] | None:
+    def get_pending_configuration(self) -> tuple[int, VoterConfiguration] | None:
         """Return the entry that proposes the next generation, with its index."""
-        if self._roster_entries and self._roster_entries[-1][1].generation > self.roster.generation:
-            return self._roster_entries[-1]
+        if (
+            self._configuration_entries
+            and self._configuration_entries[-1][1].generation > self.configuration.generation
+        ):
+            return self._configuration_entries[-1]
         return None
 
-    def get_stayer_ids(self) -> set[ProcessId]:
-        """Return the two members that the pending roster keeps, or none without one."""
-        pending = self.get_pending_roster()
-        return set(pending[1].member_ids).intersection(self.roster.member_ids) if pending else set()
+    def get_retained_ids(self) -> set[ProcessId]:
+        """Return the two members that the pending configuration keeps, or none without one."""
+        pending = self.get_pending_configuration()
+        return set(pending[1].member_ids).intersection(self.configuration.member_ids) if pending else set()
 
     def is_term_durable(self) -> bool:
-        """The roster shares the term's record."""
+        """The configuration shares the term's record."""
         return self._term_position < self._write_ahead_log.durable_position
 
     def get_durable_index(self) -> int:
@@ -126,8 +129,8 @@ class SegmentLog:
         """Remove the entries from `first_index` on. On disk, the next appended entry has that effect."""
         while self._cache and next(reversed(self._cache)) >= first_index:
             self._cache.popitem()
-        while self._roster_entries and self._roster_entries[-1][0] >= first_index:
-            self._roster_entries.pop()
+        while self._configuration_entries and self._configuration_entries[-1][0] >= first_index:
+            self._configuration_entries.pop()
         del self._terms[first_index:], self._positions[first_index:], self._cumulative_bytes[first_index:]
         self.last_index = first_index - 1
 
@@ -154,9 +157,9 @@ class SegmentLog:
         self._positions.append(position)
         self._cumulative_bytes.append(self._cumulative_bytes[-1] + RECORD_HEADER_BYTES + len(record.payload))
         self.last_index += 1
-        if record.kind == EntryKind.ROSTER:
-            self._roster_entries.append((self.last_index, decode_roster(record.payload)))
+        if record.kind == EntryKind.CONFIGURATION:
+            self._configuration_entries.append((self.last_index, decode_configuration(record.payload)))
 
     def _append_state_record(self) -> Position:
-        header = msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.roster))
+        header = msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.configuration))
         return self._write_ahead_log.append_record(Record(STATE_RECORD_KIND, self.segment_id, self.term, 0, 0, header))

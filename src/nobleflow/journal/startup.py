@@ -1,8 +1,8 @@
 """Decides which of the logs on the disk belong to segments that are still open here."""
 
 from nobleflow.journal.catalog import Catalog
-from nobleflow.journal.roster import list_holders
 from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
@@ -24,14 +24,14 @@ def restore_logs(write_ahead_log: WriteAheadLog, catalog: Catalog, process_id: P
     open_logs = []
     for segment_id, log in sorted(logs.items(), reverse=True):
         departure = catalog.departures.get(segment_id)
-        has_left = departure is not None and departure.generation > log.roster.generation
+        has_left = departure is not None and departure.generation > log.configuration.generation
         if has_left or segment_id in catalog.markers or segment_id in catalog.tombstones:
             write_ahead_log.release_segment(segment_id)
-        elif process_id in log.roster.member_ids:
+        elif process_id in log.configuration.member_ids:
             catalog.departures.pop(segment_id, None)
             open_logs.append(log)
         elif log.header_boot_ids == UNKNOWN_BOOT_IDS:
-            write_ahead_log.release_segment(segment_id)  # An added member has lost its roster to corruption.
+            write_ahead_log.release_segment(segment_id)  # An added member has lost its configuration to corruption.
         else:
             raise _build_foreign_data_error(segment_id, process_id)
     return open_logs

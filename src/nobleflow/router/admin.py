@@ -192,9 +192,9 @@ class AdminApi:
             process_ids, await self._caller.call_processes(process_ids, InspectSegment(segment_id)), strict=True
         )
         copies = {key: copy for key, copy in answers if isinstance(copy, SegmentCopy) and key in copy.holder_ids}
-        rosters = [copy.roster for copy in copies.values() if copy.roster]
-        if rosters and not any(copy.phase in ("closed", "deleted") for copy in copies.values()):
-            member_ids = max(rosters, key=lambda roster: roster.generation).member_ids
+        configurations = [copy.configuration for copy in copies.values() if copy.configuration]
+        if configurations and not any(copy.phase in ("closed", "deleted") for copy in copies.values()):
+            member_ids = max(configurations, key=lambda configuration: configuration.generation).member_ids
         else:
             member_ids = named_ids + tuple(key for copy in copies.values() for key in copy.holder_ids)
         return {member_id: copies.get(member_id) for member_id in member_ids}

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from nobleflow.api.operations import WorkerConnectionStatus
 from nobleflow.journal.interface import LogPosition, SegmentPhase
-from nobleflow.journal.roster import Roster
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.router.process_status import ProcessStatus
 
@@ -38,7 +38,7 @@ class SegmentCopy(Struct, tag=True):
     is_leader: bool
     log_position: LogPosition | None
     """The greatest is the best copy."""
-    roster: Roster | None
+    configuration: VoterConfiguration | None
     holder_ids: list[ProcessId]
     """The processes that hold the segment or have held it."""
 

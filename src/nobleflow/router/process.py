@@ -267,7 +267,7 @@ class RouterProcess:
             is_leader = journal.get_leader(segment_id) == self._info.process_id
             position, holder_ids = journal.get_log_position(segment_id), list(journal.list_holders(segment_id))
             return SegmentCopy(
-                journal.get_phase(segment_id), is_leader, position, journal.get_roster(segment_id), holder_ids
+                journal.get_phase(segment_id), is_leader, position, journal.get_configuration(segment_id), holder_ids
             )
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()

@@ -7,8 +7,8 @@ from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView, ProcessLoad
 from nobleflow.journal.journal import Journal
-from nobleflow.journal.roster import REPLICA_COUNT
 from nobleflow.journal.statistics import JournalStatistics
+from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.streams.metrics import StreamMetrics
 

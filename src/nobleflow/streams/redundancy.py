@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
-from nobleflow.journal.roster import REPLICA_COUNT
+from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.streams.followers import select_replacement
 
@@ -14,9 +14,9 @@ REVIEW_INTERVAL_SECONDS = 0.25
 REPLACE_AFTER_SECONDS = 5.0
 """Longer than a routine restart."""
 VACATE_AFTER_SECONDS = 30.0
-"""Without a replacement. A removed member cannot help until it is added again, so a short partition keeps its seat."""
+"""Without a replacement. A removed member cannot help until it is added again, so a short partition removes none."""
 CANDIDATE_AFTER_SECONDS = 2.0
-"""The processes of a router start together, and the one that still has the segment's log should get the seat."""
+"""The processes of a router start together, and the one that still has the segment's log should be added."""
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +39,8 @@ class RedundancyController:
         self._running_seconds += REVIEW_INTERVAL_SECONDS
         self._update_health()
         for segment_id in self._journal.list_open_segments():
-            if stayer_ids := self._journal.list_possible_stayers(segment_id):
-                self._review_open_segment(segment_id, stayer_ids, is_draining)
+            if retained_ids := self._journal.list_retainable_voters(segment_id):
+                self._review_open_segment(segment_id, retained_ids, is_draining)
         for segment_id in self._journal.list_closed_segments():
             self._review_closed_segment(segment_id)
 
@@ -57,22 +57,22 @@ class RedundancyController:
         is_failing, since = self._health.get(process_id, (process_id != self._info.process_id, 0.0))
         return is_failing and self._running_seconds - since >= min_seconds
 
-    def _review_open_segment(self, segment_id: SegmentId, stayer_ids: list[ProcessId], is_draining: bool) -> None:
-        stayer = self._membership.get_peer(stayer_ids[0])
-        if len(stayer_ids) == REPLICA_COUNT - 1 or stayer is None:
+    def _review_open_segment(self, segment_id: SegmentId, retained_ids: list[ProcessId], is_draining: bool) -> None:
+        retained_voter = self._membership.get_peer(retained_ids[0])
+        if len(retained_ids) == REPLICA_COUNT - 1 or retained_voter is None:
             return
-        kept_ids = self._info.process_id, stayer.info.process_id
+        kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
         # With the third member down, the segment could not recover from the restart of a second one.
-        is_urgent = is_draining or not stayer.load.accepts_segments
+        is_urgent = is_draining or not retained_voter.load.accepts_segments
         if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
             return
-        added = self._select_holder(segment_id, [self._info, stayer.info])
+        added = self._select_holder(segment_id, [self._info, retained_voter.info])
         may_vacate = removed_id is not None and (is_urgent or self._has_failed(removed_id, VACATE_AFTER_SECONDS))
         if added or may_vacate:
             fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added and added.process_id}
             logger.info("segment changes its members", extra=fields)
-            self._journal.propose_roster(segment_id, stayer.info.process_id, added)
+            self._journal.propose_configuration(segment_id, retained_voter.info.process_id, added)
 
     def _review_closed_segment(self, segment_id: SegmentId) -> None:
         """Every holder decides alone. They select the same process, and an extra copy would be harmless."""

@@ -52,7 +52,7 @@ def drain_router(cluster, router):
 
 
 def _restart_one_of_two_routers(cluster, router):
-    """A graceful restart may come at any time. A crash, with any disk, may come once the third seat is vacant."""
+    """A graceful restart may come at any time. A crash, with any disk, may come once the third voter is removed."""
     random, fault = cluster.random, cluster.fault_log.start_fault(ROUTERS)
     if random.random() < 0.7:
         cluster.advance_time(random.choice([0, 1, 10]))

@@ -6,7 +6,7 @@ from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.messages import Gossip, MemberRecord, MemberRecords
 from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
 from nobleflow.journal.interface import LogPosition
-from nobleflow.journal.roster import Roster
+from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.router.driver import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply, SegmentCopy
 
@@ -16,7 +16,7 @@ FRAMES = [
     Gossip([HEARTBEAT]),
     MemberRecords([MemberRecord(ProcessInfo(1, "router", 3, "zone", "host:1", "http://host", "ws://host"), HEARTBEAT)]),
     PeerCall(1, InspectSegment(bytes(27))),
-    PeerReply(1, SegmentCopy("active", True, LogPosition(1, 2), Roster(1, (1, 2)), [1, 2, 3])),
+    PeerReply(1, SegmentCopy("active", True, LogPosition(1, 2), VoterConfiguration(1, (1, 2)), [1, 2, 3])),
 ]
 
 

@@ -1,4 +1,4 @@
-"""Replacing a member. The tests that name a weakening script its counterexample from tests/model/roster_model.cpp."""
+"""Replacing a member. The tests that name a weakening script its counterexample from the model in tests/model."""
 
 import pytest
 
@@ -15,7 +15,7 @@ from tests.simulation.test_journal_closing import PAYLOADS, has_log_payload
 RETENTION_SECONDS = 30
 
 
-class RosterCluster(JournalCluster):
+class ConfigurationCluster(JournalCluster):
     """Seven nodes, of which the first three are the members of one segment."""
 
     def __init__(self) -> None:
@@ -29,7 +29,7 @@ class RosterCluster(JournalCluster):
         return node.journal._replicas[self.segment_id]
 
     def get_generation(self, node: Node) -> int:
-        return node.journal.get_roster(self.segment_id).generation
+        return node.journal.get_configuration(self.segment_id).generation
 
     def get_phase(self, node: Node) -> str:
         return node.journal.get_phase(self.segment_id)
@@ -37,15 +37,15 @@ class RosterCluster(JournalCluster):
     def connect_only(self, *nodes: Node) -> None:
         self.isolate(*(node for node in self.nodes if node not in nodes))
 
-    def propose_roster(self, leader: Node, stayer: Node, added: Node | None = None) -> None:
-        self.run_until(lambda: stayer.process_id in leader.journal.list_possible_stayers(self.segment_id))
-        leader.journal.propose_roster(self.segment_id, stayer.process_id, added and added.member)
+    def propose_configuration(self, leader: Node, retained_voter: Node, added: Node | None = None) -> None:
+        self.run_until(lambda: retained_voter.process_id in leader.journal.list_retainable_voters(self.segment_id))
+        leader.journal.propose_configuration(self.segment_id, retained_voter.process_id, added and added.member)
 
-    def change_roster(self, stayers: tuple[Node, Node], added: Node | None = None) -> None:
-        """Return once all members of the new roster serve."""
-        leader = self.wait_for_leader(self.segment_id, among=stayers)
+    def change_configuration(self, retained_voters: tuple[Node, Node], added: Node | None = None) -> None:
+        """Return once all members of the new configuration serve."""
+        leader = self.wait_for_leader(self.segment_id, among=retained_voters)
         generation = self.get_generation(leader) + 1
-        self.propose_roster(leader, stayers[stayers[0] is leader], added)
+        self.propose_configuration(leader, retained_voters[retained_voters[0] is leader], added)
         self.run_until(lambda: self.get_generation(leader) == generation)
         self.run_until(lambda: leader.journal.count_serving_members(self.segment_id) == 2 + bool(added))
         self.advance_time(0.2)
@@ -53,9 +53,9 @@ class RosterCluster(JournalCluster):
     def replace_all_members(self) -> None:
         """Leave the segment with the next three nodes. Each member crashes before it is replaced."""
         a, b, c, d, e, f, _ = self.nodes
-        for removed, stayers, added in [(c, (a, b), d), (a, (b, d), e), (b, (d, e), f)]:
+        for removed, retained_voters, added in [(c, (a, b), d), (a, (b, d), e), (b, (d, e), f)]:
             removed.crash()
-            self.change_roster(stayers, added)
+            self.change_configuration(retained_voters, added)
             self.commit_entry(self.segment_id, b"without %d" % removed.process_id)
 
     def assert_progress(self, *nodes: Node) -> None:
@@ -66,14 +66,14 @@ class RosterCluster(JournalCluster):
 
 
 @pytest.fixture
-def cluster() -> RosterCluster:
-    return RosterCluster()
+def cluster() -> ConfigurationCluster:
+    return ConfigurationCluster()
 
 
-def test_segment_survives_a_second_loss_after_a_replacement(cluster: RosterCluster) -> None:
+def test_segment_survives_a_second_loss_after_a_replacement(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
     c.crash()
-    cluster.change_roster((a, b), d)
+    cluster.change_configuration((a, b), d)
     assert cluster.takeover_count == 0
     a.crash()
     cluster.assert_progress(b, d)
@@ -81,12 +81,12 @@ def test_segment_survives_a_second_loss_after_a_replacement(cluster: RosterClust
 
 @pytest.mark.parametrize("lost_index", [0, 1], ids=["leader", "follower"])
 def test_segment_survives_a_second_loss_before_the_added_member_has_the_log(
-    cluster: RosterCluster, lost_index: int
+    cluster: ConfigurationCluster, lost_index: int
 ) -> None:
     a, b, c, d, *_ = cluster.nodes
     c.crash()
     cluster.is_dropped = lambda packet: packet.receiver is d and bool(getattr(packet.message, "entries", []))
-    cluster.propose_roster(a, b, d)
+    cluster.propose_configuration(a, b, d)
     cluster.advance_time(1)
     assert cluster.get_replica(d).log.last_index == 0 and cluster.get_phase(d) == "recovering"
 
@@ -96,11 +96,11 @@ def test_segment_survives_a_second_loss_before_the_added_member_has_the_log(
     cluster.run_until(d.journal.is_recovered)
 
 
-def test_later_boot_of_an_added_member_must_catch_up_before_it_votes(cluster: RosterCluster) -> None:
+def test_later_boot_of_an_added_member_must_catch_up_before_it_votes(cluster: ConfigurationCluster) -> None:
     """any_boot_is_named"""
     a, b, c, d, *_ = cluster.nodes
     c.crash()
-    cluster.change_roster((a, b), d)
+    cluster.change_configuration((a, b), d)
     cluster.is_dropped = lambda packet: isinstance(packet.message, Append) and packet.receiver is b
     cluster.commit_entry(cluster.segment_id, b"unknown to b")
     d.restart(MemoryDisk())
@@ -115,10 +115,10 @@ def test_later_boot_of_an_added_member_must_catch_up_before_it_votes(cluster: Ro
     cluster.assert_progress(a, b, d)
 
 
-def test_added_member_keeps_its_seat_across_restarts(cluster: RosterCluster) -> None:
+def test_added_member_stays_a_voter_across_restarts(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
     c.crash()
-    cluster.change_roster((a, b), d)
+    cluster.change_configuration((a, b), d)
     for node in (a, b, d):
         node.restart()
     cluster.assert_progress(a, b, d)
@@ -132,22 +132,22 @@ def test_added_member_keeps_its_seat_across_restarts(cluster: RosterCluster) -> 
 @pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
 @pytest.mark.parametrize("disk", ["intact", "old", "empty"])
 def test_either_of_two_members_may_restart_with_any_disk(
-    cluster: RosterCluster, restarted_index: int, disk: str
+    cluster: ConfigurationCluster, restarted_index: int, disk: str
 ) -> None:
     a, b, c, *_ = cluster.nodes
     node = cluster.nodes[restarted_index]
     old_disk = node.disk.copy()
     c.crash()
-    cluster.change_roster((a, b))
+    cluster.change_configuration((a, b))
     cluster.commit_entry(cluster.segment_id, b"with two members")
     node.restart({"intact": None, "old": old_disk, "empty": MemoryDisk()}[disk])
     cluster.assert_progress(a, b)
 
 
-def test_member_that_returns_to_its_vacant_seat_fetches_only_what_it_missed(cluster: RosterCluster) -> None:
+def test_removed_voter_that_returns_fetches_only_what_it_missed(cluster: ConfigurationCluster) -> None:
     a, b, c, *_ = cluster.nodes
     c.crash()
-    cluster.change_roster((a, b))
+    cluster.change_configuration((a, b))
     c.start()
     cluster.advance_time(5)
     sent_payloads = []
@@ -157,29 +157,29 @@ def test_member_that_returns_to_its_vacant_seat_fetches_only_what_it_missed(clus
         return False
 
     cluster.is_dropped = record_payloads
-    cluster.change_roster((a, b), c)
+    cluster.change_configuration((a, b), c)
     a.crash()
     cluster.assert_progress(b, c)
     assert not set(sent_payloads) & set(PAYLOADS)
 
 
-def test_replaced_member_drops_its_log_and_can_be_added_again(cluster: RosterCluster) -> None:
+def test_replaced_member_drops_its_log_and_can_be_added_again(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
-    cluster.change_roster((a, b), d)
+    cluster.change_configuration((a, b), d)
     cluster.advance_time(5)
     assert cluster.get_phase(c) == "unknown" and not has_log_payload(c, PAYLOADS[0]) and c.journal.is_recovered()
 
-    cluster.change_roster((a, b), c)
+    cluster.change_configuration((a, b), c)
     c.restart()
     cluster.assert_progress(a, b, c)
 
 
-def test_member_is_not_added_again_before_its_old_log_is_released(cluster: RosterCluster) -> None:
+def test_member_is_not_added_again_before_its_old_log_is_released(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
     c.stalled_queues.add("archive")
-    cluster.change_roster((a, b), d)
+    cluster.change_configuration((a, b), d)
     cluster.run_until(lambda: cluster.get_phase(c) == "unknown")
-    cluster.propose_roster(a, b, c)
+    cluster.propose_configuration(a, b, c)
     cluster.advance_time(2)
     c.stalled_queues.clear()
     cluster.advance_time(40)
@@ -189,10 +189,10 @@ def test_member_is_not_added_again_before_its_old_log_is_released(cluster: Roste
     assert c.journal.get_log_position(cluster.segment_id) == a.journal.get_log_position(cluster.segment_id)
 
 
-def test_leader_that_commits_its_own_removal_hands_the_segment_on(cluster: RosterCluster) -> None:
+def test_leader_that_commits_its_own_removal_hands_the_segment_on(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_ = cluster.nodes
     cluster.connect_only(a, c)
-    a.journal.propose_roster(cluster.segment_id, b.process_id, d.member)
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, d.member)
     cluster.settle()
     a.restart()
     cluster.is_dropped = lambda packet: packet.sender is a and isinstance(packet.message, VoteRequest)
@@ -201,22 +201,24 @@ def test_leader_that_commits_its_own_removal_hands_the_segment_on(cluster: Roste
     cluster.assert_progress(a, b, d)
 
 
-def test_roster_does_not_commit_with_the_member_that_it_removes(cluster: RosterCluster) -> None:
+def test_configuration_does_not_commit_with_the_member_that_it_removes(cluster: ConfigurationCluster) -> None:
     """commit_with_any_two"""
     a, b, c, *_ = cluster.nodes
     cluster.connect_only(a, c)
-    a.journal.propose_roster(cluster.segment_id, b.process_id, None)
-    a.journal.propose_entry(cluster.segment_id, b"after the roster")
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, None)
+    a.journal.propose_entry(cluster.segment_id, b"after the configuration")
     cluster.advance_time(0.4)
     assert cluster.get_replica(c).log.last_index == cluster.get_replica(a).log.last_index
     assert cluster.get_generation(a) == 0 and cluster.committed[cluster.segment_id] == PAYLOADS
 
 
-def test_pending_roster_changes_no_member_and_needs_the_votes_of_both_stayers(cluster: RosterCluster) -> None:
+def test_pending_configuration_changes_no_member_and_needs_both_retained_voters(
+    cluster: ConfigurationCluster,
+) -> None:
     """adopt_before_commit, elect_with_any_two"""
     a, b, c, *_ = cluster.nodes
     cluster.is_dropped = lambda packet: packet.receiver is a
-    a.journal.propose_roster(cluster.segment_id, b.process_id, None)
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, None)
     cluster.settle()
     cluster.connect_only(b, c)
     cluster.advance_time(5)
@@ -229,38 +231,38 @@ def test_pending_roster_changes_no_member_and_needs_the_votes_of_both_stayers(cl
     cluster.assert_progress(a, b)
 
 
-def test_removed_member_gets_no_vote_and_cannot_raise_the_term(cluster: RosterCluster) -> None:
+def test_removed_member_gets_no_vote_and_cannot_raise_the_term(cluster: ConfigurationCluster) -> None:
     """accept_older_generation"""
     a, b, c, *_ = cluster.nodes
     cluster.isolate(c)
-    cluster.change_roster((a, b))
+    cluster.change_configuration((a, b))
     cluster.heal()
     cluster.get_replica(c).election.start_campaign()
     cluster.advance_time(3)
     assert [cluster.get_replica(node).log.term for node in (a, b)] == [1, 1] and not c.led_segment_ids
 
 
-def test_message_that_a_member_sent_in_an_older_generation_is_refused(cluster: RosterCluster) -> None:
+def test_message_that_a_member_sent_in_an_older_generation_is_refused(cluster: ConfigurationCluster) -> None:
     """accept_older_generation"""
     a, b, c, *_ = cluster.nodes
-    segment_id, header_boot_ids, roster, boot_id, _ = cluster.get_replica(b).get_envelope()
+    segment_id, header_boot_ids, configuration, boot_id, _ = cluster.get_replica(b).get_envelope()
     c.crash()
-    cluster.change_roster((a, b))
-    a.journal.receive_message(b.process_id, TermQuery(segment_id, header_boot_ids, roster, boot_id, 9))
+    cluster.change_configuration((a, b))
+    a.journal.receive_message(b.process_id, TermQuery(segment_id, header_boot_ids, configuration, boot_id, 9))
     assert cluster.get_replica(a).log.term == 1 and cluster.get_generation(a) == 1
 
 
 @pytest.mark.parametrize("is_returning", [False, True])
-def test_new_member_is_recovering_until_both_stayers_know_its_generation(
-    cluster: RosterCluster, is_returning: bool
+def test_new_member_is_recovering_until_both_retained_voters_know_its_generation(
+    cluster: ConfigurationCluster, is_returning: bool
 ) -> None:
     """added_member_is_normal, returning_member_is_normal"""
     a, b, c, d, *_ = cluster.nodes
     added = c if is_returning else d
     cluster.isolate(c)
-    cluster.change_roster((a, b))
+    cluster.change_configuration((a, b))
     cluster.is_dropped = lambda packet: packet.receiver is b and cluster.get_generation(a) == 2
-    cluster.propose_roster(a, b, added)
+    cluster.propose_configuration(a, b, added)
     cluster.advance_time(0.4)
     assert [cluster.get_generation(node) for node in (a, b, added)] == [2, 1, 2]
 
@@ -270,15 +272,15 @@ def test_new_member_is_recovering_until_both_stayers_know_its_generation(
 
 
 @pytest.mark.parametrize("loss", ["none", "restart", "empty disk"])
-def test_former_members_do_not_revive_the_first_generation(cluster: RosterCluster, loss: str) -> None:
+def test_former_members_do_not_revive_the_first_generation(cluster: ConfigurationCluster, loss: str) -> None:
     """forget_departure, former_members_may_forget: a former member learns its departure again from the leader."""
     a, b, c, d, e, f, _ = cluster.nodes
     c.is_paused = True
     cluster.isolate(c)
-    cluster.change_roster((a, b), d)
-    cluster.change_roster((a, d), e)
+    cluster.change_configuration((a, b), d)
+    cluster.change_configuration((a, d), e)
     a.journal.transfer_leadership(cluster.segment_id)
-    cluster.change_roster((d, e), f)
+    cluster.change_configuration((d, e), f)
     cluster.advance_time(3)
     for node in (a, b) if loss != "none" else ():
         node.restart(MemoryDisk() if loss == "empty disk" else None)
@@ -292,7 +294,7 @@ def test_former_members_do_not_revive_the_first_generation(cluster: RosterCluste
 
 @pytest.mark.parametrize(("elapsed_seconds", "phase"), [(None, "unknown"), (0, "closed"), (40, "deleted")])
 def test_long_absent_member_finds_out_although_its_peers_are_gone(
-    cluster: RosterCluster, elapsed_seconds: int | None, phase: str
+    cluster: ConfigurationCluster, elapsed_seconds: int | None, phase: str
 ) -> None:
     c = cluster.nodes[2]
     cluster.replace_all_members()
@@ -303,14 +305,14 @@ def test_long_absent_member_finds_out_although_its_peers_are_gone(
     cluster.run_until(lambda: cluster.get_phase(c) == phase and c.journal.is_recovered())
 
 
-def test_any_process_finds_a_segment_whose_named_members_are_all_gone(cluster: RosterCluster) -> None:
+def test_any_process_finds_a_segment_whose_named_members_are_all_gone(cluster: ConfigurationCluster) -> None:
     cluster.replace_all_members()
     outsider = cluster.nodes[6]
     expected_ids = {node.process_id for node in cluster.nodes[3:6]}
     assert cluster.run_until(lambda: set(outsider.journal.find_members(cluster.segment_id)) == expected_ids) < 0.3
 
 
-def test_search_for_a_segment_with_a_live_member_asks_nobody_else(cluster: RosterCluster) -> None:
+def test_search_for_a_segment_with_a_live_member_asks_nobody_else(cluster: ConfigurationCluster) -> None:
     a, b, c, *_, outsider = cluster.nodes
     a.crash()
     receivers = set()
@@ -321,7 +323,7 @@ def test_search_for_a_segment_with_a_live_member_asks_nobody_else(cluster: Roste
     assert receivers == {a, b, c}
 
 
-def test_searches_for_invented_segments_are_rationed(cluster: RosterCluster) -> None:
+def test_searches_for_invented_segments_are_rationed(cluster: ConfigurationCluster) -> None:
     a, b, c, d, *_, outsider = cluster.nodes
     member_ids = a.process_id, b.process_id, c.process_id
     segment_ids = [build_segment_id(member_ids, 0, cluster.random) for _ in range(500)]
@@ -334,7 +336,7 @@ def test_searches_for_invented_segments_are_rationed(cluster: RosterCluster) -> 
     assert 0 < len(queries) <= BROADCASTS_PER_SECOND * (BROADCAST_BURST_SECONDS + 2)
 
 
-def test_added_holders_of_a_closed_segment_outlive_its_members(cluster: RosterCluster) -> None:
+def test_added_holders_of_a_closed_segment_outlive_its_members(cluster: ConfigurationCluster) -> None:
     segment_id = cluster.segment_id
     cluster.nodes[0].journal.close_segment(segment_id)
     cluster.advance_time(1)
@@ -351,10 +353,10 @@ def test_added_holders_of_a_closed_segment_outlive_its_members(cluster: RosterCl
 
 
 @pytest.mark.parametrize("first_seed", range(0, 40, 10))
-def test_random_faults_with_changing_rosters(first_seed: int) -> None:
+def test_random_faults_with_changing_configurations(first_seed: int) -> None:
     change_count = 0
     for seed in range(first_seed, first_seed + 10):
-        run = FaultRun(seed, changes_rosters=True)
+        run = FaultRun(seed, changes_configurations=True)
         run.run()
-        change_count += sum(generation > 0 for _, generation in run.rosters)
+        change_count += sum(generation > 0 for _, generation in run.configurations)
     assert change_count > 100

@@ -12,8 +12,8 @@ REPLICA_COUNT = 3
 ProcessIdField = Annotated[ProcessId, msgspec.Meta(ge=0, lt=1 << 40)]
 
 
-class Roster(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """This is a stored format. A roster outside a log entry is always committed."""
+class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """This is a stored format. A configuration outside a log entry is always committed."""
 
     generation: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
     member_ids: Annotated[tuple[ProcessIdField, ...], msgspec.Meta(min_length=2, max_length=REPLICA_COUNT)]
@@ -29,21 +29,23 @@ class Roster(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return (self.member_ids[-1], self.added_boot_id) == (member.process_id, member.boot_id)
 
     def is_valid(self, segment_id: SegmentId) -> bool:
-        if self.generation == 0 and self != build_first_roster(segment_id):
+        if self.generation == 0 and self != build_first_configuration(segment_id):
             return False
         return len(set(self.member_ids).intersection(list_holders(segment_id, self.added_ids))) == len(self.member_ids)
 
     def build_successor(
-        self, segment_id: SegmentId, stayer_ids: tuple[ProcessId, ProcessId], added: Member | None
-    ) -> "Roster":
-        member_ids = (*stayer_ids, added.process_id) if added else stayer_ids
-        assert set(member_ids) & set(self.member_ids) == set(stayer_ids), f"{member_ids=} must keep two of {self}"
+        self, segment_id: SegmentId, retained_ids: tuple[ProcessId, ProcessId], added: Member | None
+    ) -> "VoterConfiguration":
+        member_ids = (*retained_ids, added.process_id) if added else retained_ids
+        assert set(member_ids) & set(self.member_ids) == set(retained_ids), f"{member_ids=} must keep two of {self}"
         holder_ids = list_holders(segment_id, self.added_ids + member_ids)
-        return Roster(self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:], added.boot_id if added else None)
+        return VoterConfiguration(
+            self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:], added.boot_id if added else None
+        )
 
 
-def build_first_roster(segment_id: SegmentId) -> Roster:
-    return Roster(0, get_segment_members(segment_id))
+def build_first_configuration(segment_id: SegmentId) -> VoterConfiguration:
+    return VoterConfiguration(0, get_segment_members(segment_id))
 
 
 def list_holders(segment_id: SegmentId, added_ids: tuple[ProcessId, ...]) -> tuple[ProcessId, ...]:
@@ -51,5 +53,5 @@ def list_holders(segment_id: SegmentId, added_ids: tuple[ProcessId, ...]) -> tup
     return tuple(dict.fromkeys(get_segment_members(segment_id) + added_ids))
 
 
-encode_roster = msgspec.msgpack.Encoder().encode
-decode_roster = msgspec.msgpack.Decoder(Roster).decode
+encode_configuration = msgspec.msgpack.Encoder().encode
+decode_configuration = msgspec.msgpack.Decoder(VoterConfiguration).decode
