@@ -1,4 +1,12 @@
-"""What a router has measured about one worker. Declared speeds are only the starting values."""
+"""What a router has measured about one worker. Declared speeds are only the starting values.
+
+A worker controls its declarations and the timing of its frames, so a measurement can have any value. Each estimate
+stays inside a range, on which all predictions rely:
+
+    seconds_per_work      1 / MAX_PREFILL_TOKENS_PER_SECOND to 1 / MIN_PREFILL_TOKENS_PER_SECOND
+    decode_step_seconds   0 to 1, updated by dataplane/reviews.py
+    round_trip_seconds    0 to 4, updated by dataplane/liveness.py
+"""
 
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.tables import RowField
@@ -6,6 +14,7 @@ from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import Hello
 
 MIN_PREFILL_TOKENS_PER_SECOND = 20.0
+MAX_PREFILL_TOKENS_PER_SECOND = 100_000.0
 MAX_SLOW_STEP_SECONDS = 0.45
 """A decode step this long is slow in any pool, also in one whose median is that worker."""
 
@@ -23,18 +32,22 @@ class WorkerEstimates:
         self.row = row
         self.chunk_tokens = hello.prefill_chunk_tokens
         self.decode_step_seconds = min(1 / hello.decode_tokens_per_second, 1.0)
-        self.seconds_per_work = 1 / max(hello.prefill_tokens_per_second, MIN_PREFILL_TOKENS_PER_SECOND)
         self.is_prefill_measured = False
-        self._prefill_work = _DECLARED_SPEED_WEIGHT
-        self._prefill_seconds = _DECLARED_SPEED_WEIGHT * self.seconds_per_work
+        self._prefill_work = self._prefill_seconds = 0.0
+        self._add_prefill_sample(_DECLARED_SPEED_WEIGHT, _DECLARED_SPEED_WEIGHT / hello.prefill_tokens_per_second)
 
     def record_prefill(self, start_position: int, end_position: int, seconds: float) -> None:
-        work = compute_prefill_work(end_position) - compute_prefill_work(start_position)
-        seconds = max(seconds - self.decode_step_seconds, seconds / 2)
+        """A chunk's start is only predicted, so its end can be reported earlier. Such a sample is ignored."""
+        if seconds >= 0:
+            work = compute_prefill_work(end_position) - compute_prefill_work(start_position)
+            self._add_prefill_sample(work, max(seconds - self.decode_step_seconds, seconds / 2))
+            self.is_prefill_measured = True
+
+    def _add_prefill_sample(self, work: float, seconds: float) -> None:
         self._prefill_work = _PREFILL_HISTORY_WEIGHT * self._prefill_work + work
         self._prefill_seconds = _PREFILL_HISTORY_WEIGHT * self._prefill_seconds + seconds
-        self.seconds_per_work = min(self._prefill_seconds / self._prefill_work, 1 / MIN_PREFILL_TOKENS_PER_SECOND)
-        self.is_prefill_measured = True
+        seconds_per_work = max(self._prefill_seconds / self._prefill_work, 1 / MAX_PREFILL_TOKENS_PER_SECOND)
+        self.seconds_per_work = min(seconds_per_work, 1 / MIN_PREFILL_TOKENS_PER_SECOND)
 
     def predict_prefill_seconds(self, start_position: int, end_position: int) -> float:
         """Each chunk shares its step with one token of every decoding stream."""
