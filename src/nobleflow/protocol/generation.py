@@ -1,5 +1,6 @@
 """What a worker is asked to generate, and the limits on it."""
 
+import hashlib
 from math import sqrt
 from typing import Annotated, Literal
 
@@ -51,6 +52,9 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """No honest worker writes one answer faster."""
     reasoning: ReasoningFormat | None = None
     """How the OpenAI routes separate the model's reasoning from its answer."""
+
+    def compute_fingerprint_digest(self) -> bytes:
+        return hashlib.sha256(self.fingerprint.encode()).digest()[:8]
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

@@ -40,6 +40,14 @@ class NewStream(Struct, kw_only=True, gc=False):
     """Names the secret that signed the API key."""
     keeps_prompt: bool = False
     """Retain `generation_request` as long as the tokens, so that a later request can continue the conversation."""
+    fingerprint_digest: bytes = b""
+    context_tokens: int = 0
+    """Both are those of the model's entry at acceptance. They are unset in journal formats 1 and 2."""
+
+    @property
+    def model_version(self) -> bytes:
+        """A pool may serve the stream only if its own version starts with this one."""
+        return self.vocabulary_digest + self.fingerprint_digest
 
 
 class StreamInfo(Struct, array_like=True, gc=False):

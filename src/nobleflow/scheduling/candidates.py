@@ -137,7 +137,7 @@ class Candidates:
             query.needs_idle_worker,
             stream.request.wallet_id,
             query == SlotQuery(Priority.HANDOFF) and stream.next_offset > 0 and not self.jobs,
-            vocabulary_digest=stream.request.vocabulary_digest,
+            model_version=stream.request.model_version,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:

@@ -62,8 +62,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """A slot behind long prefills is denied as `queued`, so that other pools are asked first."""
     conversation_key: int = 0
     """Equal for all turns of a conversation; 0 if the request is not one."""
-    vocabulary_digest: bytes = b""
-    """Empty for a stream from journal format 1, which any worker of its model may continue."""
+    model_version: bytes = b""
+    """See NewStream.model_version."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):

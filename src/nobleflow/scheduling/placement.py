@@ -71,7 +71,8 @@ def _sample_workers(pool: WorkerPool, context_token_count: int, random: Random) 
 
 def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
     return (
-        request.receipt not in worker.jobs
+        worker.model_version.startswith(request.model_version)
+        and request.receipt not in worker.jobs
         and not worker.may_answer_earlier_job(request.receipt)
         and worker.worker_id not in request.excluded_worker_ids
         and not (request.needs_idle_worker and worker.stream_count)

@@ -29,9 +29,10 @@ _LONG_HANDOFF_SECONDS = 0.5
 
 
 class WorkerPool:
-    def __init__(self, config: SchedulingConfig, context_tokens: int) -> None:
+    def __init__(self, config: SchedulingConfig, context_tokens: int, model_version: bytes) -> None:
         self._config = config
         self.context_tokens = context_tokens
+        self.model_version = model_version
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
         self.slot_count = self.standby_slot_count = 0

@@ -77,11 +77,16 @@ class WorkerRegistry:
         self._reachability = reachability
         self._random = random
         self._router_urls: list[str] = []
-        self.pools = {model.name: WorkerPool(self._config, model.context_tokens) for model in self._config.models}
+        self.pools = {
+            model.name: WorkerPool(
+                self._config, model.context_tokens, vocabularies[model.name].digest + model.compute_fingerprint_digest()
+            )
+            for model in self._config.models
+        }
         self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
-        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, vocabularies, random)
+        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, random)
 
     # Connections.
 

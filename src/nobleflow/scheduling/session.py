@@ -62,7 +62,7 @@ class WorkerSession:
         self._context = context
         self.pool = pool
         self.worker = worker = WorkerState(
-            worker_id, hello, context.config, context.ingress.workers.allocate_row(self), now
+            worker_id, hello, pool.model_version, context.config, context.ingress.workers.allocate_row(self), now
         )
         self.connection = connection
         self.jobs = JobTable(context, pool, worker)

@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from random import Random
 
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
@@ -28,14 +27,12 @@ class SlotAllocator:
         local_id: ProcessId,
         pools: Mapping[str, WorkerPool],
         sessions: Mapping[str, WorkerSession],
-        vocabularies: Mapping[str, Vocabulary],
         random: Random,
     ) -> None:
         self._config = config
         self._local_id = local_id
         self._pools = pools
         self._sessions = sessions
-        self._vocabularies = vocabularies
         self._random = random
         self.is_draining = False
 
@@ -131,10 +128,8 @@ class SlotAllocator:
 
     def _find_pool(self, request: RequestSlot) -> WorkerPool | None:
         """While `models` changes, one name may mean two models. Ids of the wrong one would render as wrong text."""
-        vocabulary = self._vocabularies.get(request.model)
-        if vocabulary and request.vocabulary_digest not in (b"", vocabulary.digest):
-            return None
-        return self._pools.get(request.model)
+        pool = self._pools.get(request.model)
+        return pool if pool and pool.model_version.startswith(request.model_version) else None
 
     def _count_slots_within_share(
         self, pool: WorkerPool, wallet_id: str, usage: float, priority: Priority, now: float

@@ -30,6 +30,7 @@ class WorkerState:
         "has_given_notice",
         "jobs",
         "model",
+        "model_version",
         "prefilling_jobs",
         "row",
         "slot_count",
@@ -48,10 +49,12 @@ class WorkerState:
     """When the running prefill chunk began, as seen from here."""
     is_in_reserve = RowField[bool]()
 
-    def __init__(self, worker_id: str, hello: Hello, config: SchedulingConfig, row: WorkerRow, now: float) -> None:
+    def __init__(
+        self, worker_id: str, hello: Hello, model_version: bytes, config: SchedulingConfig, row: WorkerRow, now: float
+    ) -> None:
         self.row = row
         self.worker_id = worker_id
-        self.model = hello.model
+        self.model, self.model_version = hello.model, model_version
         self.connection_number = hello.connection_number
         self.slot_count = hello.slot_count
         self.estimates = WorkerEstimates(hello, row)

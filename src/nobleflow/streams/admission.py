@@ -126,7 +126,7 @@ class Admission:
                 wallet_id=request.wallet_id,
                 avoids_prefill_queue=True,
                 conversation_key=compute_conversation_key(request.generation_request),
-                vocabulary_digest=request.vocabulary_digest,
+                model_version=request.model_version,
             )
             self._holds.start_hold(slot_request, now)
 
