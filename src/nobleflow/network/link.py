@@ -68,7 +68,7 @@ class Link(asyncio.Protocol):
         self._max_frame_bytes = _MAX_HANDSHAKE_FRAME_BYTES
         self._partial_chunks: list[bytes] = []
         self._missing_byte_count = 0
-        self._is_closing = False
+        self._was_opened = self._is_closing = False
         self._handshake_finished = asyncio.Event()
 
     def send_frame(self, payload: bytes | bytearray) -> None:
@@ -143,15 +143,18 @@ class Link(asyncio.Protocol):
         self._is_closing = True
         self._handshake_timer.cancel()
         self._handshake_finished.set()
-        if self._handler is not None:
+        # A handler refers to its link. That cycle would keep the transport's TLS buffers until a full collection.
+        handler, self._handler = self._handler, None
+        del self._create_handler, self._receive_frame
+        if handler is not None:
             try:
-                self._handler.handle_close()
+                handler.handle_close()
             except Exception as error:
                 self._report_defect(error)
 
     async def wait_until_open(self) -> None:
         await self._handshake_finished.wait()
-        if self._handler is None:
+        if not self._was_opened:
             raise ConnectionResetError(
                 f"the {self._options.service} handshake failed; check that the releases, secrets and TLS settings match"
             )
@@ -197,6 +200,7 @@ class Link(asyncio.Protocol):
         self._max_frame_bytes = self._options.max_frame_bytes
         self._handler = self._create_handler(self)
         self._receive_frame = self._handler.receive_frame
+        self._was_opened = True
         self._handshake_finished.set()
 
 

@@ -1,19 +1,24 @@
 import asyncio
+import gc
 import time
 from collections.abc import AsyncIterator
+from dataclasses import replace
 from random import Random
 
 import msgspec
 import pytest
+import uvloop
 
 from nobleflow.cluster import peer_network
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, InvalidFrameError, PeerNetwork
-from nobleflow.network.link import LinkOptions
+from nobleflow.network.link import Link, LinkOptions
+from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import ProcessId, build_process_id
+from tests.certificates import create_certificates
 from tests.support import wait_until
 
 OPTIONS = LinkOptions(PEER_SERVICE, generate_secrets())
@@ -22,7 +27,7 @@ OPTIONS = LinkOptions(PEER_SERVICE, generate_secrets())
 class Process:
     """A PeerNetwork whose membership sends no gossip, so that only the test uses its links."""
 
-    def __init__(self, router_id: str) -> None:
+    def __init__(self, router_id: str, options: LinkOptions = OPTIONS) -> None:
         self.process_id = build_process_id(router_id, 0)
         self.frames: list[tuple[ProcessId, bytes]] = []
         self.reset_ids: list[ProcessId] = []
@@ -34,8 +39,8 @@ class Process:
             process_id=self.process_id,
             membership=self.membership,
             observer=self,
-            server_options=OPTIONS,
-            client_options=OPTIONS,
+            server_options=options,
+            client_options=options,
         )
 
     def learn_address(self, peer: "Process", address: str) -> None:
@@ -107,3 +112,30 @@ async def test_frame_never_reaches_another_process_on_the_same_address(connectio
     sender.network.send_frame(previous_owner.process_id, b"frame")
     await wait_until(lambda: sender.reset_ids == [previous_owner.process_id])
     assert receiver.frames == []
+
+
+@pytest.mark.parametrize("ending", ["idle", "invalid_frame", "wrong_secret"])
+def test_closed_tls_link_is_freed_without_the_garbage_collector(tmp_path, monkeypatch, ending) -> None:
+    def count_connections():
+        return sum(type(item) is Link or type(item).__name__ == "SSLProtocol" for item in gc.get_objects())
+
+    async def open_and_close_link():
+        ca_file, cert_file, key_file = create_certificates(tmp_path)
+        secrets = generate_secrets() if ending == "wrong_secret" else OPTIONS.secrets
+        sender = Process("sender", replace(OPTIONS, secrets=secrets, tls_context=create_client_context(ca_file)))
+        receiver = Process("receiver", replace(OPTIONS, tls_context=create_server_context(cert_file, key_file)))
+        server = await receiver.network.start_server("127.0.0.1", 0)
+        sender.learn_address(receiver, get_address(server))
+        initial_count = count_connections()
+        sender.network.send_frame(receiver.process_id, b"invalid" if ending == "invalid_frame" else b"frame")
+        await wait_until(lambda: sender.network.get_link_count() == 0)
+        assert bool(receiver.frames) == (ending == "idle")
+        await wait_until(lambda: count_connections() <= initial_count, timeout_seconds=5)
+        server.close()
+
+    monkeypatch.setattr(peer_network, "IDLE_TIMEOUT_SECONDS", 0.05)
+    gc.disable()
+    try:
+        uvloop.run(open_and_close_link())
+    finally:
+        gc.enable()
