@@ -161,6 +161,8 @@ class RouterCore:
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
+        self._heard_peer_ids: set[ProcessId] = set()
+        """The peers that have sent a message since the last reset of their link."""
         self._has_local_runs = False
         self._stream_check_count = 0
         self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
@@ -179,6 +181,7 @@ class RouterCore:
 
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
+        self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
         if any(type(message) is Append and message.entries for message in messages):
             self._ticks.record_entries(sender_id)
@@ -188,8 +191,11 @@ class RouterCore:
         now = self._clock.monotonic()
         self.journal.handle_link_reset(process_id)
         self._allocator.handle_link_reset(process_id)
-        self._registry.handle_link_reset(process_id, now)
         self._holds.handle_link_reset(process_id, now)
+        if process_id not in self._heard_peer_ids:
+            return  # A failed redial. Only a message from a peer attaches a job or a lease to it.
+        self._heard_peer_ids.remove(process_id)
+        self._registry.handle_link_reset(process_id, now)
         self._reader_registry.handle_link_reset(process_id, now)
         for stream in list(self._streams.values()):
             stream.handle_link_reset(process_id, now)

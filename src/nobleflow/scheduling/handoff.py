@@ -248,6 +248,9 @@ class Handoff:
 
     # Events from this process.
 
+    def has_job_at(self, registry_id: ProcessId) -> bool:
+        return registry_id in [job.registry_id for job in self._list_jobs()]
+
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         self._detach_jobs(lambda job: job.registry_id == process_id, now)
 

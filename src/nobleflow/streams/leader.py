@@ -325,8 +325,9 @@ class StreamLeader:
         self.advance_handoff(now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
-        self._handoff.handle_link_reset(process_id, now)
-        self.advance_handoff(now)
+        if self._handoff.has_job_at(process_id):
+            self._handoff.handle_link_reset(process_id, now)
+            self.advance_handoff(now)
 
     def handle_stall(self, now: float) -> None:
         self._handoff.handle_stall(now)
