@@ -185,7 +185,7 @@ class Worker(WorkerObserver):
 
     def dial(self, url, listener):
         routers = self.cluster.routers + self.cluster.lost_routers
-        router = next(router for router in routers if url.startswith(router.url))
+        router = next(router for router in routers if f"{url}/".startswith(f"{router.url}/"))
         if isinstance(listener, SpareConnection):
             self.spare_routers.append(router)
             return WorkerLink(self, router.select_process(), listener)
