@@ -5,19 +5,8 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from nobleflow.cluster.pool_load import PoolLoad as PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
-
-
-class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
-    worker_count: int
-    free_slot_count: int
-    spare_slot_count: int
-    """Slots that new requests may use: the free and the unread ones, beyond the headroom for handoffs."""
-    preemptible_slot_count: int = 0
-    used_slot_count: int = 0
-    slot_count: int = 0
-    loss_score: float = 0.0
-    """The number of workers that have left lately, each weighted by how recently."""
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
@@ -59,6 +48,18 @@ class Peer(Protocol):
 class MembershipView(Protocol):
     def list_peers(self) -> Sequence[Peer]:
         """Return every other known process, those of this router and the dead ones included. The call is O(1)."""
+
+    def list_neighbors(self) -> Sequence[Peer]:
+        """Return the few live processes to which a message costs no frame of its own. The relation is symmetric.
+
+        The call is O(1), and returns the same object until the neighbors change.
+        """
+
+    def list_peers_with_slots(self, model: str) -> Sequence[Peer]:
+        """Return every other live process that advertises a free or preemptible slot of `model`."""
+
+    def sum_peer_loads(self, model: str) -> PoolLoad:
+        """Return the sum of each field over the pools of all other live processes."""
 
     def get_peer(self, process_id: ProcessId) -> Peer | None: ...
 

@@ -14,6 +14,8 @@ import msgspec
 
 from nobleflow.cluster.interface import ProcessInfo, ProcessLoad
 from nobleflow.cluster.messages import Gossip, Heartbeat, MemberQuery, MemberRecord, MemberRecords, MembershipMessage
+from nobleflow.cluster.pool_load import PoolLoad
+from nobleflow.cluster.topology import build_ring, select_neighbors
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, is_same_router
 
@@ -104,6 +106,7 @@ class Membership:
             if member.process_id != info.process_id
         }
         self._peers = list(self._members.values())
+        self._neighbors: list[Member] = []
         self._neighbor_ids: list[ProcessId] = []
         self._is_ring_stale = False
         self._saved_members = [member.info for member in self._peers]
@@ -116,6 +119,20 @@ class Membership:
 
     def list_peers(self) -> Sequence[Member]:
         return self._peers
+
+    def list_neighbors(self) -> Sequence[Member]:
+        if self._is_ring_stale:
+            self._select_neighbors()
+        return self._neighbors
+
+    def list_peers_with_slots(self, model: str) -> Sequence[Member]:
+        loads = ((peer, peer.load.pools.get(model)) for peer in self._peers if peer.is_alive)
+        return [peer for peer, load in loads if load and (load.free_slot_count or load.preemptible_slot_count)]
+
+    def sum_peer_loads(self, model: str) -> PoolLoad:
+        loads = (peer.load.pools.get(model) for peer in self._peers if peer.is_alive)
+        rows = (msgspec.structs.astuple(load) for load in (PoolLoad(0, 0, 0), *loads) if load)
+        return PoolLoad(*map(sum, zip(*rows, strict=True)))
 
     def get_peer(self, process_id: ProcessId) -> Member | None:
         return self._members.get(process_id)
@@ -203,6 +220,12 @@ class Membership:
     def _select_neighbors(self) -> None:
         self._is_ring_stale = False
         own_id = self._own.info.process_id
+        order = build_ring(member.info for member in (self._own, *self._peers))
+        index = order.index(own_id)
+        successors = [self._members[process_id] for process_id in order[index + 1 :] + order[:index]]
+        neighbors = select_neighbors([peer for peer in successors if peer.is_alive and not peer.info.is_retiring])
+        if neighbors != self._neighbors:
+            self._neighbors = neighbors
         alive_ids = [member.info.process_id for member in self._peers if member.is_alive]
         ring = sorted(alive_ids, key=lambda process_id: (process_id < own_id, process_id))
         distances = {round(len(ring) ** (index / NEIGHBOR_COUNT)) for index in range(NEIGHBOR_COUNT)} if ring else ()

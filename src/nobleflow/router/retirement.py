@@ -19,6 +19,9 @@ class RetiringMembership:
 
     def __init__(self, membership: MembershipView) -> None:
         self.list_peers = membership.list_peers
+        self.list_neighbors = membership.list_neighbors
+        self.list_peers_with_slots = membership.list_peers_with_slots
+        self.sum_peer_loads = membership.sum_peer_loads
         self.get_peer = membership.get_peer
 
     def publish_load(self, load: ProcessLoad) -> None:

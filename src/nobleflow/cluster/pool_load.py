@@ -1,0 +1,17 @@
+"""What a process advertises about its workers of one model."""
+
+from msgspec import Struct
+
+
+class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
+    """Every field is a number that can be summed over pools. A new field goes last, and defaults to 0."""
+
+    worker_count: int
+    free_slot_count: int
+    spare_slot_count: int
+    """Slots that new requests may use: the free and the unread ones, beyond the headroom for handoffs."""
+    preemptible_slot_count: int = 0
+    used_slot_count: int = 0
+    slot_count: int = 0
+    loss_score: float = 0.0
+    """The number of workers that have left lately, each weighted by how recently."""
