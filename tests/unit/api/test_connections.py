@@ -92,6 +92,15 @@ async def test_disconnect_detaches_the_reader_without_a_write(api: Api, path: st
     assert stream.end is None
 
 
+async def test_end_of_a_response_raises_nothing_after_an_unread_close(api: Api) -> None:
+    request = build_request().replace(b"Host:", b"Connection: close\r\nHost:")
+    with await connect_socket(api, request + b"excess bytes") as client_socket:
+        stream = await wait_for_reader(api)
+        await asyncio.get_running_loop().sock_recv(client_socket, 1 << 16)
+    stream.finish()
+    await wait_until(lambda: api.server.connection_count == 0)
+
+
 async def test_vanished_clients_are_detached_and_a_stalled_one_is_not(api: Api) -> None:
     stalled_socket = await connect_socket(api, build_request(version="1.0"), receive_buffer_bytes=4096)
     stalled_stream = await wait_for_reader(api)

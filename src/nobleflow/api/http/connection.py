@@ -1,6 +1,7 @@
 """One client connection. It serves one request at a time: later input waits, unparsed, for the end of the response."""
 
 import asyncio
+import contextlib
 import socket
 import struct
 import sys
@@ -289,7 +290,8 @@ class ClientConnection(BatchedProtocol):
             return
         self._unread_body_bytes = _UNKNOWN_SIZE
         if self.transport.can_write_eof():
-            self.transport.write_eof()
+            with contextlib.suppress(OSError):  # The client has reset the connection, which the next read reports.
+                self.transport.write_eof()
 
     def _set_close_mode(self, linger: bytes) -> None:
         self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
