@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from nobleflow.dataplane.batches import (
+    Run,
     RunBatch,
     append_event,
     create_events,
@@ -16,7 +17,15 @@ from nobleflow.dataplane.batches import (
     set_run,
     split_runs,
 )
-from nobleflow.dataplane.kernels import Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.kernels import (
+    Integers,
+    Words,
+    compile_allocating_helper,
+    compile_helper,
+    compile_kernel,
+    copy_items,
+    get_item,
+)
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
 from nobleflow.dataplane.tables import INDEX_MASK, Int32, Table, TableRow, define_row, find_row, reserve_memory
 from nobleflow.protocol.identifiers import ProcessId
@@ -66,6 +75,8 @@ class JobRow(TableRow):
     """The number by which the worker's reports name the job; -1 until the worker has accepted it."""
     reviewed_offset: Int32
     """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
+    last_run_index: Int32
+    """In the batch that last had a run of this job."""
     awaits_assign: bool
     has_sent_last_token: bool
     is_watched: bool
@@ -143,6 +154,25 @@ def _record_liveness(worker: WorkerRow, words: Words, start: int, now: float) ->
     return True
 
 
+@compile_helper
+def _continues_run(run: Run, job: JobRow, offset: int) -> bool:
+    is_same_job = run.target == job.writer_handle and run.epoch == job.epoch
+    return is_same_job and run.offset + run.token_count == offset and not run.finish_code
+
+
+@compile_allocating_helper
+def _gather_token_ids(words: Words, runs: Sequence[Run], items: Integers) -> Words:
+    """Return the ids of all `runs` in order. A row of `items` is a run's index, and a start and an end in `words`."""
+    positions, id_count = np.empty(len(runs), np.int64), 0
+    for index in range(len(runs)):
+        positions[index], id_count = id_count, id_count + int(runs[index].token_count)
+    token_ids = np.empty(id_count, np.uint32)
+    for index in range(len(items)):
+        run_index = items[index, 0]
+        positions[run_index] = copy_items(token_ids, positions[run_index], words, items[index, 1], items[index, 2])
+    return token_ids
+
+
 @compile_kernel
 def _parse_reports(
     words: Words,
@@ -153,10 +183,11 @@ def _parse_reports(
     job_indexes: Words,
     now: float,
 ) -> tuple[Integers, Any, Words, Any]:
+    """A job's consecutive items become one run, which is one record in the journal and one write to each reader."""
     max_item_count = len(words) // _ITEM_HEADER_WORDS
     leader_ids, runs = np.empty(max_item_count, np.int64), create_runs(max_item_count)
-    token_ids, events = np.empty(len(words), np.uint32), create_events(2 * max_item_count + len(handles))
-    run_count = id_count = event_count = report_end = 0
+    items, events = np.empty((max_item_count, 3), np.int64), create_events(2 * max_item_count + len(handles))
+    run_count = item_count = event_count = report_end = 0
     for report_index in range(len(handles)):
         start, report_end = report_end, report_end + sizes[report_index] // 4
         worker = find_row(workers, handles[report_index])
@@ -186,9 +217,17 @@ def _parse_reports(
             is_current = epoch == job.epoch and not job.awaits_assign and offset <= job.next_offset
             if not is_current or new_token_count < (0 if finish_code else 1):
                 continue  # In flight when the job was stopped or a resend was requested.
-            leader_ids[run_count] = job.leader_id
-            set_run(runs[run_count], job.writer_handle, epoch, offset, token_count, finish_code)
-            run_count, id_count = run_count + 1, copy_items(token_ids, id_count, words, end - token_count, end)
+            index = int(job.last_run_index)
+            if not (
+                index < run_count and leader_ids[index] == job.leader_id and _continues_run(runs[index], job, offset)
+            ):
+                index, run_count = run_count, run_count + 1
+                leader_ids[index], job.last_run_index = job.leader_id, index
+                set_run(runs[index], job.writer_handle, epoch, offset, 0, 0)
+            runs[index].token_count += token_count
+            runs[index].finish_code = finish_code
+            items[item_count, 0], items[item_count, 1], items[item_count, 2] = index, end - token_count, end
+            item_count += 1
             if new_token_count:
                 job.next_offset, job.progress_at = offset + token_count, now
                 if job.is_watched:
@@ -200,4 +239,5 @@ def _parse_reports(
             event_count = append_event(
                 events, event_count, IngressEvent.REPORTED.value, worker.handle, int(has_stepped)
             )
-    return leader_ids[:run_count], runs[:run_count], token_ids[:id_count], events[:event_count]
+    token_ids = _gather_token_ids(words, runs[:run_count], items[:item_count])
+    return leader_ids[:run_count], runs[:run_count], token_ids, events[:event_count]

@@ -51,6 +51,21 @@ def test_only_runs_that_advance_an_assigned_job_are_forwarded():
     assert registry.receive_runs(JobRun(HANDLE, EPOCH, 3, [9])) == ([], [])
 
 
+def test_consecutive_runs_of_a_job_are_merged_within_one_batch():
+    registry = Registry()
+    other_job = registry.ingress.add_job("other job", JobRow(), registry.worker)
+    other_job.leader_id, other_job.writer_handle, other_job.epoch = LEADER_ID, WRITER_HANDLE + 1, EPOCH
+    registry.ingress.bind_job(other_job, HANDLE + 1)
+    reports = [
+        Report([JobRun(HANDLE, EPOCH, step, [10 + step]), JobRun(HANDLE + 1, EPOCH, step, [20 + step])], step, 0.0)
+        for step in range(4)
+    ]
+    runs, _ = registry.receive_reports(*reports[:3])
+    assert runs == [(LEADER_ID, WRITER_HANDLE, 0, [10, 11, 12]), (LEADER_ID, WRITER_HANDLE + 1, 0, [20, 21, 22])]
+    runs, _ = registry.receive_reports(reports[3])
+    assert runs == [(LEADER_ID, WRITER_HANDLE, 3, [13]), (LEADER_ID, WRITER_HANDLE + 1, 3, [23])]
+
+
 def test_handle_of_a_removed_job_does_not_reach_the_next_owner_of_its_row():
     registry = Registry()
     registry.ingress.jobs.release_row(registry.job)
