@@ -1,6 +1,7 @@
 """An in-memory disk under the production record format, with the faults that the journal must survive."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from nobleflow.journal.storage import (
@@ -22,6 +23,19 @@ class MemoryDisk:
         self.files: dict[str, bytearray] = {}
         self.free_bytes = 1 << 40
         """While this is 0, every write fails."""
+        self.is_failing = False
+        """While set, every write fails although there is space."""
+        self.is_hung = False
+        """While set, no new batch starts. `resume_writes` ends that."""
+        self.waiting_submissions: list[Callable[[], None]] = []
+
+    def can_write(self) -> bool:
+        return self.free_bytes > 0 and not (self.is_failing or self.is_hung)
+
+    def resume_writes(self) -> None:
+        self.is_hung = False
+        while self.waiting_submissions:
+            self.waiting_submissions.pop()()
 
     def copy(self) -> "MemoryDisk":
         """Return a snapshot, to be restored later as an old disk."""
@@ -70,12 +84,17 @@ class MemoryStorage:
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         assert queue not in self.batches, f"{queue=} already has a batch in flight"
         self.batches[queue] = operations
-        self._on_submit(queue)
+        if self.disk.is_hung:
+            self.disk.waiting_submissions.append(partial(self._on_submit, queue))
+        else:
+            self._on_submit(queue)
 
     def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
         for operation in self.batches.pop(queue):
             if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReloadFile):
                 return StorageCompletion(queue, "[Errno 28] No space left on device")
+            if self.disk.is_failing and not isinstance(operation, ReloadFile):
+                return StorageCompletion(queue, "[Errno 5] Input/output error")
             self.disk.run_operation(operation)
         return StorageCompletion(queue)
 

@@ -78,8 +78,15 @@ class FaultInjector:
         self._set_temporarily(router, "write_seconds", self._random.choice([0.05, 0.3, 2]), 0.002)
 
     def inject_full_disk(self):
-        disk = self._random.choice(self._random.choice(self._cluster.routers).disks)
-        self._set_temporarily(disk, "free_bytes", 0, 1 << 40)
+        self._set_temporarily(self._select_disk(), "free_bytes", 0, 1 << 40)
+
+    def inject_failing_disk(self):
+        self._set_temporarily(self._select_disk(), "is_failing", True, False)
+
+    def inject_hung_disk(self):
+        disk = self._select_disk()
+        disk.is_hung = True
+        self._repair_later(disk.resume_writes)
 
     def inject_clock_step(self):
         self._random.choice(self._cluster.list_processes()).machine.unix_offset_seconds += self._random.uniform(-20, 20)
@@ -144,6 +151,9 @@ class FaultInjector:
             router.disks = [MemoryDisk() if is_empty else disk.copy() for disk in self._snapshots]
             router.saved_members = []
         self._repair_later(router.start, router)
+
+    def _select_disk(self):
+        return self._random.choice(self._random.choice(self._cluster.routers).disks)
 
     def _list_busy_workers(self):
         return [worker for worker in self._cluster.workers if worker.agent.jobs] or self._cluster.workers
