@@ -14,6 +14,7 @@ from audit.faults import FaultInjector
 from audit.records import write_record
 
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
+CHILD_EXIT_PATTERN = re.compile(r'^.*"(?:router process|ledger service|etcd|Patroni) exited.*', re.MULTILINE)
 
 
 def build_isolated_command(arguments: list[str]) -> list[str]:
@@ -81,4 +82,12 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
     for node in cluster.routers:
         lines = [line for line in node.log_file.read_text().splitlines() if DEFECT_PATTERN.search(line)]
         failures += [f"{node.log_file}: {line[:200]} ... {line[-300:]}" for line in lines]
+    await injector.restart_exited_nodes()
+    for node in cluster.nodes:
+        lines = CHILD_EXIT_PATTERN.findall(node.log_file.read_text())
+        kill_count = sum(
+            (fault.kind, fault.node_id) == ("kill_process", node.node_id) for fault in injector.record.faults
+        )
+        if len(lines) > kill_count:
+            failures.append(f"{node.log_file}: {len(lines)} processes exited, but {kill_count=}: {lines[-1][:300]}")
     write_record(options.output_directory / "faults.msgpack.gz", injector.record)

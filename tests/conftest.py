@@ -38,7 +38,10 @@ def allocate_port() -> Iterator[Callable[..., int]]:
 
 @pytest.fixture
 async def start_cluster(tmp_path: Path) -> AsyncIterator[ClusterFactory]:
-    """`await start_cluster(**fields)` takes the fields of ClusterConfig. A failed test's report shows the logs."""
+    """`await start_cluster(**fields)` takes the fields of ClusterConfig. A failed test's report shows the logs.
+
+    The test fails if a server process crashes. One that kills a process itself calls `node.pop_unplanned_exits()`.
+    """
     clusters: list[LocalCluster] = []
 
     async def start(**fields: Any) -> LocalCluster:
@@ -48,11 +51,19 @@ async def start_cluster(tmp_path: Path) -> AsyncIterator[ClusterFactory]:
         return cluster
 
     yield start
+    exits = [
+        item
+        for cluster in clusters
+        for node in (*cluster.routers, *cluster.ledger_nodes)
+        for item in node.pop_unplanned_exits()
+    ]
     for cluster in clusters:
         for node in cluster.nodes:
             if node.was_started:
                 print(f"--- {node.log_file}\n{node.read_log_tail()}", file=sys.stderr)
         await cluster.stop()
+    # A router exits with code 0 after `nobleflow drain`.
+    assert [item for item in exits if item.exit_code] == [], "a server process exited unexpectedly"
 
 
 @pytest.fixture

@@ -45,6 +45,8 @@ async def run_scenario(name: str, directory: Path) -> bool:
         if defects := [line for line in testbed.read_log("*").splitlines() if DEFECT_PATTERN.search(line)]:
             defects = [line[-400:] for line in defects if "settlement conflict" not in line]
             testbed.expect("no process logs a defect", not defects, defects=defects[:2])
+        exits = testbed.list_unplanned_exits()
+        testbed.expect("no server process exits by itself", not exits, exits=exits[:2])
         for task in testbed.tasks:
             task.cancel()
         await asyncio.gather(*testbed.tasks, return_exceptions=True)

@@ -15,6 +15,7 @@ import aiohttp
 
 from audit.commands import NOBLEFLOW, read_admin_token, run_command
 from audit.http_api import NETWORK_ERRORS, RouterApi
+from audit.local import CHILD_EXIT_PATTERN
 from audit.records import MAIN_MODEL, JsonObject, Reading, WorkerRecord
 from audit.tokens import export_models
 from audit.worker import Worker
@@ -67,6 +68,7 @@ class Testbed:
         self.api = RouterApi(session, ROUTER_URLS, self.random)
         self.secrets_file = directory / "secrets.json"
         self.processes: dict[str, asyncio.subprocess.Process] = {}
+        self.unsignalled_servers: dict[asyncio.subprocess.Process, str] = {}
         self.tasks: list[asyncio.Task] = []
         self.worker_count = 0
         self.has_failed = False
@@ -97,6 +99,8 @@ class Testbed:
             self.processes[name] = await asyncio.create_subprocess_exec(
                 *map(str, command), stdout=log, stderr=log, env=self.environment, start_new_session=True
             )
+        if name.startswith(("router-", "ledger")):
+            self.unsignalled_servers[self.processes[name]] = name
         return self.processes[name]
 
     async def start_ledger(self) -> None:
@@ -111,13 +115,23 @@ class Testbed:
         )
 
     def send_signal(self, name: str, signal_number: int) -> None:
+        if signal_number not in (signal.SIGSTOP, signal.SIGCONT):
+            self.unsignalled_servers.pop(self.processes[name], None)
         os.killpg(self.processes[name].pid, signal_number)
 
     async def stop_process(self, name: str, signal_number: int = signal.SIGTERM) -> int:
         """SIGKILL goes to the process group, and any other signal to its leader."""
         process = self.processes[name]
+        self.unsignalled_servers.pop(process, None)
         (os.killpg if signal_number == signal.SIGKILL else os.kill)(process.pid, signal_number)
         return await process.wait()
+
+    def list_unplanned_exits(self) -> list[str]:
+        return CHILD_EXIT_PATTERN.findall(self.read_log("*")) + [
+            f"{name} exited with code {process.returncode}"
+            for process, name in self.unsignalled_servers.items()
+            if process.returncode is not None
+        ]
 
     def read_log(self, name_pattern: str) -> str:
         return "".join(path.read_text() for path in self.directory.glob(f"{name_pattern}.log"))

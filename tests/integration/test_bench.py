@@ -2,6 +2,9 @@
 
 import asyncio
 import json
+import os
+import re
+import signal
 import subprocess
 from itertools import pairwise
 from pathlib import Path
@@ -28,8 +31,14 @@ from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
+from tests.support import wait_until
 
 WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
+PUBLIC_REPORT_KEYS = {
+    *("accepted_streams", "interrupted_streams", "overload_rejection_ratio", "tokens_per_second"),
+    *("server_cpu_microseconds_per_token", "false_handoffs_per_1000_streams", "discarded_worker_time_ratio"),
+    *("mean_stream_duration_seconds", "added_latency_seconds", "time_to_first_token_seconds", "stall_seconds"),
+}
 
 
 async def run_bench(name, *arguments, **options):
@@ -37,11 +46,13 @@ async def run_bench(name, *arguments, **options):
     return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=280)
 
 
-def read_report(history_directory, result):
+def read_report(history_directory, result, expected_exit_count=0):
     print(result.stdout, result.stderr)
     report = json.loads((history_directory / "report.json").read_text())
     assert report["violations"] == []
-    assert result.returncode == (0 if report["valid"] else 1)
+    assert report["unplanned_exit_count"] == expected_exit_count
+    assert result.returncode == (0 if report["valid"] and not expected_exit_count else 1)
+    assert report.keys() >= PUBLIC_REPORT_KEYS
     return report
 
 
@@ -106,7 +117,7 @@ async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving
     )
 
 
-async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, tmp_path):
+async def test_hosts_share_one_schedule_run_their_own_nodes_and_report_their_crashes(allocate_port, tmp_path):
     write_secrets(tmp_path / "secrets.json", generate_secrets())
     description = await run_bench(
         "bench-describe",
@@ -127,7 +138,13 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
         "coordinator": f"127.0.0.1:{allocate_port()}",
     }
 
-    results = await asyncio.gather(
+    async def crash_process_before_the_run():
+        log_file = tmp_path / "host-2" / "logs" / "router-2.log"
+        await wait_until(lambda: log_file.exists() and "router process started" in log_file.read_text(), 120)
+        os.kill(int(re.findall(r'"pid": (\d+)', log_file.read_text())[0]), signal.SIGKILL)
+
+    _, *results = await asyncio.gather(
+        crash_process_before_the_run(),
         *(
             run_bench(
                 "bench-host",
@@ -138,11 +155,12 @@ async def test_hosts_share_one_schedule_and_run_their_own_nodes(allocate_port, t
                 **options,
             )
             for index, node_id in enumerate(["router-0", "router-1", "router-2", "ledger-0"])
-        )
+        ),
     )
 
     assert [(result.returncode, result.stdout) for result in results[1:]] == [(0, "")] * 3, results
-    report = read_report(tmp_path / "host-0", results[0])
+    report = read_report(tmp_path / "host-0", results[0], expected_exit_count=1)
+    assert "UNPLANNED EXIT of router-2 (process 0)" in results[0].stdout
     assert report["server_cpu_microseconds_per_token_by_role"].keys() == {"router", "ledger"}
     assert report["parameters"]["tls"]
     assert report["stall_seconds"]["process-crash"]["count"] > 0

@@ -67,6 +67,7 @@ async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_
         # It returns at once, with a disk that lacks acknowledged commits, and may still hold the leader lock.
         await cluster.restart(primary, disk="snapshot")
         await load.wait_for_progress()
+        assert [(item.process, item.exit_code) for item in primary.pop_unplanned_exits()] == [("main", -signal.SIGKILL)]
 
 
 async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_cluster: ClusterFactory) -> None:
@@ -84,6 +85,7 @@ async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_clus
         subreaper.kill()
 
         await wait_until(lambda: not any(process.is_running() for process in servers))
+        await wait_until(lambda: [item.process for item in standby.pop_unplanned_exits()] == ["Patroni"])
 
 
 async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resumes(

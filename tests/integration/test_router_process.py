@@ -36,6 +36,8 @@ async def test_killed_processes_are_restarted_and_their_streams_continue(start_p
     await stream.wait_for_new_tokens()
     await probe.cancel_stream(stream)
     await probe.verify_streams(stream)
+    exits = {(item.process, item.exit_code) for item in router.pop_unplanned_exits()}
+    assert exits == {("process 0", -signal.SIGKILL), ("process 1", -signal.SIGKILL)}
 
 
 async def test_processes_are_pinned_only_with_one_process_for_each_cpu(start_cluster: ClusterFactory) -> None:
@@ -144,3 +146,4 @@ async def test_process_that_cannot_restart_yet_does_not_stop_its_router(start_cl
     cluster.secrets_file.chmod(0o600)
     await cluster.wait_until_ready([router])
     assert other_child in list_children(router)
+    assert {item.exit_code for item in router.pop_unplanned_exits()} == {-signal.SIGKILL, 2}

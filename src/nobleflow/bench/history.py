@@ -24,6 +24,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
+from nobleflow.localcluster.incidents import LoopStall, UnplannedExit
+
 HISTORY_FORMAT_VERSION = 1
 PARTITION_COUNT = 32
 FINGERPRINT_BYTES = 2
@@ -313,7 +315,14 @@ class ServerSample(Record, tag="server"):
     """Cumulative like `cpu_seconds`: what the kernel counts as written to storage."""
 
 
-GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample
+class IncidentRecord(Record, tag="incidents"):
+    """Of one server node, with times from time 0. Stalls before time 0 are left out."""
+
+    unplanned_exits: list[UnplannedExit]
+    loop_stalls: list[LoopStall]
+
+
+GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample | IncidentRecord
 
 
 def compute_fingerprints(token_ids: ArrayLike) -> bytes:

@@ -124,8 +124,9 @@ class _Host:
                     self._record_run(schedule, history)
                     await self._fund_wallets(schedule, id_prefix)
                 start_time = await client.wait_for_start()
+                monitor = ServerMonitor(self._nodes, options.host_index, history)
                 tasks = [
-                    group.create_task(ServerMonitor(self._nodes, options.host_index, history).run(start_time)),
+                    group.create_task(monitor.run(start_time)),
                     group.create_task(injector.run(schedule.node_fault_events, start_time)),
                 ]
                 if self._coordinator is not None:
@@ -135,6 +136,7 @@ class _Host:
                 await self._wait_for_run_end(start_time)
                 for task in tasks:
                     task.cancel()
+            monitor.record_incidents(start_time)
         if self._coordinator is None:
             await client.upload_history(options.history_directory)
         await client.wait_at_barrier("collected")

@@ -51,8 +51,7 @@ def evaluate_history(
         measurements,
         parameters=parameters,
         fault_names=[fault.name for fault in workload.faults],
-        violations=result.violations,
-        violation_count=result.violation_count,
+        check_result=result,
     )
     for path in report_paths:
         write_report_files(report, measurements, path)

@@ -1,4 +1,4 @@
-"""Samples the CPU time, memory and disk use of the server nodes on this host."""
+"""Samples the CPU time, memory and disk use of the server nodes on this host, and records their incidents."""
 
 import asyncio
 import contextlib
@@ -11,9 +11,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
-from nobleflow.bench.history import HistoryWriter, ServerSample
+from nobleflow.bench.history import HistoryWriter, IncidentRecord, ServerSample
 from nobleflow.localcluster import Node
+from nobleflow.localcluster.incidents import list_loop_stalls
 from nobleflow.localcluster.process_tree import list_processes
 
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -46,7 +48,19 @@ class ServerMonitor:
             await asyncio.sleep(start_time + sample_index * SAMPLE_INTERVAL_SECONDS - time.monotonic())
             self._history.write_global_record(self._take_sample(time.monotonic() - start_time))
 
+    def record_incidents(self, start_time: float) -> None:
+        start_unix_time = time.time() + start_time - time.monotonic()
+        for node, _, _ in self._nodes:
+            stalls = list_loop_stalls(node.node_id, node.log_file)
+            record = IncidentRecord(
+                [replace(item, time=item.time - start_unix_time) for item in node.pop_unplanned_exits()],
+                [replace(item, time=item.time - start_unix_time) for item in stalls if item.time > start_unix_time],
+            )
+            self._history.write_global_record(record)
+
     def _take_sample(self, now: float) -> ServerSample:
+        for node, _, _ in self._nodes:
+            node.poll_exit()
         sample = ServerSample(self._host_index, now, {}, {}, self._disk_bytes)
         for process, role in self._roles.items():
             # The I/O counters of a process that is exiting, or that has changed its user, cannot be read.

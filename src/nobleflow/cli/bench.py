@@ -278,7 +278,7 @@ def _report_run(run: _Run, **parameters: object) -> None:
 
     report = evaluate_history(run.history_directory, run.workload, run.parameters | parameters, run.report_paths)
     print(format_summary(report))
-    if report.violation_count or not report.valid:
+    if report.violation_count or report.unplanned_exit_count or not report.valid:
         raise typer.Exit(ExitCode.FAILURE)
 
 

@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,10 +15,12 @@ import psutil
 
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.disk import Disk
+from nobleflow.localcluster.incidents import UnplannedExit, list_child_exits
 from nobleflow.localcluster.process_tree import freeze_processes, has_exited, list_processes, signal_processes
 from nobleflow.protocol.worker import WORKER_PATH
 
 _EXIT_POLL_INTERVAL_SECONDS = 0.01
+_EXIT_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGKILL)
 _PEEK_EXIT_OPTIONS = os.WEXITED | os.WNOHANG | os.WNOWAIT
 
 
@@ -40,6 +43,9 @@ class Node:
         self.is_paused = False
         self._leader: subprocess.Popen[bytes] | None = None
         self._exiting_processes: list[psutil.Process] = []
+        self._is_exit_accounted_for = True
+        self._leader_exits: list[UnplannedExit] = []
+        self._acknowledged_exits: list[UnplannedExit] = []
         self._log_offset = 0
         self._earlier_cpu_seconds = 0.0
         self._cpu_seconds = 0.0
@@ -75,6 +81,7 @@ class Node:
                 start_new_session=True,
             )
         self.cleanup_process.add_process_group(self.pid)
+        self._is_exit_accounted_for = False
         self._earlier_cpu_seconds = self._cpu_seconds
         self.is_paused = False
 
@@ -91,6 +98,8 @@ class Node:
     def kill(self) -> None:
         """Send SIGKILL. All processes are stopped first, so that none of them reacts to the death of another."""
         if self._owns_process_group():
+            self.poll_exit()
+            self._is_exit_accounted_for = True
             processes = freeze_processes(self.pid)
             self._measure_usage(processes)
             signal_processes(processes, signal.SIGKILL)
@@ -100,7 +109,23 @@ class Node:
     def send_signal(self, signal_number: signal.Signals) -> None:
         """Signal only the leader of the process group, as a service manager does."""
         if self.is_running:
+            self._is_exit_accounted_for |= signal_number in _EXIT_SIGNALS
             os.kill(self.pid, signal_number)
+
+    def poll_exit(self) -> None:
+        """Record the time of the leader's exit, unless `kill` or `send_signal` asked for it."""
+        if not self._is_exit_accounted_for and (status := os.waitid(os.P_PID, self.pid, _PEEK_EXIT_OPTIONS)):
+            self._is_exit_accounted_for = True
+            exit_code = status.si_status if status.si_code == os.CLD_EXITED else -status.si_status
+            self._leader_exits.append(UnplannedExit(self.node_id, time.time(), "main", exit_code))
+
+    def pop_unplanned_exits(self) -> list[UnplannedExit]:
+        """Return each unplanned exit of the leader or of a child once, over all starts of the node."""
+        self.poll_exit()
+        exits = self._leader_exits + list_child_exits(self.node_id, self.log_file) if self.was_started else []
+        new_exits = [item for item in exits if item not in self._acknowledged_exits]
+        self._acknowledged_exits = exits
+        return new_exits
 
     async def wait_for_exit(self) -> int:
         """Return the leader's exit code once all processes are gone. Those that outlive the leader are killed."""

@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 def stop_process(error: Exception, reason: str) -> NoReturn:
     logger.critical("router process failed", exc_info=error, extra={"reason": reason})
     logging.shutdown()
-    os._exit(1)
+    os._exit(os.EX_SOFTWARE)
 
 
 def call_core(function: Callable[..., Any], *arguments: Any, **options: Any) -> Any:

@@ -13,7 +13,9 @@ from multiprocessing.process import BaseProcess
 
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.forking import fork_child
+from nobleflow.router.defects import stop_process
 
+EXIT_INCOMPLETE_DRAIN = 1
 EXIT_CONFIG_ERROR = 2
 EXIT_RETIRED = 3
 """The process is no longer needed, and has removed its directory."""
@@ -49,7 +51,7 @@ class Supervisor:
                 if _wait_for_stop_signal():
                     return self._drain_children()
                 for process_index, exit_code in self._reap_children():
-                    logger.error("router process exited", extra={"process_index": process_index, "code": exit_code})
+                    _log_exit(process_index, exit_code)
                     # After a restart the cause may be transient, and the other processes are serving.
                     if exit_code == EXIT_CONFIG_ERROR and process_index not in self._restarted_indexes:
                         return EXIT_CONFIG_ERROR
@@ -72,6 +74,8 @@ class Supervisor:
         except ConfigError as error:
             logger.critical("router process cannot start", extra={"reason": str(error)})
             sys.exit(EXIT_CONFIG_ERROR)
+        except Exception as error:
+            stop_process(error, "the main task failed")
         finally:
             logging.shutdown()
 
@@ -91,8 +95,15 @@ class Supervisor:
             if _wait_for_stop_signal() or time.monotonic() > deadline:
                 logger.warning("drain aborted", extra={"process_indexes": sorted(self._children)})
                 return 1
-            has_failed |= any(exit_code != 0 for _, exit_code in self._reap_children())
+            for process_index, exit_code in self._reap_children():
+                has_failed |= exit_code != 0
+                if exit_code not in (0, EXIT_INCOMPLETE_DRAIN):
+                    _log_exit(process_index, exit_code)
         return int(has_failed)
+
+
+def _log_exit(process_index: int, exit_code: int) -> None:
+    logger.error("router process exited", extra={"process_index": process_index, "code": exit_code})
 
 
 def _wait_for_stop_signal() -> bool:

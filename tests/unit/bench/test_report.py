@@ -8,12 +8,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from nobleflow.bench.checker import CheckResult
 from nobleflow.bench.history import (
     ArrivalTimes,
     AssignRecord,
     EndMarker,
     FaultRecord,
     HistoryWriter,
+    IncidentRecord,
     JobRecord,
     LoadSample,
     RequestRecord,
@@ -29,6 +31,7 @@ from nobleflow.bench.report.figures import Percentiles, build_report, compute_pe
 from nobleflow.bench.report.files import pool_stalls, write_report_files
 from nobleflow.bench.report.measurements import load_measurements
 from nobleflow.bench.report.summary import format_summary
+from nobleflow.localcluster.incidents import LoopStall
 from nobleflow.protocol.identifiers import build_process_id, build_receipt, build_segment_id
 
 ROUTER_IDS = ["r0", "r1", "r2"]
@@ -107,9 +110,7 @@ class HistoryBuilder:
     def build_report(self, *fault_names):
         self.writer.close()
         self.measurements = load_measurements(self.directory)
-        return build_report(
-            self.measurements, parameters={}, fault_names=list(fault_names), violations=[], violation_count=0
-        )
+        return build_report(self.measurements, parameters={}, fault_names=list(fault_names), check_result=CheckResult())
 
 
 @pytest.fixture
@@ -261,3 +262,25 @@ def test_flood_requests_are_counted_apart(history):
     report = history.build_report()
     assert report.floods == {"greedy": {"accepted": 1, "overloaded": 1}}
     assert (report.overload_rejection_ratio, report.stall_seconds["unaffected"].max) == (0, 0.1)
+
+
+def test_throughput_dip_compares_the_worst_5_seconds_with_the_15_before_the_fault(history):
+    for name, start_time in [("storm", 55), ("storm", 40), ("early", 10), ("late", 97)]:
+        history.add_fault(name, "worker_drop", "worker", start_time)
+    for second in range(1, 111):
+        token_count = 500 if second in (47, 48) else 1000 if 25 < second <= 80 else 0
+        history.writer.write_global_record(LoadSample("a", second, token_count, 0, 0, 0))
+    assert history.build_report().throughput_dip_ratio == {"early": None, "storm": pytest.approx(-0.2), "late": None}
+
+
+def test_scheduled_pause_is_not_a_stall_of_the_event_loop(history):
+    history.add_fault("pause", "router_pause", "r0", 20)
+    stalls = [
+        LoopStall("r0", 25.01, 0, 4.98, "stop_signal", []),
+        LoopStall("r0", 25.4, 0, 0.3, "code", []),
+        LoopStall("r1", 23, 0, 2.0, "garbage_collection", []),
+    ]
+    history.writer.write_global_record(IncidentRecord([], stalls))
+    report = history.build_report()
+    assert report.longest_event_loop_stall_seconds == 2.0
+    assert report.event_loop_stall_counts_by_cause == {"code": 1, "garbage_collection": 1}

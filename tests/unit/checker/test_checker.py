@@ -301,6 +301,11 @@ LEGAL_CHANGES = {
     ),
     "expired resume window": lambda h: h.abandon(8, "abandoned", 310),
     "abandoned stream past its retention": lambda h: (h.abandon(8), expire_readback(h, 1000)),
+    "expired stream whose last worker delivered no token": lambda h: (
+        update(h.create, spans=[build_span(0, ANSWER[:4])]),
+        h.abandon(4),
+        expire_readback(h, 1000),
+    ),
     "reservation after a settlement": lambda h: h.add_second_stream(6),
     "stream whose slot a lost worker's stream took": lambda h: (
         h.add_unserved_stream("nf_2"),
@@ -414,6 +419,15 @@ def test_broken_history_is_caught(rule, change, tmp_path):
     history = History()
     change(history)
     assert rule in check_history(history.write(tmp_path)).violation_counts_by_rule
+
+
+def test_violations_are_counted_by_router_and_second(tmp_path):
+    history = History()
+    history.add_silence()
+    history.add_duplicate(router_id="r2", longest_silence_seconds=2, longest_silence_ended_at=3.5)
+    history.add_duplicate(router_id="r2", longest_silence_seconds=2, longest_silence_ended_at=3.9)
+    result = check_history(history.write(tmp_path))
+    assert (result.violation_counts_by_router, result.violation_counts_by_second) == ({"r0": 1, "r2": 2}, {0: 1, 1: 2})
 
 
 def test_every_rule_has_a_broken_history():

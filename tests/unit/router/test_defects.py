@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -31,5 +32,5 @@ except Exception:
 @pytest.mark.parametrize("call", ["query_stream()", "read_stream().close()"])
 def test_caller_cannot_survive_an_exception_in_the_core(call):
     result = subprocess.run([sys.executable, "-c", SCRIPT.format(call=call)], capture_output=True, text=True)
-    assert (result.returncode, result.stdout) == (1, "")
+    assert (result.returncode, result.stdout) == (os.EX_SOFTWARE, "")
     assert "router process failed" in result.stderr and "defect" in result.stderr

@@ -45,7 +45,8 @@ def _infer_end(stream: StreamHistory, view: ReceiptView) -> EndMarker:
     received_count = max((span.offset + count_tokens(span.fingerprints) for span in spans), default=0)
     generated_count = max(map(get_end_offset, stream.jobs), default=0)
     token_count = max(received_count, min(view.charged or 0, generated_count))
-    return EndMarker("done" if view.paid_amount else "interrupted", "unknown", token_count, math.inf)
+    # The last worker of a done stream is its payee even if it delivered no token.
+    return EndMarker("done" if view.paid_worker_id else "interrupted", "unknown", token_count, math.inf)
 
 
 def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView | None) -> Settlement:

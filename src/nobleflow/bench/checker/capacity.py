@@ -56,7 +56,7 @@ def check_search(
             )
         ):
             message = f"{worker.worker_id} had a free slot from {search.start_time:.3f} s to {search.end_time:.3f} s"
-            result.add_violation("interruption_with_free_slot", search.receipt, message)
+            result.add_violation("interruption_with_free_slot", search.receipt, message, time=search.end_time)
             return
 
 
@@ -89,4 +89,4 @@ def check_unserved_streams(
             del loss_times[index]
         else:
             message = f"interrupted at {stream.ended_at:.3f} s before its first worker, and no fault took its slot"
-            result.add_violation("accepted_without_capacity", stream.receipt, message)
+            result.add_violation("accepted_without_capacity", stream.receipt, message, time=stream.ended_at)

@@ -1,5 +1,6 @@
 """Promises 1 and 4: what each reader received, who wrote it, and what each replacement was given."""
 
+from functools import partial
 from http import HTTPStatus
 from itertools import pairwise
 
@@ -27,15 +28,16 @@ def check_request(request: RequestRecord, result: CheckResult) -> None:
         result.add_violation("duplicate_stream", subject, f"one request id got {receipts=}")
     for response in request.responses:
         where = describe_response(response)
+        report = partial(result.add_violation, router_id=response.router_id, time=response.sent_at)
         if response.outcome == "malformed":
-            result.add_violation("malformed_response", subject, f"{where}: {response.error_code}")
+            report("malformed_response", subject, f"{where}: {response.error_code}")
         elif response.method == "create" and response.status in _REJECTION_STATUSES:
             if accept_times and response.sent_at > min(accept_times) + CLOCK_TOLERANCE_SECONDS:
-                result.add_violation("duplicate_stream", subject, f"{where} got {response.status} after acceptance")
+                report("duplicate_stream", subject, f"{where} got {response.status} after acceptance")
         elif response.method == "create" and response.status not in _ALLOWED_STATUSES:
-            result.add_violation("unexpected_status", subject, f"{where} got {response.status} {response.error_code}")
+            report("unexpected_status", subject, f"{where} got {response.status} {response.error_code}")
         elif not receipts and (response.spans or response.end):
-            result.add_violation("malformed_response", subject, f"{where} got a stream without a receipt")
+            report("malformed_response", subject, f"{where} got a stream without a receipt")
     if not receipts and not any(response.status in _REJECTION_STATUSES for response in request.responses):
         result.add_violation("no_end_marker", subject, "the request was neither accepted nor rejected")
 
@@ -106,12 +108,14 @@ def _check_offsets(stream: StreamHistory, response: ResponseRecord) -> None:
             stream.report(
                 "repeated_or_skipped_token",
                 f"{describe_response(response)} expected offset {next_offset} and received {span.offset}",
+                response,
             )
         next_offset = span.offset + count_tokens(span.fingerprints)
     if stream.end and (next_offset > stream.end.token_count or (response.end and next_offset < stream.end.token_count)):
         stream.report(
             "repeated_or_skipped_token",
             f"{describe_response(response)} reached offset {next_offset}, but token_count={stream.end.token_count}",
+            response,
         )
 
 
@@ -129,9 +133,10 @@ def _check_author(stream: StreamHistory, response: ResponseRecord, span: TokenSp
     for job in stream.jobs:
         index = offset - count_tokens(job.prefix)
         if index >= 0 and slice_tokens(job.output, index, index + 1) == token:
-            stream.report("replaced_worker_output", f"{message} {job.worker_id} wrote in epoch {get_job_epoch(job)}")
+            message += f" {job.worker_id} wrote in epoch {get_job_epoch(job)}"
+            stream.report("replaced_worker_output", message, response)
             return
-    stream.report("wrong_token", f"{message} no worker wrote")
+    stream.report("wrong_token", f"{message} no worker wrote", response)
 
 
 def _check_readability(stream: StreamHistory) -> None:
@@ -146,4 +151,5 @@ def _check_readability(stream: StreamHistory) -> None:
                 "unreadable_stream",
                 f"{describe_response(response)} got status={response.status}, outcome={response.outcome}, "
                 f"error_code={response.error_code}",
+                response,
             )

@@ -1,6 +1,10 @@
 """What the checker reports."""
 
+from typing import TypeVar
+
 from msgspec import Struct
+
+Key = TypeVar("Key")
 
 MAX_VIOLATIONS_PER_RULE = 20
 
@@ -52,6 +56,10 @@ class Violation(Struct):
     subject: str
     """A receipt, a request, a wallet or a worker."""
     message: str
+    router_id: str | None = None
+    """The router of the response at fault, or else the one that accepted the stream."""
+    time: float | None = None
+    """The start of a silence, or else of that response."""
 
 
 class CheckResult(Struct):
@@ -59,6 +67,8 @@ class CheckResult(Struct):
     """At most MAX_VIOLATIONS_PER_RULE of each rule."""
     violation_count: int = 0
     violation_counts_by_rule: dict[str, int] = {}
+    violation_counts_by_router: dict[str, int] = {}
+    violation_counts_by_second: dict[int, int] = {}
     request_count: int = 0
     stream_count: int = 0
     interrupted_stream_count: int = 0
@@ -68,11 +78,17 @@ class CheckResult(Struct):
     wallet_count: int = 0
     worker_count: int = 0
 
-    def add_violation(self, rule: str, subject: str, message: str) -> None:
+    def add_violation(
+        self, rule: str, subject: str, message: str, router_id: str | None = None, time: float | None = None
+    ) -> None:
         self.violation_count += 1
+        if router_id is not None:
+            _add_counts(self.violation_counts_by_router, {router_id: 1})
+        if time is not None:
+            _add_counts(self.violation_counts_by_second, {int(time): 1})
         count = self.violation_counts_by_rule[rule] = self.violation_counts_by_rule.get(rule, 0) + 1
         if count <= MAX_VIOLATIONS_PER_RULE:
-            self.violations.append(Violation(RULE_PROMISES[rule], rule, subject, message))
+            self.violations.append(Violation(RULE_PROMISES[rule], rule, subject, message, router_id, time))
 
     def merge(self, other: "CheckResult") -> None:
         for rule, count in other.violation_counts_by_rule.items():
@@ -80,6 +96,13 @@ class CheckResult(Struct):
             violations = [violation for violation in other.violations if violation.rule == rule]
             self.violations += violations[: max(0, MAX_VIOLATIONS_PER_RULE - own_count)]
             self.violation_counts_by_rule[rule] = own_count + count
+        _add_counts(self.violation_counts_by_router, other.violation_counts_by_router)
+        _add_counts(self.violation_counts_by_second, other.violation_counts_by_second)
         for name in self.__struct_fields__:
             if name.endswith("_count"):
                 setattr(self, name, getattr(self, name) + getattr(other, name))
+
+
+def _add_counts(totals: dict[Key, int], counts: dict[Key, int]) -> None:
+    for key, count in counts.items():
+        totals[key] = totals.get(key, 0) + count

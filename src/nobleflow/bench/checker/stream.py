@@ -58,8 +58,11 @@ class StreamHistory:
     claims: list[ClaimRecord] = field(default_factory=list)
     read: StreamRead | None = None
 
-    def report(self, rule: str, message: str) -> None:
-        self.result.add_violation(rule, self.receipt, message)
+    def report(
+        self, rule: str, message: str, response: ResponseRecord | None = None, time: float | None = None
+    ) -> None:
+        response = response or next(item for item in self.request.responses if item.receipt)
+        self.result.add_violation(rule, self.receipt, message, response.router_id, time or response.sent_at)
 
     @cached_property
     def responses(self) -> list[ResponseRecord]:

@@ -76,7 +76,7 @@ def _check_keepalives(stream: StreamHistory, response: ResponseRecord, timeline:
         and not timeline.has_fault_on(response.router_id, start_time, end_time)
     ):
         message = f"{describe_response(response)} received nothing from {start_time:.3f} s to {end_time:.3f} s"
-        stream.report("silence", message)
+        stream.report("silence", message, response, start_time)
 
 
 def _is_reason_true(stream: StreamHistory, end: EndMarker, resume_window_seconds: float) -> bool:

@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from collections import Counter
 from statistics import fmean
 from typing import Any
 
@@ -10,14 +11,19 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike
 
+from nobleflow.bench.checker.results import CheckResult, Violation
 from nobleflow.bench.history import LATE_THRESHOLD_SECONDS, FaultRecord, LoadSample
 from nobleflow.bench.report.measurements import Measurements
 from nobleflow.bench.report.samples import Stall
 from nobleflow.bench.workload import UNAFFECTED
+from nobleflow.localcluster.incidents import LoopStall, UnplannedExit
 
 MAX_LATE_RATIO = 0.02
 MAX_LAG_SECONDS = 0.5
 LISTED_STALL_COUNT = 5
+DIP_BASELINE_SECONDS = 15.0
+DIP_WINDOW_SECONDS = 5.0
+DIP_SEARCH_SECONDS = 30.0
 
 # JSON has no infinity, but Python and JavaScript parse this number as one.
 _JSON_INFINITY = msgspec.Raw(b"1e999")
@@ -48,8 +54,13 @@ class LoadGeneratorFigures(Struct):
 
 class Report(Struct, kw_only=True):
     parameters: dict[str, Any]
-    violations: list[Any]
+    violations: list[Violation]
     violation_count: int
+    violation_counts_by_rule: dict[str, int]
+    violation_counts_by_router: dict[str, int]
+    violation_counts_by_second: dict[int, int]
+    unplanned_exit_count: int
+    unplanned_exits: list[UnplannedExit]
     valid: bool
     invalid_reasons: list[str]
     accepted_streams: int
@@ -59,6 +70,7 @@ class Report(Struct, kw_only=True):
     overload_rejection_ratio: float
     floods: dict[str, dict[str, int]]
     tokens_per_second: float
+    throughput_dip_ratio: dict[str, float | None]
     server_cpu_microseconds_per_token: float | None
     server_cpu_microseconds_per_token_by_role: dict[str, float | None]
     server_cpu_microseconds_per_request: float | None
@@ -74,6 +86,9 @@ class Report(Struct, kw_only=True):
     time_to_first_token_seconds: Percentiles
     stall_seconds: dict[str, Percentiles]
     longest_stalls: dict[str, list[Stall]]
+    longest_event_loop_stall_seconds: float
+    longest_event_loop_stalls: list[LoopStall]
+    event_loop_stall_counts_by_cause: dict[str, int]
     node_faults: dict[str, NodeFaultFigures]
     load_generator: LoadGeneratorFigures
 
@@ -91,8 +106,7 @@ def build_report(
     *,
     parameters: dict[str, Any],
     fault_names: list[str],
-    violations: list[Any],
-    violation_count: int,
+    check_result: CheckResult,
 ) -> Report:
     run, samples = measurements.run, measurements.samples
     window = (run.warmup_seconds, run.duration_seconds)
@@ -109,10 +123,17 @@ def build_report(
     invalid_reasons = _list_invalid_reasons(load_generator)
     stalls = {name: samples.stalls[name] for name in (UNAFFECTED, *fault_names)}
     useful_seconds = samples.useful_worker_seconds
+    exits = [item for record in measurements.incidents for item in record.unplanned_exits]
+    loop_stalls = _list_unplanned_loop_stalls(measurements)
     return Report(
         parameters=parameters,
-        violations=violations,
-        violation_count=violation_count,
+        violations=check_result.violations,
+        violation_count=check_result.violation_count,
+        violation_counts_by_rule=check_result.violation_counts_by_rule,
+        violation_counts_by_router=check_result.violation_counts_by_router,
+        violation_counts_by_second=dict(sorted(check_result.violation_counts_by_second.items())),
+        unplanned_exit_count=len(exits),
+        unplanned_exits=sorted(exits, key=lambda item: item.time),
         valid=not invalid_reasons,
         invalid_reasons=invalid_reasons,
         accepted_streams=samples.counts["accepted"],
@@ -122,6 +143,7 @@ def build_report(
         overload_rejection_ratio=samples.rejections["overloaded"] / max(1, samples.counts["measured_requests"]),
         floods=floods,
         tokens_per_second=token_count / (run.duration_seconds - run.warmup_seconds),
+        throughput_dip_ratio=_measure_throughput_dips(measurements),
         server_cpu_microseconds_per_token=_divide(1e6 * sum(cpu_seconds.values()), token_count if cpu_seconds else 0),
         server_cpu_microseconds_per_token_by_role={
             role: _divide(1e6 * seconds, token_count) for role, seconds in cpu_seconds.items()
@@ -146,6 +168,9 @@ def build_report(
             name: heapq.nlargest(LISTED_STALL_COUNT, group, key=lambda stall: stall.seconds)
             for name, group in stalls.items()
         },
+        longest_event_loop_stall_seconds=max((stall.seconds for stall in loop_stalls), default=0.0),
+        longest_event_loop_stalls=heapq.nlargest(LISTED_STALL_COUNT, loop_stalls, key=lambda stall: stall.seconds),
+        event_loop_stall_counts_by_cause=dict(Counter(stall.cause for stall in loop_stalls).most_common()),
         node_faults=_summarize_node_faults(measurements),
         load_generator=load_generator,
     )
@@ -170,6 +195,37 @@ def _divide(numerator: float, denominator: float) -> float | None:
 def _find_maximums(dictionaries: list[dict[str, int]]) -> dict[str, int]:
     keys = sorted({key for dictionary in dictionaries for key in dictionary})
     return {key: max(dictionary.get(key, 0) for dictionary in dictionaries) for key in keys}
+
+
+def _list_unplanned_loop_stalls(measurements: Measurements) -> list[LoopStall]:
+    pauses = [fault for fault in measurements.faults if fault.kind == "router_pause"]
+    return [
+        stall
+        for record in measurements.incidents
+        for stall in record.loop_stalls
+        if not any(
+            stall.node_id in pause.target_ids and pause.started_at < stall.time - stall.seconds / 2 < pause.ended_at
+            for pause in pauses
+        )
+    ]
+
+
+def _measure_throughput_dips(measurements: Measurements) -> dict[str, float | None]:
+    start_times: dict[str, float] = {}
+    for fault in sorted(measurements.faults, key=lambda fault: fault.started_at):
+        start_times.setdefault(fault.name, fault.started_at)
+    return {name: _measure_throughput_dip(measurements, start_time) for name, start_time in start_times.items()}
+
+
+def _measure_throughput_dip(measurements: Measurements, start_time: float) -> float | None:
+    """Return the relative change from the throughput before `start_time` to that of the worst window after it."""
+    end_time = min(start_time + DIP_SEARCH_SECONDS, measurements.run.duration_seconds)
+    window_ends = np.arange(start_time + DIP_WINDOW_SECONDS, end_time, 0.25)
+    baseline_count = np.diff(measurements.get_token_counts([start_time - DIP_BASELINE_SECONDS, start_time])).item()
+    if start_time < DIP_BASELINE_SECONDS or not len(window_ends) or not baseline_count:
+        return None
+    counts = np.diff(measurements.get_token_counts([window_ends - DIP_WINDOW_SECONDS, window_ends]), axis=0)
+    return float(counts.min() / DIP_WINDOW_SECONDS / (baseline_count / DIP_BASELINE_SECONDS) - 1)
 
 
 def _summarize_load(measurements: Measurements, token_count: float) -> LoadGeneratorFigures:

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from nobleflow.bench.history import (
     PARTITION_COUNT,
     FaultRecord,
+    IncidentRecord,
     LoadSample,
     RunRecord,
     ServerSample,
@@ -37,6 +38,7 @@ class Measurements:
     """By load process."""
     server_samples: dict[int, list[ServerSample]]
     """By host."""
+    incidents: list[IncidentRecord]
 
     def list_roles(self) -> list[str]:
         return sorted({role for samples in self.server_samples.values() for role in samples[-1].cpu_seconds})
@@ -64,7 +66,7 @@ class Measurements:
 
 
 def load_measurements(directory: Path) -> Measurements:
-    measurements = Measurements(read_run_record(directory), Samples(), [], defaultdict(list), defaultdict(list))
+    measurements = Measurements(read_run_record(directory), Samples(), [], defaultdict(list), defaultdict(list), [])
     workers = []
     for record in read_global_records(directory):
         if isinstance(record, LoadSample):
@@ -73,6 +75,8 @@ def load_measurements(directory: Path) -> Measurements:
             measurements.server_samples[record.host_index].append(record)
         elif isinstance(record, FaultRecord):
             measurements.faults.append(record)
+        elif isinstance(record, IncidentRecord):
+            measurements.incidents.append(record)
         elif isinstance(record, WorkerRecord):
             workers.append(record)
     collect = partial(collect_samples, directory, measurements.run, FaultIndex(measurements.faults, workers))

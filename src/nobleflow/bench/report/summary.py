@@ -1,6 +1,8 @@
 """The report as text."""
 
+from collections import Counter
 from collections.abc import Mapping
+from typing import Any
 
 import msgspec
 
@@ -28,6 +30,7 @@ def format_summary(report: Report) -> str:
         "rejections": f"{report.overload_rejection_ratio:.3%} for overload ({_format_items(report.rejections, ',')})",
         **{f"flood {name}": _format_items(outcomes, ",") for name, outcomes in report.floods.items()},
         "throughput": f"{report.tokens_per_second:,.0f} tokens/s",
+        "throughput dip": _format_items(report.throughput_dip_ratio, "+.1%"),
         "server CPU": f"{_format_number(report.server_cpu_microseconds_per_token, '.1f')} µs/token ({cpu_by_role}), "
         f"{_format_number(report.server_cpu_microseconds_per_request, ',.0f')} µs/request",
         "journal writes": f"{_format_number(report.journal_bytes_per_token, ',.1f')} bytes/token",
@@ -43,6 +46,8 @@ def format_summary(report: Report) -> str:
             f"longest admission gap {fault.longest_admission_gap_seconds:.2f} s"
             for name, fault in report.node_faults.items()
         },
+        "event loop stalls": f"longest {report.longest_event_loop_stall_seconds:.2f} s "
+        f"({_format_items(report.event_loop_stall_counts_by_cause, ',')})",
         "load generator": f"{load.process_count} processes, {_format_number(load.cpu_microseconds_per_token, '.1f')} "
         f"µs/token, longest lag {load.max_lag_seconds * 1000:.0f} ms, late {load.late_ratio:.2%} of the time",
     }
@@ -55,9 +60,26 @@ def format_summary(report: Report) -> str:
     lines = [f"{name:<{width}}  {value}" for name, value in fields.items()]
     lines += ["", *format_percentile_table(percentiles), ""]
     lines += [f"VIOLATION {msgspec.json.encode(item).decode()}" for item in report.violations[:LISTED_VIOLATION_COUNT]]
+    if report.violation_count:
+        lines += [
+            f"violations by rule: {_format_largest_counts(report.violation_counts_by_rule)}",
+            f"violations by router: {_format_largest_counts(report.violation_counts_by_router)}",
+            f"violations by second: {_format_largest_counts(report.violation_counts_by_second)}",
+        ]
+    lines += [
+        f"UNPLANNED EXIT of {item.node_id} ({item.process}) at {item.time:.1f} s with code {item.exit_code}"
+        for item in report.unplanned_exits[:LISTED_VIOLATION_COUNT]
+    ]
     lines += [f"INVALID: {reason}" for reason in report.invalid_reasons]
-    lines.append(f"{report.violation_count:,} violations; the run is {'valid' if report.valid else 'invalid'}")
+    lines.append(
+        f"{report.unplanned_exit_count:,} unplanned exits; {report.violation_count:,} violations; "
+        f"the run is {'valid' if report.valid else 'invalid'}"
+    )
     return "\n".join(lines)
+
+
+def _format_largest_counts(counts: Mapping[Any, int]) -> str:
+    return ", ".join(f"{key} ({count:,})" for key, count in Counter(counts).most_common(LISTED_VIOLATION_COUNT)) or "-"
 
 
 def _format_number(value: float | None, specification: str) -> str:
