@@ -38,10 +38,8 @@ def test_lying_worker_is_replaced_and_earns_nothing(monkeypatch, caplog, violati
     cluster.add_worker()
     cluster.run_until(lambda: client.is_finished and cluster.ledger.get_record(client.receipt).state == "settled")
 
-    # Tokens within the speed limit's burst cannot be told from honest ones.
-    expected_count = MAX_RUN_TOKENS if violation == "impossible_speed" else ANSWER_LENGTH
     record = cluster.ledger.get_record(client.receipt)
-    assert (client.end.reason, len(client.token_ids), record.charged) == ("stop", expected_count, expected_count)
+    assert (client.end.reason, len(client.token_ids), record.charged) == ("stop", ANSWER_LENGTH, ANSWER_LENGTH)
     assert record.worker_id != liar.worker_id
     logged = [(entry.worker_id, entry.reason) for entry in caplog.records if entry.msg == "invalid worker output"]
     assert logged == [(liar.worker_id, violation)]
