@@ -16,10 +16,13 @@ class Outbox:
         self,
         local_id: ProcessId,
         request_flush: Callable[[], None],
+        request_proposal: Callable[[], None],
         find_members: Callable[[SegmentId], Sequence[ProcessId]],
     ) -> None:
         self.local_id = local_id
         self.request_flush = request_flush
+        self.request_proposal = request_proposal
+        """Has the journal's pending records proposed, and the messages sent, without waiting for the next tick."""
         self._find_members = find_members
         self._batches: dict[ProcessId, list[Struct]] = {}
 
@@ -38,6 +41,9 @@ class Outbox:
     def send_to_members(self, receipt: str, message: Struct) -> None:
         for process_id in self.find_members(receipt):
             self.send(process_id, message)
+
+    def find_receivers(self, message_type: type[Struct]) -> set[ProcessId]:
+        return {process_id for process_id, batch in self._batches.items() if message_type in map(type, batch)}
 
     def take_local_messages(self) -> list[Struct] | None:
         return self._batches.pop(self.local_id, None)

@@ -27,7 +27,7 @@ from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
-from nobleflow.router.core_ticks import TickSchedule, Timers
+from nobleflow.router.core_ticks import NoRuns, TickSchedule, Timers
 from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -64,6 +64,7 @@ PeerMessage = (
     | VocabularyMessage
     | Probe
     | Takeover
+    | NoRuns
 )
 
 TIMER_INTERVAL_SECONDS = 0.02
@@ -104,8 +105,12 @@ class RouterCore:
         self._host = host
         self.metrics = StreamMetrics()
         self._streams: dict[str, StreamLeader] = {}
-        self._ticks = TickSchedule(clock, host, lambda: self.flush(), self._write_log)
-        self._outbox = outbox = Outbox(info.process_id, self._ticks.request_flush, self._find_members)
+        self._ticks = TickSchedule(
+            clock, host, read_input=self._read_input, propose_entries=self._propose_entries, write_log=self._write_log
+        )
+        self._outbox = outbox = Outbox(
+            info.process_id, self._ticks.request_flush, self._ticks.request_proposal, self._find_members
+        )
         self._reachability = Reachability(outbox, membership, lambda peer_id: self.journal.is_peer_failing(peer_id))
         self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random, info.boot_id)
         self.penalties = penalties = PenaltyTable(outbox, membership)
@@ -163,7 +168,7 @@ class RouterCore:
         self._drain: Drain | None = None
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
-        self._has_local_runs = False
+        self._relay_receiver_ids: set[ProcessId] = set()
         self._stream_check_count = 0
         self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
 
@@ -183,8 +188,13 @@ class RouterCore:
         self._sessions.health.peer_heard_at = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
-        if any(type(message) is Append and message.entries for message in messages):
-            self._ticks.record_entries(sender_id)
+        for message in messages:
+            if type(message) is RelayRuns:
+                self._ticks.run_barrier.record_frame(sender_id)
+            elif type(message) is NoRuns:
+                self._ticks.run_barrier.remove_peer(sender_id)
+            elif type(message) is Append and message.entries:
+                self._ticks.entry_barrier.record_frame(sender_id)
         self._send_messages()
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
@@ -204,24 +214,20 @@ class RouterCore:
         self.journal.handle_storage_completion(completion)
         self._send_messages()
 
-    def flush(self) -> None:
-        """One tick: a single batch of reports, a single entry per segment and a single frame per peer."""
-        now = self._clock.monotonic()
-        if tick_seconds := self._ticks.tick_seconds:
-            self._host.read_worker_sockets()
+    def handle_urgent_input(self) -> None:
+        """Call it after passing on a worker's close, or the frames of an urgent connection, between two ticks."""
         self._registry.parse_reports()
-        self._reader_registry.request_backlogs()
-        self._deliver_local_messages()
-        if tick_seconds and now + tick_seconds / 2 >= self._checked_at + self.get_timer_interval():
-            self._check_timeouts(now)
-        self._propose_entries()
         self._send_messages()
 
     def check_timeouts(self) -> None:
-        """Call it once per `get_timer_interval`. A process with ticks checks in those, after reading its workers."""
-        if not self._ticks.tick_seconds:
+        """Call it once per `get_timer_interval`, halfway between two ticks, where its work delays no token."""
+        tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
+        if not tick_seconds:
             self._check_timeouts(self._checked_at)
             self._send_messages()
+        elif self._next_stream_check_at - tick_seconds / 2 <= now < self._checked_at + tick_seconds:
+            self._check_streams(self._checked_at, now)
+            self._deliver_local_messages()
 
     def get_timer_interval(self) -> float:
         return max(self._ticks.tick_seconds, TIMER_INTERVAL_SECONDS)
@@ -337,13 +343,30 @@ class RouterCore:
 
     # Internals.
 
+    def _read_input(self) -> None:
+        now = self._clock.monotonic()
+        if tick_seconds := self._ticks.tick_seconds:
+            self._host.read_worker_sockets()
+        self._registry.parse_reports()
+        self._reader_registry.request_backlogs()
+        self._deliver_local_messages()
+        if tick_seconds:
+            if now + tick_seconds / 2 >= self._checked_at + self.get_timer_interval():
+                self._check_timeouts(now)
+            receiver_ids = self._outbox.find_receivers(RelayRuns)
+            for process_id in self._relay_receiver_ids - receiver_ids:
+                self._outbox.send(process_id, NoRuns())
+            self._relay_receiver_ids = receiver_ids
+            self._send_messages()
+
     def _propose_entries(self) -> None:
-        self._has_local_runs = False
+        self._deliver_local_messages()
         self._table.propose_entries()
         if self._ticks.tick_seconds:
             self.journal.send_entries()
         else:
             self.journal.flush()
+        self._send_messages()
 
     def _write_log(self) -> None:
         self.journal.flush()
@@ -389,7 +412,8 @@ class RouterCore:
         now = self._clock.monotonic()
         for message in messages:
             if isinstance(message, LeaderMessage):
-                self._has_local_runs |= type(message) is RelayRuns and sender_id == self._info.process_id
+                if type(message) is RelayRuns:
+                    self._ticks.request_proposal()
                 self._dispatcher.receive_worker_message(sender_id, message, now)
             elif isinstance(message, ReaderMessage):
                 self._reader_registry.receive_message(sender_id, message, now)
@@ -404,7 +428,7 @@ class RouterCore:
             elif isinstance(message, Takeover):
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
-            else:
+            elif not isinstance(message, NoRuns):
                 self.journal.receive_message(sender_id, cast("JournalMessage", message))
 
     def _deliver_local_messages(self) -> None:
@@ -418,9 +442,5 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
-        while self._has_local_runs:
-            # Between ticks, the registry releases tokens only for a stream that has stalled, so they do not wait.
-            self._propose_entries()
-            self._deliver_local_messages()
         for process_id, messages in self._outbox.take_batches().items():
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

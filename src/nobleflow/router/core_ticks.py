@@ -1,20 +1,29 @@
-"""When a process flushes its work, and when it writes its log. See journal/data-plane.md.
+"""When a process reads its workers, proposes entries and writes its log. See journal/tick.md.
 
-An idle process does both at once. A busy one flushes at each multiple of the tick on the Unix clock, as its peers do.
-It writes when it has the entries of every leader that sent some in the previous tick, so that all share one write.
-Skew between the clocks costs only further writes.
+An idle process takes these three steps at once. A busy one starts them at each multiple of the tick on the Unix clock,
+as its peers do. It proposes when it has the runs that they relay to it, and writes when it has their entries, so a
+token waits for one tick on any path. Skew between the clocks costs only further entries and writes.
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Protocol
 
+from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
 
-_MAX_WRITE_DELAY_SHARE = 0.25
-"""Of a tick: how long after its flush a process waits for a leader's entries."""
+# Shares of a tick.
+_MAX_WAIT_SHARE = 0.25
+"""How long a step waits for a peer's frame."""
 _EARLY_SHARE = 0.1
-"""Of a tick: how early a timer, or a peer's clock, may be."""
+"""How early a timer, or a peer's clock, may be."""
+_EXTRA_PROPOSAL_SHARE = 0.25
+"""The least time between two proposals that do not wait for the tick."""
+
+
+class NoRuns(RelayMessage, tag="no_runs"):
+    """The sender relayed runs in its previous tick and has none in this one, so the receiver need not wait."""
 
 
 class Timers(Protocol):
@@ -27,65 +36,125 @@ def compute_tick_delay(unix_time: float, tick_seconds: float) -> float:
     return tick_seconds + early_seconds - (unix_time + early_seconds) % tick_seconds
 
 
-class TickSchedule:
-    def __init__(self, clock: Clock, timers: Timers, flush: Callable[[], None], write_log: Callable[[], None]) -> None:
-        self.tick_seconds = 0.0
-        """0 while the process is idle."""
+class _Barrier:
+    """Delays a step until each peer whose frame was in time for the previous tick has sent one for this tick."""
+
+    def __init__(self, clock: Clock, timers: Timers, run_step: Callable[[], None]) -> None:
+        self.awaited_ids: set[ProcessId] = set()
         self._clock = clock
         self._timers = timers
-        self._flush = flush
+        self._run_step = run_step
+        self._arrival_times: dict[ProcessId, float] = {}
+        self._regular_ids: set[ProcessId] = set()
+        self._deadline = -inf
+
+    def start_waiting(self, tick_started_at: float, timeout_seconds: float) -> None:
+        early_ids = {peer_id for peer_id, time in self._arrival_times.items() if time >= tick_started_at}
+        self._arrival_times.clear()
+        self.awaited_ids = self._regular_ids - early_ids if timeout_seconds else set()
+        self._regular_ids = early_ids
+        self._deadline = self._clock.monotonic() + timeout_seconds
+        if self.awaited_ids:
+            self._timers.call_later(timeout_seconds, self.stop_waiting)
+        else:
+            self._run_step()
+
+    def record_frame(self, sender_id: ProcessId) -> None:
+        now = self._clock.monotonic()
+        if now <= self._deadline or self.awaited_ids:
+            self._regular_ids.add(sender_id)
+        else:
+            self._arrival_times[sender_id] = now
+        self._remove_awaited_peer(sender_id)
+
+    def remove_peer(self, peer_id: ProcessId) -> None:
+        self._regular_ids.discard(peer_id)
+        self._remove_awaited_peer(peer_id)
+
+    def stop_waiting(self) -> None:
+        if self.awaited_ids:
+            self.awaited_ids.clear()
+            self._run_step()
+
+    def _remove_awaited_peer(self, peer_id: ProcessId) -> None:
+        if self.awaited_ids == {peer_id}:
+            self.stop_waiting()
+        self.awaited_ids.discard(peer_id)
+
+
+class TickSchedule:
+    def __init__(
+        self,
+        clock: Clock,
+        timers: Timers,
+        *,
+        read_input: Callable[[], None],
+        propose_entries: Callable[[], None],
+        write_log: Callable[[], None],
+    ) -> None:
+        self.tick_seconds = 0.0
+        """0 while the process is idle."""
+        self.run_barrier = _Barrier(clock, timers, self._run_proposal)
+        self.entry_barrier = _Barrier(clock, timers, self._start_write)
+        self._clock = clock
+        self._timers = timers
+        self._read_input = read_input
+        self._propose_entries = propose_entries
         self._write_log = write_log
-        self._is_flush_scheduled = self._is_write_requested = False
-        self._collection_start_time = 0.0
-        """From then on, a write waits for the next flush."""
-        self._sender_ids: set[ProcessId] = set()
-        self._previous_sender_ids: set[ProcessId] = set()
-        self._awaited_ids: set[ProcessId] = set()
+        self._is_tick_scheduled = self._is_proposal_pending = False
+        self._is_extra_proposal_requested = self._is_write_requested = False
+        self._tick_started_at = self._next_tick_at = 0.0
+        """Both are early by `_EARLY_SHARE`."""
+        self._next_extra_proposal_at = -inf
 
     def request_flush(self) -> None:
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
+        if not self._is_tick_scheduled:
+            self._is_tick_scheduled = True
             delay_seconds = self.tick_seconds and compute_tick_delay(self._clock.time(), self.tick_seconds)
-            self._collection_start_time = self._clock.monotonic() + delay_seconds - _EARLY_SHARE * self.tick_seconds
-            self._timers.call_later(delay_seconds, self._run_flush)
+            self._next_tick_at = self._clock.monotonic() + delay_seconds - _EARLY_SHARE * self.tick_seconds
+            self._timers.call_later(delay_seconds, self._start_tick)
+
+    def request_proposal(self) -> None:
+        """Propose without waiting for the next tick: for a handoff, or for runs that have already waited for one."""
+        if self._is_proposal_pending or self._is_extra_proposal_requested:
+            return
+        now = self._clock.monotonic()
+        due_time = max(now, self._next_extra_proposal_at)
+        if self.tick_seconds and due_time < self._next_tick_at:
+            self._is_extra_proposal_requested = True
+            self._next_extra_proposal_at = due_time + _EXTRA_PROPOSAL_SHARE * self.tick_seconds
+            self._timers.call_later(due_time - now, self._run_extra_proposal)
+        self.request_flush()
 
     def request_write(self) -> None:
         if not self.tick_seconds:
             self.request_flush()
         elif not self._is_write_requested:
             self._is_write_requested = True
-            if not self._is_write_deferred():
+            is_step_pending = self._is_proposal_pending or self.entry_barrier.awaited_ids
+            if not is_step_pending and self._clock.monotonic() < self._next_tick_at:
                 self._timers.call_later(0, self._start_write)
 
-    def record_entries(self, sender_id: ProcessId) -> None:
-        """Call it after the journal has received a frame with entries."""
-        if not self.tick_seconds:
-            return
-        is_early = self._clock.monotonic() >= self._collection_start_time
-        (self._sender_ids if is_early else self._previous_sender_ids).add(sender_id)
-        if sender_id in self._awaited_ids:
-            self._awaited_ids.remove(sender_id)
-            if not self._awaited_ids:
-                self._start_write()
-
-    def _is_write_deferred(self) -> bool:
-        return bool(self._awaited_ids) or self._clock.monotonic() >= self._collection_start_time
-
-    def _run_flush(self) -> None:
-        self._is_flush_scheduled = False
-        self._awaited_ids = self._previous_sender_ids - self._sender_ids if self.tick_seconds else set()
-        self._previous_sender_ids, self._sender_ids = self._sender_ids, set()
+    def _start_tick(self) -> None:
+        self.run_barrier.stop_waiting()
+        self.entry_barrier.stop_waiting()
+        self._is_tick_scheduled, self._is_proposal_pending = False, True
+        self._tick_started_at = self._next_tick_at
         if self.tick_seconds:
             self.request_flush()
-        self._flush()
-        if not self._awaited_ids:
-            self._start_write()
-        else:
-            self._timers.call_later(_MAX_WRITE_DELAY_SHARE * self.tick_seconds, self._stop_waiting)
+        self._read_input()
+        self.run_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
 
-    def _stop_waiting(self) -> None:
-        self._awaited_ids.clear()
-        self._start_write()
+    def _run_proposal(self) -> None:
+        self._is_extra_proposal_requested = False
+        self._is_proposal_pending, self._is_write_requested = False, bool(self.tick_seconds)
+        self._propose_entries()
+        self.entry_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
+
+    def _run_extra_proposal(self) -> None:
+        if self._is_extra_proposal_requested and not self._is_proposal_pending:
+            self._is_extra_proposal_requested = False
+            self._propose_entries()
 
     def _start_write(self) -> None:
         if self._is_write_requested:

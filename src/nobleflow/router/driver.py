@@ -30,8 +30,6 @@ from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
-TIMER_LEAD_SECONDS = 0.005
-"""How long before a tick the periodic work runs, so that the tick proposes the requests that it accepts."""
 
 
 class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
@@ -100,7 +98,8 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        delay_seconds = compute_tick_delay(time.time() + TIMER_LEAD_SECONDS, self.core.get_timer_interval())
+        interval_seconds = self.core.get_timer_interval()
+        delay_seconds = compute_tick_delay(time.time() + interval_seconds / 2, interval_seconds)
         self._loop.call_later(delay_seconds, self.check_timeouts)
         now = time.monotonic()
         sample_time, sample_cpu_seconds = self._utilization_sample

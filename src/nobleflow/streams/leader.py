@@ -306,6 +306,8 @@ class StreamLeader:
                 epoch, unix_time = self._writer.start_epoch(decodes_since), self._context.clock.time()
                 record = Assign(self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time)
                 self._segment.append_record(record)
+                if epoch > 1:
+                    self._context.outbox.request_proposal()
             case EndStream(reason, prompt_token_count):
                 self.end_stream(reason, now, prompt_token_count)
 

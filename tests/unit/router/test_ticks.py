@@ -6,18 +6,20 @@ import pytest
 from nobleflow.router.core_ticks import TickSchedule
 
 TICK_MILLISECONDS = 40
-FIRST_LEADER_ID, SECOND_LEADER_ID = 1, 2
+FIRST_LEADER_ID, SECOND_LEADER_ID, RELAY_ID = 1, 2, 3
 
 
 class Process:
     """Each flush proposes an entry. Times are in milliseconds."""
 
     def __init__(self):
-        self.write_times = []
+        self.proposal_times, self.write_times = [], []
         self.min_delay_seconds = 0.0
         self._now = 0.0
         self._timers, self._sequence_numbers = [], count()
-        self.schedule = TickSchedule(self, self, lambda: self.schedule.request_write(), self._record_write)
+        self.schedule = TickSchedule(
+            self, self, read_input=lambda: None, propose_entries=self._propose_entries, write_log=self._record_write
+        )
         self.schedule.tick_seconds = TICK_MILLISECONDS / 1000
         self.schedule.request_flush()
 
@@ -39,7 +41,16 @@ class Process:
     def receive_entries(self, milliseconds, leader_id):
         self.run_until(milliseconds)
         self.schedule.request_write()
-        self.schedule.record_entries(leader_id)
+        self.schedule.entry_barrier.record_frame(leader_id)
+
+    def receive_runs(self, milliseconds, sender_id):
+        self.run_until(milliseconds)
+        self.schedule.request_proposal()
+        self.schedule.run_barrier.record_frame(sender_id)
+
+    def _propose_entries(self):
+        self.proposal_times.append(round(self._now * 1000))
+        self.schedule.request_write()
 
     def _record_write(self):
         self.write_times.append(round(self._now * 1000))
@@ -90,3 +101,40 @@ def test_write_that_waits_for_a_leader_is_not_lost_when_the_process_becomes_idle
     process.run_until(100)
 
     assert process.write_times == [40, 42, 90]
+
+
+@pytest.mark.parametrize(
+    ("arrival_time", "expected_proposal_times"),
+    [(85, [85, 130]), (78, [80, 130]), (95, [90, 95, 120])],
+    ids=["on_time", "early", "late"],
+)
+def test_proposal_waits_for_the_peers_whose_runs_were_in_time(arrival_time, expected_proposal_times):
+    process = Process()
+    process.receive_runs(42, RELAY_ID)
+
+    process.receive_runs(arrival_time, RELAY_ID)
+    process.run_until(135)
+
+    assert process.proposal_times == process.write_times == [40, 42, *expected_proposal_times]
+
+
+def test_proposal_does_not_wait_for_a_peer_that_has_no_runs():
+    process = Process()
+    process.receive_runs(42, RELAY_ID)
+    process.run_until(83)
+
+    process.schedule.run_barrier.remove_peer(RELAY_ID)
+    process.run_until(135)
+
+    assert process.proposal_times == [40, 42, 83, 120]
+
+
+def test_proposals_between_ticks_start_at_once_and_have_a_bounded_rate():
+    process = Process()
+
+    for milliseconds in range(45, 80):
+        process.run_until(milliseconds)
+        process.schedule.request_proposal()
+    process.run_until(100)
+
+    assert process.proposal_times == [40, 45, 55, 65, 75, 80]

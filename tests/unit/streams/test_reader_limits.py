@@ -36,7 +36,7 @@ class Process:
 
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
-        self._outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
+        self._outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members)
         reachability = Reachability(self._outbox, FakeMembership(), lambda _: False)
         clock = SimpleNamespace(monotonic=lambda: self.now)
         self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0), boot_id=1)
@@ -89,7 +89,7 @@ def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> N
 
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
-    outbox = Outbox(PROCESS_ID, lambda: None, get_segment_members)
+    outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members)
     store = TokenStore(VocabularyTable(), Random(0))
     request = NewStream(
         wallet_id="alice", key_id="key", model="model", generation_request=b"", prompt_token_estimate=1, max_tokens=1
