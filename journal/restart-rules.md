@@ -71,7 +71,8 @@ Each has a test that failed before the fix. The random simulation had missed all
 - **A corrupt entry at run time is a restart of that one segment,** with a new boot id and a truncated log. Fetching the
   single entry would keep the member's vote, but needs its own protocol and its own proof.
 - **Tombstones are bounded** by a time per opener. A peer's "older than what I remember" deletes a segment only if both
-  peers say so, because one of them may never have heard of a segment that the other two still serve.
+  peers say so, because one of them may never have heard of a segment that the other two still serve. This turned
+  out to be unsafe, and [was replaced](tombstones.md).
 - **Forced leadership jumps to term 2^32,** where nobody votes. With an ordinary term, two returning members could elect
   each other and undo what the forced leader committed alone. Two that return and never reach it can still finish the
   segment by themselves; nothing can prevent that.

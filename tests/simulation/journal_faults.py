@@ -217,7 +217,7 @@ class FaultRun:
         return self.cluster.now - close_time >= self.cluster.config.retention_seconds - 1e-6
 
     def _check_retention(self, node: Node) -> None:
-        for segment_id in node.journal._store.catalog.tombstones:
+        for segment_id in filter(node.journal._store.catalog.tombstones.__contains__, self.cluster.committed):
             assert self._has_expired(segment_id), f"{node} deleted a segment before the end of its retention"
 
     def _check_replica(self, replica: Replica) -> None:

@@ -15,7 +15,7 @@ RETENTION_SECONDS = 20
 
 @pytest.fixture
 def cluster() -> JournalCluster:
-    return JournalCluster(config=JournalConfig(retention_seconds=RETENTION_SECONDS, journal_tombstone_count=2))
+    return JournalCluster(config=JournalConfig(retention_seconds=RETENTION_SECONDS))
 
 
 def fill_segment(cluster: JournalCluster, payloads: list[bytes] = PAYLOADS) -> SegmentId:
@@ -174,7 +174,7 @@ def test_expired_archives_are_deleted_on_a_full_disk(cluster: JournalCluster) ->
     assert not any(name.endswith(".archive") for name in node.disk.files)
 
 
-@pytest.mark.parametrize("later_segment_count", [0, 4], ids=["tombstone", "dropped tombstone"])
+@pytest.mark.parametrize("later_segment_count", [0, 4], ids=["tombstone", "range of tombstones"])
 @pytest.mark.parametrize("absence", ["pause", "old disk"])
 def test_absent_leader_cannot_revive_a_deleted_segment(
     cluster: JournalCluster, later_segment_count: int, absence: str
@@ -191,7 +191,7 @@ def test_absent_leader_cannot_revive_a_deleted_segment(
     cluster.advance_time(RETENTION_SECONDS + 3)
     first.restart()
     second.restart()
-    assert first.journal.get_statistics().segment_counts["deleted"] == min(later_segment_count + 1, 2)
+    assert first.journal.get_statistics().segment_counts["deleted"] == later_segment_count + 1
     if absence == "old disk":
         absent.restart(old_disk)
     else:

@@ -4,7 +4,7 @@ from itertools import islice
 
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.messages import ItemReply, ItemRequest
+from nobleflow.journal.messages import ItemReply, ItemRequest, TombstoneRanges
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MARKER_INTERVAL_SECONDS = 2.0
@@ -120,9 +120,10 @@ class AntiEntropy:
         self._context.send_message(peer_id, ItemRequest(segment_id, item_indexes))
 
     def _send_tombstones(self) -> None:
-        for segment_id in self._store.catalog.tombstones:
-            holder_ids = self._context.list_other_holders(segment_id)
-            self.send_notice(segment_id, [peer_id for peer_id in holder_ids if peer_id in self.recent_peer_ids])
+        ranges = self._store.catalog.tombstones.ranges
+        for peer_id in sorted(self.recent_peer_ids):
+            for offset in range(0, len(ranges), MAX_REPLY_BYTES):
+                self._context.send_message(peer_id, TombstoneRanges(ranges[offset : offset + MAX_REPLY_BYTES]))
         self.recent_peer_ids.clear()
 
     def send_notice(self, segment_id: SegmentId, peer_ids: list[ProcessId]) -> None:

@@ -8,6 +8,7 @@ from nobleflow.journal.context import Context
 from nobleflow.journal.interface import LogPosition, SegmentPhase
 from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
 from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
+from nobleflow.journal.tombstones import build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
@@ -55,8 +56,7 @@ class ArchiveStore:
         """Return the phase of a segment that is not open on this member."""
         if (marker := self.catalog.markers.get(segment_id)) is not None:
             return "recovering" if marker.index_location is None else "closed"
-        is_deleted = segment_id in self.catalog.tombstones or self.catalog.is_behind_horizon(segment_id)
-        return "deleted" if is_deleted else "unknown"
+        return "deleted" if segment_id in self.catalog.tombstones else "unknown"
 
     def build_notice(self, segment_id: SegmentId) -> SegmentClosed | SegmentDeleted | None:
         """Return what to tell a peer about a segment that is not open on this member, or None if it is unknown."""
@@ -64,9 +64,7 @@ class ArchiveStore:
         if (marker := self.catalog.markers.get(segment_id)) is not None:
             position = marker.close_term, marker.close_index
             return SegmentClosed(segment_id, *position, marker.item_count, marker.remaining_seconds, added_ids)
-        if self.get_phase(segment_id) == "deleted":
-            return SegmentDeleted(segment_id, segment_id in self.catalog.tombstones, added_ids)
-        return None
+        return SegmentDeleted(segment_id) if segment_id in self.catalog.tombstones else None
 
     def is_congested(self) -> bool:
         """Return whether work that produces items and can wait should wait."""
@@ -134,15 +132,23 @@ class ArchiveStore:
     def delete_segment(self, segment_id: SegmentId) -> None:
         self.catalog.markers.pop(segment_id, None)
         self._delete_archive(segment_id)
-        self.catalog.add_tombstone(segment_id, self._context.config.journal_tombstone_count)
+        self.catalog.added_ids.pop(segment_id, None)
+        self.catalog.tombstones.add_ranges(build_ranges([segment_id]))
         self._finish_segment(segment_id)
+
+    def add_tombstones(self, ranges: bytes) -> None:
+        """A segment that is closed here still stays until its own retention ends."""
+        if self.catalog.tombstones.add_ranges(ranges):
+            self._pending.has_catalog = True
+            for segment_id in [key for key in self.catalog.departures if key in self.catalog.tombstones]:
+                self.delete_segment(segment_id)
 
     def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:
         """Drop the copy of a segment that goes on without this member."""
         self._delete_archive(segment_id)
         self._finish_segment(segment_id)
         self._context.add_holders(segment_id, configuration.added_ids)
-        self.catalog.add_departure(segment_id, configuration, self._context.config.journal_tombstone_count)
+        self.catalog.departures[segment_id] = configuration
 
     def is_releasing(self, segment_id: SegmentId) -> bool:
         """Return whether the segment's log is about to be released, with any record that is appended until then."""

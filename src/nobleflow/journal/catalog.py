@@ -10,8 +10,9 @@ from nobleflow.journal.records import (
     encode_file_header,
     remove_checksum,
 )
+from nobleflow.journal.tombstones import Tombstones, build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members, get_segment_time
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 CATALOG_NAME = "catalog"
 
@@ -28,33 +29,13 @@ class CloseMarker(msgspec.Struct, array_like=True):
 
 class Catalog(msgspec.Struct, array_like=True):
     markers: dict[SegmentId, CloseMarker] = {}
-    tombstones: dict[SegmentId, None] = {}
-    horizons: dict[ProcessId, int] = {}
-    """For each opener, the newest segment time among the tombstones that were dropped."""
+    format_2_tombstones: dict[SegmentId, None] = {}
+    format_2_horizons: dict[ProcessId, int] = {}
+    """`decode_catalog` empties both."""
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
     departures: dict[SegmentId, VoterConfiguration] = {}
     """The open segments that have replaced this member, each with the configuration that it learned last."""
-
-    def add_departure(self, segment_id: SegmentId, configuration: VoterConfiguration, max_count: int) -> None:
-        """A close or a tombstone normally ends the entry. `max_count` covers a member that missed both."""
-        self.departures[segment_id] = configuration
-        while len(self.departures) > max_count:
-            oldest_id = min(self.departures)
-            del self.departures[oldest_id]
-            self.added_ids.pop(oldest_id, None)
-
-    def add_tombstone(self, segment_id: SegmentId, max_count: int) -> None:
-        self.tombstones[segment_id] = None
-        while len(self.tombstones) > max_count:
-            oldest_id = min(self.tombstones)
-            del self.tombstones[oldest_id]
-            self.added_ids.pop(oldest_id, None)
-            opener_id = get_segment_members(oldest_id)[0]
-            self.horizons[opener_id] = max(self.horizons.get(opener_id, 0), get_segment_time(oldest_id))
-
-    def is_behind_horizon(self, segment_id: SegmentId) -> bool:
-        """Both times come from the opener's clock, so skew between machines does not matter."""
-        return get_segment_time(segment_id) <= self.horizons.get(get_segment_members(segment_id)[0], -1)
+    tombstones: Tombstones = msgspec.field(default_factory=Tombstones)
 
 
 def encode_catalog(catalog: Catalog) -> bytes:
@@ -64,5 +45,9 @@ def encode_catalog(catalog: Catalog) -> bytes:
 def decode_catalog(data: bytes) -> Catalog | None:
     """Return None if `data` is corrupt."""
     check_format_version(CATALOG_NAME, data)
-    content = remove_checksum(data[FILE_HEADER_BYTES:])
-    return None if content is None else msgspec.msgpack.decode(content, type=Catalog)
+    if (content := remove_checksum(data[FILE_HEADER_BYTES:])) is None:
+        return None
+    catalog = msgspec.msgpack.decode(content, type=Catalog)
+    catalog.tombstones.add_ranges(build_ranges(catalog.format_2_tombstones))
+    catalog.format_2_tombstones, catalog.format_2_horizons = {}, {}
+    return catalog

@@ -18,8 +18,6 @@ class JournalConfig(msgspec.Struct, kw_only=True, frozen=True):
     """A log write that takes longer marks the disk as unhealthy."""
     journal_min_free_bytes: int = 256 << 20
     """Less free space marks the disk as unhealthy."""
-    journal_tombstone_count: int = 1024
-    """How many deleted segments are remembered individually. Older ones are covered by a time per opener."""
 
     def __post_init__(self) -> None:
         for name in JournalConfig.__struct_fields__:

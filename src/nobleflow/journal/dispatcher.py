@@ -17,9 +17,11 @@ from nobleflow.journal.messages import (
     SegmentDeleted,
     SegmentQuery,
     TermQuery,
+    TombstoneRanges,
 )
 from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
 from nobleflow.journal.replica_set import ReplicaSet
+from nobleflow.journal.tombstones import build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
@@ -51,13 +53,18 @@ class MessageDispatcher:
             self._exchange_configurations()
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
+        if isinstance(message, TombstoneRanges):
+            self._receive_tombstones(message.ranges)
+            return
         self._anti_entropy.recent_peer_ids.add(sender)
         replica = self._replicas.by_id.get(message.segment_id)
         match message:
             case ReplicaMessage():
                 self._receive_replica_message(sender, message, replica)
-            case ConfigurationNotice() | SegmentClosed() | SegmentDeleted():
+            case ConfigurationNotice() | SegmentClosed():
                 self._receive_notice(sender, message, replica)
+            case SegmentDeleted():
+                self._receive_tombstones(build_ranges([message.segment_id]))
             case SegmentQuery():
                 self._answer_query(sender, message.segment_id)
             case ItemRequest():
@@ -111,10 +118,9 @@ class MessageDispatcher:
         self._replicas.apply_eagerly(replica)
 
     def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:
-        catalog = self._store.catalog
         if (configuration := self._replicas.get_configuration(segment_id)) is not None:
             self._replicas.send_configuration(segment_id, configuration, [sender])
-        elif segment_id in catalog.markers or segment_id in catalog.tombstones:
+        else:
             self._anti_entropy.send_notice(segment_id, [sender])
 
     def _receive_notice(self, sender: ProcessId, notice: Notice, replica: Replica | None) -> None:
@@ -127,8 +133,6 @@ class MessageDispatcher:
                 self._receive_configuration_notice(notice.segment_id, notice.configuration, replica)
             case SegmentClosed():
                 self._receive_close_notice(notice, replica)
-            case SegmentDeleted():
-                self._receive_delete_notice(sender, notice, replica)
 
     def _receive_configuration_notice(
         self, segment_id: SegmentId, configuration: VoterConfiguration, replica: Replica | None
@@ -167,14 +171,8 @@ class MessageDispatcher:
             self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
             self._replicas.remove_replica(replica)
 
-    def _receive_delete_notice(self, sender: ProcessId, notice: SegmentDeleted, replica: Replica | None) -> None:
-        if replica is None:
-            if notice.has_tombstone and self._store.get_phase(notice.segment_id) == "unknown":
-                self._store.add_holders(notice.segment_id, notice.added_ids)
-                self._store.delete_segment(notice.segment_id)
-            return
-        # Without a tombstone, one peer may simply never have heard of a segment that the other two still serve.
-        replica.disowning_peer_ids.add(sender)
-        if notice.has_tombstone or replica.disowning_peer_ids.issuperset(replica.peer_ids):
-            self._store.delete_segment(notice.segment_id)
-            self._replicas.remove_replica(replica)
+    def _receive_tombstones(self, ranges: bytes) -> None:
+        self._store.add_tombstones(ranges)
+        for segment_id in [key for key in self._replicas.by_id if key in self._store.catalog.tombstones]:
+            self._store.delete_segment(segment_id)
+            self._replicas.remove_replica(self._replicas.by_id[segment_id])

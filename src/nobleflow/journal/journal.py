@@ -71,6 +71,7 @@ class Journal:
         self._dispatcher = MessageDispatcher(context, self._replica_set, self._store, self._anti_entropy, self._locator)
         self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._replica_set.repair_log)
         self._heartbeat_time = 0.0
+        self._last_segment_id: SegmentId | None = None
 
     def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
         self._context.clock.advance_time()
@@ -78,7 +79,8 @@ class Journal:
         member_ids = opener.process_id, first.process_id, second.process_id
         assert len(set(member_ids)) == 3, f"{member_ids=} must be distinct"
         boot_ids = opener.boot_id, first.boot_id, second.boot_id
-        segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random)
+        segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random, self._last_segment_id)
+        self._last_segment_id = segment_id
         replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_configuration(segment_id))
         replica.lead_first_term()
         replica.send_periodic_messages()
@@ -123,8 +125,10 @@ class Journal:
         catalog = self._store.catalog
         if (replica := self._replicas.get(segment_id)) is not None:
             return replica.log.configuration.member_ids
-        if segment_id in catalog.markers or segment_id in catalog.tombstones:
+        if segment_id in catalog.markers:
             return self.list_holders(segment_id)
+        if segment_id in catalog.tombstones:
+            return list_holders(segment_id, (self._context.member.process_id,))
         return self._locator.find_members(segment_id)
 
     def force_leadership(self, segment_id: SegmentId) -> None:
@@ -204,7 +208,7 @@ class Journal:
 
     def get_statistics(self) -> JournalStatistics:
         counts = Counter(map(self.get_phase, [*self._replicas, *self._store.catalog.markers]))
-        counts["deleted"] = len(self._store.catalog.tombstones)
+        counts["deleted"] = self._store.catalog.tombstones.count_segments()
         return JournalStatistics(
             segment_counts={phase: counts[phase] for phase in get_args(SegmentPhase) if phase != "unknown"},
             led_segment_count=sum(replica.leadership is not None for replica in self._replicas.values()),

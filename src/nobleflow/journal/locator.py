@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from math import inf
 
 from nobleflow.journal.context import Context
-from nobleflow.journal.messages import ConfigurationNotice, Notice, SegmentClosed, SegmentDeleted, SegmentQuery
+from nobleflow.journal.messages import ConfigurationNotice, Notice, SegmentClosed, SegmentQuery
 from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
@@ -64,7 +64,7 @@ class SegmentLocator:
                 location.is_answered |= (
                     configuration.generation == location.generation and sender in configuration.member_ids
                 )
-            case SegmentClosed() | SegmentDeleted(has_tombstone=True):
+            case SegmentClosed():
                 location.process_ids = list_holders(notice.segment_id, (*notice.added_ids, sender))
                 location.generation, location.is_answered = inf, True
 

@@ -106,7 +106,7 @@ class TermReport(ReplicaMessage, tag="jr"):
 
 
 class SegmentQuery(JournalMessageBase, tag="jl"):
-    """Any process may ask. One that knows the segment answers with a `Notice`."""
+    """Any process may ask. One that knows the segment answers with a `Notice` or `SegmentDeleted`."""
 
 
 class ConfigurationNotice(JournalMessageBase, tag="jm"):
@@ -127,12 +127,16 @@ class SegmentClosed(JournalMessageBase, tag="jc"):
 
 
 class SegmentDeleted(JournalMessageBase, tag="jd"):
-    has_tombstone: bool
-    """False if the sender only knows that the segment is older than the tombstones that it has dropped."""
-    added_ids: tuple[ProcessIdField, ...] = ()
+    """The segment's retention has ended."""
 
 
-Notice = ConfigurationNotice | SegmentClosed | SegmentDeleted
+class TombstoneRanges(msgspec.Struct, array_like=True, gc=False, tag="jx"):
+    """A part of the sender's `Tombstones`. Receivers form the union."""
+
+    ranges: bytes
+
+
+Notice = ConfigurationNotice | SegmentClosed
 
 
 class ItemRequest(JournalMessageBase, tag="jf"):
@@ -157,6 +161,7 @@ JournalMessage = (
     | ConfigurationNotice
     | SegmentClosed
     | SegmentDeleted
+    | TombstoneRanges
     | ItemRequest
     | ItemReply
 )

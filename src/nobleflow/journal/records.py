@@ -7,8 +7,8 @@ from zlib import crc32
 
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 
-FORMAT_VERSION = 2
-"""Version 2 only adds record kinds and trailing fields, so the files of version 1 are read as they are."""
+FORMAT_VERSION = 3
+"""Each version only adds files, record kinds and trailing fields, so the files of earlier ones are read as they are."""
 
 STATE_RECORD_KIND = 0
 """A member's term and configuration, and the segment's header. The other kinds are those of `EntryKind`."""

@@ -59,8 +59,6 @@ class Replica:
         self.is_force_requested = False
         self.is_awaited = True
         """Whether readers may be waiting for a leader."""
-        self.disowning_peer_ids: set[ProcessId] = set()
-        """The peers that consider this segment older than their tombstones."""
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         is_named_boot = (
@@ -181,7 +179,6 @@ class Replica:
         must_recover = self._recovery is not None or configuration.generation > self.log.configuration.generation + 1
         self.log.write_configuration(configuration)
         self._update_peers()
-        self.disowning_peer_ids.clear()
         self._deferred_messages.clear()
         self.election.abandon_campaign()
         if must_recover:

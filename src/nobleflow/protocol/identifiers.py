@@ -12,7 +12,7 @@ ProcessId = int
 """CRC-32 of the router id, followed by 8 bits of process index. Stable across restarts."""
 
 SegmentId = bytes
-"""4 bytes of Unix seconds, 8 random bytes and three process ids of 5 bytes, the opener first."""
+"""4 bytes of Unix seconds, a serial number of 8 bytes and three process ids of 5 bytes, the opener first."""
 
 MAX_PROCESSES_PER_ROUTER = 256
 SEGMENT_ID_BYTES = 27
@@ -41,9 +41,15 @@ def count_routers(process_ids: Iterable[ProcessId]) -> int:
     return len({process_id >> 8 for process_id in process_ids})
 
 
-def build_segment_id(member_ids: tuple[ProcessId, ProcessId, ProcessId], unix_time: float, random: Random) -> SegmentId:
-    members = b"".join(member_id.to_bytes(5) for member_id in member_ids)
-    return int(unix_time).to_bytes(4) + random.randbytes(8) + members
+def build_segment_id(
+    member_ids: tuple[ProcessId, ProcessId, ProcessId],
+    unix_time: float,
+    random: Random,
+    predecessor_id: SegmentId | None = None,
+) -> SegmentId:
+    """The serial number follows that of `predecessor_id`, which must have no other successor, or else is random."""
+    serial = ((get_segment_serial(predecessor_id) + 1) % 2**64).to_bytes(8) if predecessor_id else random.randbytes(8)
+    return int(unix_time).to_bytes(4) + serial + b"".join(member_id.to_bytes(5) for member_id in member_ids)
 
 
 def get_segment_members(segment_id: SegmentId) -> tuple[ProcessId, ProcessId, ProcessId]:
@@ -53,6 +59,10 @@ def get_segment_members(segment_id: SegmentId) -> tuple[ProcessId, ProcessId, Pr
 def get_segment_time(segment_id: SegmentId) -> int:
     """Return the Unix seconds at which the segment was opened."""
     return int.from_bytes(segment_id[:4])
+
+
+def get_segment_serial(segment_id: SegmentId) -> int:
+    return int.from_bytes(segment_id[4:12])
 
 
 def build_receipt(segment_id: SegmentId, stream_index: int, wallet_id: str) -> str:

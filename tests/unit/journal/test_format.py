@@ -10,8 +10,9 @@ from hypothesis import strategies as st
 from nobleflow.journal.archive import IndexLocation
 from nobleflow.journal.catalog import Catalog, CloseMarker, decode_catalog, encode_catalog
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.messages import JournalMessage, JournalMessageBase
+from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.records import FILE_HEADER_BYTES, Record, decode_records, encode_record_header
+from nobleflow.journal.tombstones import Tombstones, build_ranges
 from tests.simulation.journal_cluster import JournalCluster, Packet
 from tests.simulation.memory_storage import MemoryDisk
 
@@ -75,12 +76,28 @@ def test_arbitrary_bytes_are_neither_records_nor_a_catalog(data: bytes) -> None:
 
 
 def test_catalog_round_trips_and_detects_every_flipped_byte() -> None:
-    catalog = Catalog({bytes(27): CloseMarker(1, 2, 3, 4.5, IndexLocation(6, 7, 8))}, {b"t" * 27: None}, {9: 10})
+    catalog = Catalog({bytes(27): CloseMarker(1, 2, 3, 4.5, IndexLocation(6, 7, 8))}, tombstones=Tombstones(bytes(16)))
     encoded = encode_catalog(catalog)
     assert decode_catalog(encoded) == catalog
 
     for offset in range(FILE_HEADER_BYTES, len(encoded)):
         assert decode_catalog(encoded[:offset] + bytes([encoded[offset] ^ 1]) + encoded[offset + 1 :]) is None
+
+
+@seeded
+@given(st.lists(st.lists(st.integers(0, 12) | st.integers(2**64 - 4, 2**64 - 1), max_size=4)))
+def test_tombstones_equal_a_set_and_use_the_fewest_ranges(batches: list[list[int]]) -> None:
+    def build_id(serial: int) -> bytes:
+        return bytes(4) + serial.to_bytes(8) + bytes(15)
+
+    tombstones, expected = Tombstones(), set()
+    for batch in batches:
+        assert tombstones.add_ranges(build_ranges(map(build_id, batch))) == (not expected.issuperset(batch))
+        expected.update(batch)
+
+    assert {serial for serial in [*range(14), *range(2**64 - 5, 2**64)] if build_id(serial) in tombstones} == expected
+    assert tombstones.count_segments() == len(expected)
+    assert len(tombstones.ranges) == 16 * sum(serial - 1 not in expected for serial in expected)
 
 
 @pytest.fixture(scope="module")
@@ -108,9 +125,9 @@ def sample_messages() -> list[bytes]:
     first.restart(MemoryDisk())
     cluster.advance_time(7)
     second.restart(old_disk)
-    cluster.advance_time(1)
+    cluster.advance_time(3)
     assert set(samples) == set(JournalMessage.__args__)
-    assert all(issubclass(kind, JournalMessageBase) and kind.__struct_config__.tag[0] == "j" for kind in samples)
+    assert all(kind.__struct_config__.tag[0] == "j" for kind in samples)
     return list(samples.values())
 
 

@@ -1,0 +1,98 @@
+"""A process says that a segment has expired only if it has, whatever its age and its opener's clock."""
+
+import pytest
+
+from nobleflow.journal.config import JournalConfig
+from nobleflow.protocol.identifiers import SegmentId
+from tests.simulation.journal_cluster import JournalCluster, Node
+from tests.simulation.memory_storage import MemoryDisk
+
+SEGMENT_COUNT = 1100
+
+
+@pytest.fixture
+def cluster() -> JournalCluster:
+    return JournalCluster(node_count=6, config=JournalConfig(retention_seconds=1))
+
+
+def expire_segments(opener: Node, *followers: Node) -> list[SegmentId]:
+    segment_ids = []
+    for _ in range(SEGMENT_COUNT):
+        segment_ids.append(opener.open_segment(*followers))
+        opener.journal.close_segment(segment_ids[-1])
+        opener.cluster.settle()
+    opener.cluster.advance_time(3)
+    assert opener.journal.get_phase(segment_ids[0]) == "deleted"
+    return segment_ids
+
+
+def replace_member(cluster: JournalCluster, segment_id: SegmentId, retained: Node, added: Node) -> None:
+    cluster.wait_for_leader(segment_id).journal.propose_configuration(segment_id, retained.process_id, added.member)
+    cluster.run_until(lambda: added.journal.get_phase(segment_id) == "active")
+    cluster.advance_time(0.3)
+
+
+def open_live_segment(opener: Node, *followers: Node) -> SegmentId:
+    segment_id = opener.open_segment(*followers)
+    opener.cluster.commit_entry(segment_id, b"live")
+    opener.cluster.advance_time(1)
+    return segment_id
+
+
+def test_old_open_segment_is_not_expired_and_gets_new_members(cluster: JournalCluster) -> None:
+    opener, first, second, third, fourth, _ = cluster.nodes
+    segment_id = open_live_segment(opener, first, second)
+    expire_segments(opener, third, fourth)
+
+    assert third.journal.get_phase(segment_id) == "unknown"
+    replace_member(cluster, segment_id, first, third)
+    assert third.read_archive(segment_id) == [b"live"]
+
+
+def test_stale_member_cannot_delete_a_live_segment(cluster: JournalCluster) -> None:
+    """Both peers of the stale member have left the segment, and have seen many newer ones expire."""
+    opener, first, stale, third, fourth, fifth = cluster.nodes
+    segment_id = open_live_segment(opener, first, stale)
+    stale.crash()
+    replace_member(cluster, segment_id, first, third)
+    replace_member(cluster, segment_id, third, fourth)
+    opener.journal.transfer_leadership(segment_id)
+    leader = cluster.wait_for_leader(segment_id, among=[third, fourth])
+    follower = third if leader is fourth else fourth
+    cluster.advance_time(0.3)
+    replace_member(cluster, segment_id, follower, fifth)
+    expire_segments(opener, first, third)
+    cluster.is_dropped = lambda packet: packet.receiver is stale and packet.sender not in (opener, first)
+    stale.start()
+    cluster.advance_time(1)
+    cluster.heal()
+    leader.journal.propose_configuration(segment_id, follower.process_id, stale.member)
+    cluster.advance_time(5)
+
+    assert [node.journal.get_phase(segment_id) for node in (leader, follower, stale)] == ["active"] * 3
+    assert stale.read_archive(segment_id) == [b"live"]
+
+
+@pytest.mark.parametrize("skews_seconds", [(86_400, 0), (0, -86_400)], ids=["corrected", "slow"])
+def test_clock_step_of_the_opener_expires_no_segment(cluster: JournalCluster, skews_seconds: tuple[int, int]) -> None:
+    opener, *followers = members = cluster.nodes[:3]
+    opener.clock.skew_seconds = skews_seconds[0]
+    expire_segments(opener, *followers)
+    opener.clock.skew_seconds = skews_seconds[1]
+    segment_id = open_live_segment(opener, *followers)
+
+    assert [node.read_archive(segment_id) for node in members] == [[b"live"]] * 3
+
+
+def test_tombstones_take_constant_space_and_survive_the_replacement_of_every_disk(cluster: JournalCluster) -> None:
+    members = cluster.nodes[:3]
+    open_live_segment(*members)
+    segment_ids = expire_segments(*members)
+    for node in members:
+        node.restart(MemoryDisk())
+        cluster.advance_time(4)
+
+    for node in members:
+        node.restart()
+        assert {node.journal.get_phase(segment_id) for segment_id in segment_ids} == {"deleted"}
+        assert len(node.disk.files["catalog"]) < 100
