@@ -1,0 +1,188 @@
+"""Runs a workload's requests and worker faults through the production cores, agents and generators."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+import msgspec
+from msgspec.structs import replace
+
+from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, build_schedule
+from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerSlowdown
+from nobleflow.dataplane.readers import TokenFormat
+from nobleflow.ledger.rules import apply_operation
+from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
+from nobleflow.protocol.streams import NewStream
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+DRAIN_SECONDS = 5
+"""The run continues for this long without requests or faults, so that the last stalls end."""
+_ONE_BYTE_PER_TOKEN = TokenFormat(template=b".", is_per_token=True)
+
+
+class FleetClient:
+    """Implements StreamSink. It skips HTTP, and records only times."""
+
+    is_resumable = True
+
+    def __init__(self, run, plan):
+        self._run, self._events, self.plan = run, run.cluster.events, plan
+        self.receipt = self.outcome = self.first_token_at = self.ended_at = self._token_at = None
+        self.token_count = self.stall_seconds = 0
+        self.fault_names = set()
+        self.behaviour = BEHAVIOURS[plan.behaviour_index]
+        self._leave_offset = plan.trigger_offset if self.behaviour in ("resume", "abandon", "cancel") else inf
+        prompt = GenerationRequest(prompt_token_ids=[1] * plan.prompt_token_count, seed=plan.answer_token_count)
+        request = NewStream(
+            wallet_id=f"wallet{plan.wallet_index}",
+            key_id="key",
+            model=SIMULATED_MODEL.name,
+            generation_request=msgspec.msgpack.encode(prompt),
+            prompt_token_estimate=plan.prompt_token_count,
+            max_tokens=plan.max_tokens,
+        )
+        self.requested_at = self._events.now
+        self._service = run.select_service()
+        self._reader = self._service.create_stream(request, self)
+
+    def start(self, info, output):
+        self.receipt = info.receipt
+        self._run.clients_by_receipt[info.receipt] = self
+        output.connect(self._receive_tokens, b"", is_chunked=False)
+        output.set_format(_ONE_BYTE_PER_TOKEN)
+
+    def end(self, end):
+        self.outcome, self.ended_at = end.reason, self._events.now
+        if end.is_interrupted:
+            self.stall_seconds = inf
+
+    def fail(self, error):
+        self.outcome = error.code
+
+    def close_stall(self):
+        if self._token_at and not self.outcome:
+            self.stall_seconds = max(self.stall_seconds, self._events.now - self._token_at)
+
+    def _receive_tokens(self, data):
+        if not data:
+            return
+        now = self._events.now
+        if self._token_at is None:
+            self.first_token_at = self.first_token_at or now
+        elif now - self._token_at > self.stall_seconds:
+            self.stall_seconds = now - self._token_at
+        self._token_at = now
+        self.token_count += len(data)
+        if self.token_count >= self._leave_offset:
+            self._leave_offset = inf
+            self._events.schedule(0, self._leave)
+
+    def _leave(self):
+        self._reader.close()
+        self._token_at = None
+        if self.behaviour == "cancel":
+            self._service.query_stream(self.receipt, None, lambda *_: None, cancels=True)
+        elif self.behaviour == "resume" and not self.outcome:
+            read_stream = self._run.select_service().read_stream
+            self._events.schedule(self.plan.delay_seconds, read_stream, self.receipt, None, self.token_count, self)
+
+
+class FleetRun:
+    def __init__(self, workload, config, *, scale, router_count):
+        self.workload = workload
+        cluster = self.cluster = SimulatedCluster(seed=workload.seed, router_count=router_count, config=config)
+        cluster.ledger.apply_operation = lambda operation: apply_operation(cluster.ledger.state, operation)
+        self.clients, self.clients_by_receipt = [], {}
+        self._worker_seconds, self._counts = Counter(), Counter()
+        schedule = build_schedule(workload, scale=scale, router_ids=[], ledger_ids=[], id_prefix="")
+        for index, balance in enumerate(schedule.wallet_balances.tolist()):
+            cluster.ledger.create_wallet(f"wallet{index}", balance)
+        cluster.start()
+        workers = [self._add_worker(plan) for plan in schedule.workers]
+        cluster.advance_time(2.5)
+        self.measured_from = cluster.events.now + workload.warmup_s
+        for plan in map(RequestPlan._make, schedule.requests.tolist()):
+            cluster.events.schedule(plan.arrival_time, self._start_client, plan)
+        for worker, plan in zip(workers, schedule.workers, strict=True):
+            for event in plan.fault_events:
+                cluster.events.schedule(event.start_time, self._start_fault, worker, event)
+
+    def select_service(self):
+        return self.cluster.random.choice(self.cluster.routers).select_process().core.stream_service
+
+    def run_workload(self):
+        """Return the samples and the counts of the time after the warm-up."""
+        for second in range(round(self.workload.duration_s) + DRAIN_SECONDS):
+            self.cluster.advance_time(1)
+            self._collect_jobs(is_measured=second >= self.workload.warmup_s)
+        samples, counts = defaultdict(list), self._counts + self._worker_seconds
+        for client in self.clients:
+            client.close_stall()
+            if client.plan.flood_number:
+                counts["flood_accepted"] += client.receipt is not None
+                continue
+            for name in client.fault_names - {"wifi", "warmup"}:
+                samples[name.partition("-")[0]].append(client.stall_seconds)
+            if client.requested_at < self.measured_from:
+                continue
+            counts.update(["requests", client.outcome or "open"])
+            if client.first_token_at:
+                samples["first_token"].append(client.first_token_at - client.requested_at)
+                samples["unaffected"] += [] if client.fault_names else [client.stall_seconds]
+            if client.first_token_at and client.behaviour == "normal":
+                # An open stream is extrapolated, because leaving it out would favour slow policies.
+                seconds = (client.ended_at or self.cluster.events.now) - client.first_token_at
+                seconds *= client.plan.answer_token_count / client.token_count
+                samples["duration"].append(client.first_token_at - client.requested_at + seconds)
+        return dict(samples), counts
+
+    def _collect_jobs(self, *, is_measured):
+        for worker in self.cluster.workers:
+            for state in worker.simulated_jobs if is_measured else ():
+                seconds, job = state.prefill_seconds + state.decode_seconds, state.job
+                self._worker_seconds.update(worker_seconds=seconds, discarded_seconds=0 if job.epoch else seconds)
+                self._counts["handoffs"] += job.epoch > 1
+            for records in (worker.simulated_jobs, worker.removed_jobs, worker.claim_results):
+                records.clear()
+
+    def _start_client(self, plan):
+        self.clients.append(FleetClient(self, plan))
+
+    def _add_worker(self, plan):
+        routers, worker_class = self.cluster.routers, plan.worker_class
+        worker = self.cluster.add_worker(
+            router=self.cluster.random.choice(routers),  # As the kernel spreads connections over processes.
+            round_trip_seconds=plan.rtt_seconds,
+            slot_count=worker_class.slots,
+            prefill_tokens_per_second=worker_class.prefill_tokens_per_s * plan.speed_factor,
+            decode_tokens_per_second=worker_class.decode_tokens_per_s * plan.speed_factor,
+            chunk_tokens=self.workload.fleet.prefill_chunk_tokens,
+        )
+        worker.profile = worker.generator.profile = replace(
+            worker.profile, standby_slot_count=worker_class.standby_slots
+        )
+        return worker
+
+    def _start_fault(self, worker, event):
+        events, seconds = self.cluster.events, event.end_time - event.start_time
+        self._mark_streams(worker, event.fault.name)
+        if isinstance(event.fault, WorkerOutage):
+            worker.outage_until = events.now + seconds
+        elif isinstance(event.fault, WorkerSlowdown):
+            worker.generator.slowdown_factor = event.fault.factor
+            events.schedule(seconds, setattr, worker.generator, "slowdown_factor", 1)
+        elif isinstance(event.fault, WorkerDrop):
+            if event.mode == "hang":
+                worker.generator.suspend()
+            elif event.mode == "notice":
+                worker.agent.give_notice()
+                events.schedule(event.fault.notice_s, worker.drop)
+            else:
+                worker.drop(is_silent=event.mode == "silent")
+            events.schedule(seconds, worker.restart)
+        else:
+            raise ValueError(f"the fault kind={event.fault.kind} is not simulated")
+
+    def _mark_streams(self, worker, fault_name):
+        for job in worker.agent.jobs.values():
+            if job.epoch and job.holds_slot and (client := self.clients_by_receipt.get(job.receipt)):
+                client.fault_names.add(fault_name if self.cluster.events.now >= self.measured_from else "warmup")
