@@ -17,7 +17,7 @@ sends `Hello` on it when the first fails. That leaves two round trips, and no ha
 worker connections. The router chooses the spare's router, since a worker cannot tell whether two URLs are one router.
 We did not build `Hello` in a header of the upgrade, or tokens sent before `Assign`: each saves one round trip, and no handshake.
 
-**The registry keeps 2 s of relayed runs** (`scheduling/run_history.py`), and answers `AssignJob` from them. It keeps
+**The registry keeps 2 s of relayed runs** (`scheduling/workers/run_history.py`), and answers `AssignJob` from them. It keeps
 references to the batches that it has sent anyway, and indexes them only when asked.
 
 **A drain asks readers to move**, 250 a second, with a comment that names a random router. Our native clients read both

@@ -9,7 +9,7 @@ import aiohttp
 import pytest
 
 from nobleflow.localcluster import RouterNode
-from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS
+from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS
 from tests.integration.probe import Document, Probe, ProbeFactory
 from tests.support import wait_until
 

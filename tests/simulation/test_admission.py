@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Deposit
 from nobleflow.protocol.worker import Hello, JobStatus, Move
-from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 

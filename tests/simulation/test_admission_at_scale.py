@@ -17,13 +17,13 @@ from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import PROTOCOL_VERSION, Hello
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Priority, RequestSlot
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.remote_pools import RemotePoolCache
-from nobleflow.scheduling.slot_allocator import SlotAllocator
-from nobleflow.scheduling.slot_holds import SlotHolds
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.worker_state import WorkerState
 from tests.simulation.cluster.events import EventQueue
 
 MODEL = SIMULATED_MODEL.name

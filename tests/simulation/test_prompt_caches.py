@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.scheduling.prompt_caches import compute_conversation_key
+from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
 OTHER_WALLET_ID = "other"

@@ -6,7 +6,7 @@ from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.journal.leadership import Leadership
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import ClaimResult
-from nobleflow.scheduling import job_proxy
+from nobleflow.scheduling.handoff import job_proxy
 from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import leader, service
 from tests.simulation.cluster.scenario import run_scenario

@@ -3,7 +3,7 @@
 import pytest
 
 from nobleflow.scheduling.config import REPLACEMENT_TIMEOUT_SECONDS
-from nobleflow.scheduling.slot_allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 

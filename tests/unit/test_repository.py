@@ -13,7 +13,7 @@ SANS_IO_MODULE_PATTERN = re.compile(
 IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time"}
 STATE_MACHINE_MODULES = [
     *(f"streams/{name}" for name in ("leader", "caller", "subscriptions", "writer", "view")),
-    *(f"scheduling/{name}" for name in ("handoff", "candidates", "standby", "attempts", "job_proxy")),
+    *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "attempts", "job_proxy")),
 ]
 DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md"]
 

@@ -36,7 +36,7 @@ from nobleflow.router.peer_calls import (
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 from nobleflow.router.worker_list import build_worker_page
-from nobleflow.scheduling.penalties import PenaltyTable
+from nobleflow.scheduling.workers.penalties import PenaltyTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000

@@ -28,19 +28,19 @@ from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, Timers
-from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
-from nobleflow.scheduling.own_health import STALL_SECONDS
-from nobleflow.scheduling.penalties import PenaltyTable
-from nobleflow.scheduling.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
-from nobleflow.scheduling.registry import WorkerRegistry
-from nobleflow.scheduling.remote_pools import RemotePoolCache
-from nobleflow.scheduling.search import SlotSearch
-from nobleflow.scheduling.session import WorkerSession
-from nobleflow.scheduling.slot_holds import SlotHolds
-from nobleflow.scheduling.standby_allocator import StandbyAllocator
+from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
+from nobleflow.scheduling.slots.search import SlotSearch
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.scheduling.slots.standby_allocator import StandbyAllocator
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.own_health import STALL_SECONDS
+from nobleflow.scheduling.workers.penalties import PenaltyTable
+from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
+from nobleflow.scheduling.workers.registry import WorkerRegistry
+from nobleflow.scheduling.workers.session import WorkerSession
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import StreamLeader

@@ -3,7 +3,7 @@
 from itertools import islice
 
 from nobleflow.cluster.reachability import Reachability
-from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.segments import SegmentTable

@@ -9,8 +9,8 @@ from msgspec.structs import astuple
 from nobleflow.api.operations import QuarantineStatus, WorkerConnectionStatus, WorkerPage, WorkerStatus
 from nobleflow.protocol.ledger import WorkerAccount
 from nobleflow.router.peer_calls import Answer, ConnectedWorkers, ListWorkers
-from nobleflow.scheduling.penalties import Penalty
-from nobleflow.scheduling.session import WorkerSession
+from nobleflow.scheduling.workers.penalties import Penalty
+from nobleflow.scheduling.workers.session import WorkerSession
 
 
 def describe_connected_workers(

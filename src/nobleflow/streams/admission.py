@@ -16,8 +16,8 @@ from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.messages import Priority, RequestSlot
-from nobleflow.scheduling.prompt_caches import compute_conversation_key
-from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.reader import Reader

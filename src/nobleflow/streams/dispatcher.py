@@ -17,7 +17,7 @@ from nobleflow.scheduling.messages import (
     RenewJobGroup,
     StopJob,
 )
-from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.link_delays import LinkDelays
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,

@@ -1,6 +1,6 @@
 """The state machine of a stream at its leader. `StreamLeader` owns it, and nothing else changes a phase.
 
-JOURNALING has substates, which say which worker writes: see scheduling/handoff_states.py. In every other phase the
+JOURNALING has substates, which say which worker writes: see scheduling/handoff/states.py. In every other phase the
 writer is closed and the handoff is PAUSED. A new leader starts in PAUSED, and repeats the events that the committed
 records imply.
 """

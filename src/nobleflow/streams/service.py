@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.worker import Claim, ClaimResult
-from nobleflow.scheduling.slot_holds import SlotHolds
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.admission import Admission
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.dispatcher import StreamDispatcher

@@ -3,7 +3,7 @@
 from unittest.mock import Mock
 
 from nobleflow.cluster.lease_grants import GrantTable
-from nobleflow.scheduling.job_proxy import JobProxy
+from nobleflow.scheduling.handoff.job_proxy import JobProxy
 
 HOLDER_ID = 7
 

@@ -1,5 +1,5 @@
 from nobleflow.dataplane.batches import build_run_batch
-from nobleflow.scheduling.run_history import RETENTION_SECONDS, RunHistory
+from nobleflow.scheduling.workers.run_history import RETENTION_SECONDS, RunHistory
 
 OLD_WRITER, NEW_WRITER = (1, 10), (2, 20)
 

@@ -5,7 +5,7 @@ from statistics import mean
 
 import pytest
 
-from nobleflow.scheduling.losses import LossMonitor
+from nobleflow.scheduling.policy.losses import LossMonitor
 
 USUAL_SHARE_PER_MINUTE = 0.005
 REVIEW_SECONDS = 0.25

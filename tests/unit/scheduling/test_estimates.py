@@ -7,7 +7,11 @@ import pytest
 
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.protocol.worker import PROTOCOL_VERSION, Hello
-from nobleflow.scheduling.estimates import MAX_PREFILL_TOKENS_PER_SECOND, MIN_PREFILL_TOKENS_PER_SECOND, WorkerEstimates
+from nobleflow.scheduling.workers.estimates import (
+    MAX_PREFILL_TOKENS_PER_SECOND,
+    MIN_PREFILL_TOKENS_PER_SECOND,
+    WorkerEstimates,
+)
 
 
 def build_estimates(prefill_speed=2000, decode_speed=40, chunk_tokens=512):

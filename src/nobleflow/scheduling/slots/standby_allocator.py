@@ -11,10 +11,10 @@ from nobleflow.protocol.generation import compute_prefill_work, count_prefill_to
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
-from nobleflow.scheduling.placement import is_eligible
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.registry import WorkerRegistry
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.policy.placement import is_eligible
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.workers.registry import WorkerRegistry
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _STANDBY_SLOT_THRESHOLD_FACTOR = 0.42
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
@@ -27,14 +27,14 @@ _MAX_STARTS_PER_ROUND = 24
 _MAX_BURST_FACTOR = 1.5
 """A standby that starts during a burst is too late for it, and its chunks delay the handoffs."""
 
-# A standby minimizes the time for which its stream has tokens but no ready standby, weighted, plus these prices.
+# A standby minimizes the time for which its stream has tokens but no ready standby, weighted, plus these costs.
 _MIN_WEIGHT = 0.3
 _WEIGHT_PER_STALL_SECOND = 1.5
 _HARMLESS_STALL_SECONDS = 0.55
 """The weight grows with the time beyond this that the quick workers would need for the context."""
-_ROUND_TRIP_PRICE = 3.0
-_ORDINARY_SLOT_PRICE = 1.0
-_SPEED_PRICE = 0.55
+_ROUND_TRIP_COST = 3.0
+_ORDINARY_SLOT_COST = 1.0
+_SPEED_COST = 0.55
 """For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
 
 
@@ -115,16 +115,18 @@ def _select_standby(
     work = compute_prefill_work(request.context_token_count)
     stall_seconds = work * pool.quick_seconds_per_work
     weight = _MIN_WEIGHT + _WEIGHT_PER_STALL_SECOND * max(0.0, stall_seconds - _HARMLESS_STALL_SECONDS)
-    speed_price = _SPEED_PRICE * pool.median_seconds_per_work
+    speed_cost = _SPEED_COST * pool.median_seconds_per_work
 
     best_worker, best_cost = None, inf
     for worker in workers:
         seconds_per_work = worker.estimates.seconds_per_work
-        price = 0.0 if worker.has_free_standby_slot else _ORDINARY_SLOT_PRICE + speed_price / seconds_per_work
-        if price + weight * max(0.0, work * seconds_per_work - wait_seconds) >= best_cost:
+        extra_cost = 0.0 if worker.has_free_standby_slot else _ORDINARY_SLOT_COST + speed_cost / seconds_per_work
+        if extra_cost + weight * max(0.0, work * seconds_per_work - wait_seconds) >= best_cost:
             continue
         unprotected_seconds = _predict_ready_seconds(worker, request.context_token_count, now) - wait_seconds
-        cost = price + weight * max(0.0, unprotected_seconds) + _ROUND_TRIP_PRICE * worker.estimates.round_trip_seconds
+        cost = (
+            extra_cost + weight * max(0.0, unprotected_seconds) + _ROUND_TRIP_COST * worker.estimates.round_trip_seconds
+        )
         if (
             cost < best_cost
             and worker.has_room_for_standby

@@ -5,13 +5,13 @@ from random import Random
 
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
-from nobleflow.scheduling.placement import is_disruptive, is_eligible, select_worker
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.remote_pools import RemotePoolCache
-from nobleflow.scheduling.session import WorkerSession
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.policy.placement import is_disruptive, is_eligible, select_worker
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.session import WorkerSession
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
@@ -50,8 +50,8 @@ class SlotAllocator:
                 return OfferSlot(request.receipt, None, denial=denial)
         elif request.priority == Priority.OPTIONAL and pool.count_spare_slots(now, Priority.OPTIONAL) <= 0:
             return OfferSlot(request.receipt, None)
-        # The slot for a newcomer must be a free one, because the reader of an unread job may return.
-        kept_count = is_shared and pool.keeps_newcomer_slot(now) and bool(pool.preemptible_jobs[Priority.UNREAD])
+        # The slot for a new wallet must be a free one, because the reader of an unread job may return.
+        kept_count = is_shared and pool.keeps_new_wallet_slot(now) and bool(pool.preemptible_jobs[Priority.UNREAD])
         has_free_slot = pool.free_slot_count > kept_count
         worker = None
         if has_free_slot:
@@ -116,7 +116,7 @@ class SlotAllocator:
             loads = remote_pools.get_pools(model).loads
             pool.review_fleet(loads, now)
             fleet_slot_count = pool.slot_count + sum(load.slot_count for load in loads.values())
-            pool.fleet_keeps_newcomer_slot = round(fleet_slot_count * self._config.headroom_share) > 0
+            pool.fleet_keeps_new_wallet_slot = round(fleet_slot_count * self._config.headroom_share) > 0
             pool.has_larger_open_pool = any(
                 load.free_slot_count and load.spare_slot_count
                 for process_id, load in loads.items()
@@ -137,7 +137,7 @@ class SlotAllocator:
         spare_count = pool.count_spare_slots(now, priority)
         if not usage or spare_count <= 0:
             return spare_count
-        wallet_count = max(pool.shares.count_lighter_wallets(wallet_id, usage, now), pool.keeps_newcomer_slot(now))
+        wallet_count = max(pool.shares.count_lighter_wallets(wallet_id, usage, now), pool.keeps_new_wallet_slot(now))
         if not wallet_count:
             return spare_count
         reserved_count = wallet_count * max(1, int(pool.slot_count * _RESERVED_SHARE_PER_WALLET))

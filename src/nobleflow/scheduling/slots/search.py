@@ -8,8 +8,8 @@ from typing import Protocol
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
-from nobleflow.scheduling.registry import WorkerRegistry
-from nobleflow.scheduling.remote_pools import RemotePoolCache
+from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
+from nobleflow.scheduling.workers.registry import WorkerRegistry
 
 _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = 0.25

@@ -8,8 +8,8 @@ counts every job on its workers, so it makes no difference through which routers
 from dataclasses import dataclass, field
 from math import log2
 
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _DEMAND_MEMORY_SECONDS = 5.0
 _RETURN_SECONDS = 1.0

@@ -8,14 +8,14 @@ from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
-from nobleflow.scheduling.fair_share import WalletShares
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.load_sharing import LoadSharing
-from nobleflow.scheduling.losses import LossMonitor
 from nobleflow.scheduling.messages import Priority
-from nobleflow.scheduling.prompt_caches import ConversationAffinity
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.policy.load_sharing import LoadSharing
+from nobleflow.scheduling.policy.losses import LossMonitor
+from nobleflow.scheduling.slots.fair_share import WalletShares
+from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
+from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _SLOW_STEP_FACTOR = 5
 _MAX_THRESHOLD_GROWTH = 1.02
@@ -43,7 +43,7 @@ class WorkerPool:
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.shares = WalletShares()
         self.affinity = ConversationAffinity()
-        self.fleet_keeps_newcomer_slot = False
+        self.fleet_keeps_new_wallet_slot = False
         """A large enough fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
         self.has_larger_open_pool = False
         """A larger pool advertises a slot, so that one keeps it."""
@@ -96,7 +96,7 @@ class WorkerPool:
         self._first_prefills[job] = worker
 
     def compute_prefill_scale(self) -> float:
-        """Return by how much a typical prefill exceeds the one for which prices and thresholds were chosen."""
+        """Return by how much a typical prefill exceeds the one for which costs and thresholds were chosen."""
         return max(1.0, self.typical_prefill_work * self.median_seconds_per_work / _REFERENCE_PREFILL_SECONDS)
 
     def list_first_prefills(self) -> dict[Job, WorkerState]:
@@ -147,10 +147,10 @@ class WorkerPool:
             spare_count -= int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
         return min(spare_count, 0) if now < self.starved_until else spare_count
 
-    def keeps_newcomer_slot(self, now: float) -> bool:
+    def keeps_new_wallet_slot(self, now: float) -> bool:
         """A worker that has just joined may have brought the slot that its previous pool still advertises."""
         has_new_worker = now - self.last_join_at < _GOSSIP_SECONDS
-        return self.fleet_keeps_newcomer_slot and (has_new_worker or not self.has_larger_open_pool)
+        return self.fleet_keeps_new_wallet_slot and (has_new_worker or not self.has_larger_open_pool)
 
     def get_load(self, now: float) -> PoolLoad:
         return PoolLoad(

@@ -3,11 +3,11 @@
 from math import inf
 
 from nobleflow.dataplane.reviews import IDLE_JOB_SECONDS
-from nobleflow.scheduling.context import SessionContext
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.job_table import JobTable
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.job_table import JobTable
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _SLOW_PERIOD_SECONDS = 15.0
 _SLOW_REVIEW_COUNT = 4
@@ -45,7 +45,7 @@ class WorkerMonitor:
             if now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped:
                 self._jobs.send_report(job, now)
         if step_seconds is not None:
-            self._judge_decode_speed(step_seconds, now)
+            self._check_decode_speed(step_seconds, now)
         worker.row.needs_review = worker.backoff_until > -inf or worker.is_slow or self._slow_review_count > 0
 
     def restart_reviews(self, now: float) -> None:
@@ -66,7 +66,7 @@ class WorkerMonitor:
             job.is_stalled = job.row.is_watched = True
             self._jobs.send_report(job, now)
 
-    def _judge_decode_speed(self, step_seconds: float, now: float) -> None:
+    def _check_decode_speed(self, step_seconds: float, now: float) -> None:
         worker = self._worker
         # A period has only one or two tokens of a slow worker, so a single sample can be too low by half.
         is_slow = max(step_seconds, worker.estimates.decode_step_seconds) > self._pool.slow_step_seconds

@@ -7,10 +7,10 @@ from nobleflow.dataplane.tables import RowField
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.detector import FailureDetector
-from nobleflow.scheduling.estimates import WorkerEstimates
-from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Condition
+from nobleflow.scheduling.workers.detector import FailureDetector
+from nobleflow.scheduling.workers.estimates import WorkerEstimates
+from nobleflow.scheduling.workers.job import Job
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
 _COMMIT_SECONDS = 0.03

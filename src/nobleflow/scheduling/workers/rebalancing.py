@@ -4,7 +4,7 @@ from collections import Counter
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
-from nobleflow.scheduling.registry import WorkerRegistry
+from nobleflow.scheduling.workers.registry import WorkerRegistry
 
 REBALANCE_INTERVAL_SECONDS = 2.0
 """Longer than gossip takes, so that a round sees the effect of the previous one."""

@@ -6,10 +6,10 @@ from random import Random
 
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.messages import Priority, RequestSlot
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _SAMPLE_COUNT = 48
 """It doubles while warm standbys fill the slots that count as free."""
@@ -20,18 +20,18 @@ _DISRUPTIVE_PREFILL_SECONDS = 4.0
 _EVICTION_SECONDS = 0.1
 """Makes a handoff prefer an idle slot to that of a warm standby."""
 
-# A new stream minimizes the square of its time to first token plus these prices, in square seconds.
-_SPEED_PRICE = 2.25
+# A new stream minimizes the square of its time to first token plus these costs, in square seconds.
+_SPEED_COST = 2.25
 """For all slots of a worker with the pool's median speed. It keeps fast workers free for long prompts."""
-_STREAM_PRICE = 0.2
-_STANDBY_PRICE = 1.0
+_STREAM_COST = 0.2
+_STANDBY_COST = 1.0
 """For each stream and each warm standby that the worker has."""
-_STANDBY_DELAY_PRICE = 3.0
+_STANDBY_DELAY_COST = 3.0
 """Times the delay of a standby's prefill, times the stall that its stream risks meanwhile."""
-_EVICTION_PRICE = 1.0
+_EVICTION_COST = 1.0
 """Times the square of the evicted standby's prefill work over the typical one."""
-_RESERVE_PRICE = 20.0
-_LAST_QUICK_SLOT_PRICE = 15.0
+_RESERVE_COST = 20.0
+_LAST_QUICK_SLOT_COST = 15.0
 """A quick worker can take a handoff beside its streams only if it has a slot."""
 _QUICK_WORKER_SLOWNESS = 1.2
 _MAX_RELATIVE_SPEED = 8.0
@@ -127,7 +127,7 @@ def _select_first_worker(
     work = compute_prefill_work(request.context_token_count)
     median_seconds_per_work = pool.median_seconds_per_work
     prefill_scale = pool.compute_prefill_scale()
-    price_scale, disruptive_seconds = prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * prefill_scale
+    cost_scale, disruptive_seconds = prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * prefill_scale
     speed_exponent = min(prefill_scale, _MAX_SPEED_EXPONENT)
 
     best_worker, best_cost = None, inf
@@ -135,25 +135,25 @@ def _select_first_worker(
         estimates, stream_count = worker.estimates, worker.stream_count
         prefill_seconds = work * estimates.seconds_per_work
         relative_speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED)
-        price = _SPEED_PRICE * relative_speed**speed_exponent * (stream_count + 1) / worker.slot_count
-        price += _STREAM_PRICE * stream_count + _STANDBY_PRICE * worker.standby_count
-        if prefill_seconds * prefill_seconds + price_scale * price >= best_cost or not worker.free_slot_count:
+        extra_cost = _SPEED_COST * relative_speed**speed_exponent * (stream_count + 1) / worker.slot_count
+        extra_cost += _STREAM_COST * stream_count + _STANDBY_COST * worker.standby_count
+        if prefill_seconds * prefill_seconds + cost_scale * extra_cost >= best_cost or not worker.free_slot_count:
             continue
         seconds = estimates.round_trip_seconds + prefill_seconds
         if worker.prefilling_jobs:
             seconds += worker.predict_queue_seconds(now)
             if worker.standby_count:
                 risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work
-                price += _STANDBY_DELAY_PRICE * prefill_seconds * risked_seconds / price_scale
+                extra_cost += _STANDBY_DELAY_COST * prefill_seconds * risked_seconds / cost_scale
         if prefill_seconds > disruptive_seconds:
             seconds += stream_count * (prefill_seconds - disruptive_seconds)
         if estimates.seconds_per_work < _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work:
-            price += _LAST_QUICK_SLOT_PRICE * (worker.free_slot_count == 1 and stream_count > 0)
-        price += _RESERVE_PRICE * worker.is_in_reserve
+            extra_cost += _LAST_QUICK_SLOT_COST * (worker.free_slot_count == 1 and stream_count > 0)
+        extra_cost += _RESERVE_COST * worker.is_in_reserve
         if worker.standby_count and worker.idle_slot_count <= 0:
             evicted_work = compute_prefill_work(worker.find_shortest_standby().context_token_count)
-            price += _EVICTION_PRICE * (evicted_work / pool.typical_prefill_work) ** 2
-        cost = seconds * seconds + price_scale * price
+            extra_cost += _EVICTION_COST * (evicted_work / pool.typical_prefill_work) ** 2
+        cost = seconds * seconds + cost_scale * extra_cost
         if cost < best_cost and worker.is_slow == is_slow and is_eligible(worker, request):
             best_worker, best_cost = worker, cost
     return best_worker

@@ -1,4 +1,4 @@
-"""Decides, for one stream, which worker writes it. handoff_states.py has the states and their transitions.
+"""Decides, for one stream, which worker writes it. states.py has the states and their transitions.
 
 Each event only updates what is known about a job. The stream's leader then calls `advance`, which derives the state,
 applies that state's rule, and returns the record to propose, if any.
@@ -15,14 +15,14 @@ from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
-from nobleflow.scheduling.candidates import CandidateContext, Candidates, SlotQuery
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
-from nobleflow.scheduling.estimates import MIN_PREFILL_TOKENS_PER_SECOND
-from nobleflow.scheduling.handoff_states import RULES, STATE_BY_CONDITION, Fence, Rule, State
-from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.handoff.candidates import CandidateContext, Candidates, SlotQuery
+from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.handoff.standby import WarmStandby
+from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, Fence, Rule, State
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot, StopJob
-from nobleflow.scheduling.search import SlotSeeker
-from nobleflow.scheduling.standby import WarmStandby
+from nobleflow.scheduling.slots.search import SlotSeeker
+from nobleflow.scheduling.workers.estimates import MIN_PREFILL_TOKENS_PER_SECOND
 
 logger = logging.getLogger(__name__)
 

@@ -24,11 +24,7 @@ from nobleflow.protocol.worker import (
     Welcome,
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
-from nobleflow.scheduling.context import SessionContext
-from nobleflow.scheduling.frame_dispatcher import FrameDispatcher
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
@@ -44,9 +40,13 @@ from nobleflow.scheduling.messages import (
     RequestSlot,
     StopJob,
 )
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.session import WorkerSession
-from nobleflow.scheduling.slot_allocator import SlotAllocator
+from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
+from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.session import WorkerSession
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_AFTER_SEARCH_SECONDS = 0.8

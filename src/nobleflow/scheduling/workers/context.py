@@ -10,13 +10,13 @@ from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.own_health import OwnHealth
-from nobleflow.scheduling.penalties import PenaltyTable
-from nobleflow.scheduling.run_history import RunHistory
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.own_health import OwnHealth
+from nobleflow.scheduling.workers.penalties import PenaltyTable
+from nobleflow.scheduling.workers.run_history import RunHistory
 
 if TYPE_CHECKING:
-    from nobleflow.scheduling.session import WorkerSession
+    from nobleflow.scheduling.workers.session import WorkerSession
 
 
 @dataclass(slots=True)

@@ -15,9 +15,9 @@ from nobleflow.protocol.worker import (
     Refused,
     Rejected,
 )
-from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
-from nobleflow.scheduling.session import ProtocolError, WorkerSession
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.session import ProtocolError, WorkerSession
 
 
 class SessionOwner(Protocol):

@@ -17,15 +17,15 @@ from nobleflow.protocol.worker import (
     Refused,
     Stop,
 )
-from nobleflow.scheduling.context import SessionContext
 from nobleflow.scheduling.interface import WorkerConnection
-from nobleflow.scheduling.job import Job
-from nobleflow.scheduling.job_table import JobTable
 from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRuns, RequestSlot
-from nobleflow.scheduling.monitor import WorkerMonitor
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.prompt_caches import CacheScopes
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.slots.prompt_caches import CacheScopes
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.job_table import JobTable
+from nobleflow.scheduling.workers.monitor import WorkerMonitor
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
 _HANDOFF_CHUNK_FACTOR = 1.25

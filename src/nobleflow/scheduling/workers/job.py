@@ -6,7 +6,7 @@ from nobleflow.cluster.lease import SourceLease
 from nobleflow.dataplane.ingress import JobRow
 from nobleflow.dataplane.tables import RowField
 from nobleflow.scheduling.messages import Priority
-from nobleflow.scheduling.run_history import Writer
+from nobleflow.scheduling.workers.run_history import Writer
 
 
 @dataclass(slots=True, eq=False)

@@ -3,11 +3,11 @@
 from typing import Literal
 
 from nobleflow.dataplane.liveness import expect_report
-from nobleflow.scheduling.context import SessionContext
-from nobleflow.scheduling.job import Job
 from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Priority
-from nobleflow.scheduling.pool import WorkerPool
-from nobleflow.scheduling.worker_state import WorkerState
+from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _FULL_RATE_SEARCH_COUNT = 8
 """A worker can invent the jobs of its `Hello`, so those beyond this count search for their leaders ever less often."""

@@ -4,8 +4,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from nobleflow.scheduling.candidates import MIN_GAIN_SECONDS, CandidateContext, Candidates
-from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.handoff.candidates import MIN_GAIN_SECONDS, CandidateContext, Candidates
+from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import Priority, RequestSlot
 
 _MAX_LAG_SECONDS = 0.08

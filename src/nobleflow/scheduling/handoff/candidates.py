@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.scheduling.attempts import FailedAttempts
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.handoff.attempts import FailedAttempts
+from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
-from nobleflow.scheduling.penalties import PenaltyTable
-from nobleflow.scheduling.search import SlotSearch, SlotSeeker
-from nobleflow.scheduling.standby_allocator import StandbyAllocator
+from nobleflow.scheduling.slots.search import SlotSearch, SlotSeeker
+from nobleflow.scheduling.slots.standby_allocator import StandbyAllocator
+from nobleflow.scheduling.workers.penalties import PenaltyTable
 
 MIN_GAIN_SECONDS = 0.1
 _IDLE_SEARCH_SECONDS = 0.3
@@ -76,7 +76,7 @@ class Candidates:
                     job.send_extend(now, decodes=decodes_early)
 
     def record_failure(self, job: JobProxy, now: float) -> None:
-        """`job` will produce no token. Its registry judges refusals and silence, and the leader all the rest."""
+        """`job` will produce no token. Its registry penalizes refusals and silence, and the leader all the rest."""
         refusal = job.refusal
         job.mark_failure_recorded()
         if job.report and refusal in ("invalid_prompt", "invalid_request"):

@@ -15,8 +15,8 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, JobReport, OfferSlot, Priority, RenewJob, RequestSlot, StopJob
-from nobleflow.scheduling.remote_pools import RemotePoolCache
-from nobleflow.scheduling.slot_allocator import SlotAllocator
+from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
 
 MAX_WAIT_SECONDS = 2.0
 """How long a wallet below its share waits for a slot that a heavier wallet must give up."""

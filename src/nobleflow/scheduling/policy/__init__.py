@@ -1,0 +1,1 @@
+"""Costs and thresholds. Nothing here changes a pool or sends a message."""

@@ -1,0 +1,1 @@
+"""Who gets which slot: the pools that grant slots, and the acquisition that asks them."""
