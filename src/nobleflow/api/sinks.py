@@ -15,6 +15,9 @@ from nobleflow.streams.interface import ReaderControl, StreamSink
 
 ReaderOpener = Callable[[StreamSink], ReaderControl]
 
+ATTEMPT_HEADER = "nobleflow-attempt"
+"""Marks the request of one of our transports whose Idempotency-Key the transport has generated."""
+
 _EVENT_STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
     # Compression middleware buffers a response unless it is marked no-transform.
@@ -142,7 +145,7 @@ class AcceptanceSink(RequestSink):
 class EventStreamSink(_ConnectionSink):
     """Sends the whole response, without a task. It writes to the transport, as the data plane does for tokens."""
 
-    __slots__ = ("_encoder", "_is_chunked", "_is_started", "is_resumable")
+    __slots__ = ("_encoder", "_is_chunked", "_is_started", "_row", "is_resumable")
 
     def __init__(self, request: Request, encoder: EventEncoder) -> None:
         super().__init__(request)
@@ -152,6 +155,7 @@ class EventStreamSink(_ConnectionSink):
         self.is_resumable = encoder.is_resumable
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
+        self._row = output.row
         encoder, write = self._encoder, self._request.connection.transport.write
         events = encoder.encode_start(info) or encoder.keepalive
         output.connect(write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
@@ -175,6 +179,9 @@ class EventStreamSink(_ConnectionSink):
             send_response(self._request, convert_exception(self._request.head.path, error))
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
+        # Such a client also closes connections that it will resume. Once it has a token, it cancels by the receipt.
+        if self._reader and self._is_started and ATTEMPT_HEADER in self._request.head.headers and self._row.next_offset:
+            is_by_client = False
         super().handle_disconnect(is_by_client=is_by_client)
         self._request.connection.reset()
 

@@ -27,13 +27,15 @@ class NewStream(Struct, kw_only=True, gc=False):
     idempotency_key: str | None = None
     replaces_idempotency_key: bool = False
     """Start a new stream and bind the key to it, even if the key is known. See Reserve."""
+    transport_attempt: Literal["first", "repeat"] | None = None
+    """Set if one of our transports generated `idempotency_key`. It comes back with that key after any failure."""
     request_hash: bytes = b""
     attributes: bytes = b""
     """Opaque data of the API encoding, kept as long as the tokens. It must not hold the prompt."""
     is_buffered: bool = False
     """The response is sent whole after the end, so until then the caller has neither text nor the receipt."""
     cancels_on_close: bool = False
-    """OpenAI's protocol. `idempotency_key` is then at most a derived one."""
+    """OpenAI's protocol. `idempotency_key` is then derived or generated, never the application's."""
     vocabulary_digest: bytes = b""
     """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
     secret_id: str = ""

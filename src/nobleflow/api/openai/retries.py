@@ -2,6 +2,9 @@
 
 The key is derived from the request's body. A first attempt always starts a stream and takes the key over, so a
 deliberate repeat gets a new answer. A retry attaches to the stream that holds the key.
+
+Our transports generate a key for each call, and number its attempts in ATTEMPT_HEADER. The application never sees that
+key, so such a request is treated like one without a key.
 """
 
 import hashlib
@@ -10,7 +13,7 @@ from functools import partial
 import msgspec
 
 from nobleflow.api.routing import Request
-from nobleflow.api.sinks import AcceptanceSink, ReaderOpener, query_stream
+from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
@@ -30,15 +33,21 @@ def choose_idempotency_key(request: Request, api_key: ApiKey, body: msgspec.Stru
 
 async def choose_reader_opener(request: Request, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
     """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
-    stream_service = request.context.stream_service
+    stream_service, headers = request.context.stream_service, request.head.headers
+    attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
     if not new_stream.is_background:
         new_stream.is_buffered = not is_streaming
-        new_stream.cancels_on_close = "idempotency-key" not in request.head.headers
-    if not _uses_derived_key(request):
+        new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
+    if attempt_index is None:
         return partial(stream_service.create_stream, new_stream)
-    if request.head.headers[_RETRY_COUNT_HEADER] != "0" and (receipt := await _find_usable_stream(request, new_stream)):
+    if not _uses_derived_key(request):
+        new_stream.transport_attempt = "first" if attempt_index == "0" else "repeat"
+    if attempt_index != "0" and (receipt := await _find_usable_stream(request, new_stream)):
         return partial(stream_service.rejoin_stream, receipt, new_stream)
-    return partial(stream_service.create_stream, msgspec.structs.replace(new_stream, replaces_idempotency_key=True))
+    # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
+    replaces_key = new_stream.transport_attempt != "first"
+    new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)
+    return partial(stream_service.create_stream, new_stream)
 
 
 def _uses_derived_key(request: Request) -> bool:
