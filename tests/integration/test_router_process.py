@@ -8,13 +8,15 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 
+from nobleflow.dataplane.kernels.cache import get_cache_directory
 from nobleflow.localcluster import RouterNode
 from nobleflow.localcluster.process_tree import has_exited
 from tests.conftest import ClusterFactory
-from tests.integration.commands import run_command
+from tests.integration.commands import NOBLEFLOW, run_command, run_program
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory
 from tests.support import wait_until
 
@@ -147,3 +149,29 @@ async def test_process_that_cannot_restart_yet_does_not_stop_its_router(start_cl
     await cluster.wait_until_ready([router])
     assert other_child in list_children(router)
     assert {item.exit_code for item in router.pop_unplanned_exits()} == {-signal.SIGKILL, 2}
+
+
+async def test_router_starts_with_an_unreadable_and_an_empty_file_in_its_kernel_cache(
+    start_probe: ProbeFactory, tmp_path: Path
+) -> None:
+    probe = await start_probe(worker_count=1)
+    router, cache_directory = probe.cluster.routers[0], tmp_path / "nobleflow"
+    cache_directory.mkdir()
+    for path in filter(Path.is_file, get_cache_directory().iterdir()):
+        if path.name.startswith("_list_spans-"):
+            (cache_directory / path.name).mkdir()
+        else:
+            (cache_directory / path.name).write_bytes(
+                b"" if path.name.startswith("_append_runs-") else path.read_bytes()
+            )
+    environment = ["env", f"XDG_CACHE_HOME={tmp_path}"]
+    router.command = [*environment, *router.command]
+
+    await probe.cluster.restart(router)
+
+    await probe.cluster.wait_until_ready()
+    await probe.add_scripted_worker(router)
+    await probe.verify_streams(await probe.start_stream(20, router=router))
+    assert "compiled code is not cached" in router.read_log()
+    assert any(path.stat().st_size for path in cache_directory.glob("_append_runs-*"))
+    assert "XDG_CACHE_HOME" in (await run_program(*environment, *NOBLEFLOW, "compile", expected_code=2)).stderr

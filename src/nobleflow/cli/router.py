@@ -36,7 +36,6 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
         name: value if isinstance(value, list) else [str(value)] for name, value in options.items() if value is not None
     }
     settings = load_config(config, os.environ, flags)
-    compile_data_plane()
     from nobleflow.router.startup import run_router
 
     raise typer.Exit(run_router(settings))
@@ -45,10 +44,11 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
 @app.command("compile")
 def compile_data_plane() -> None:
     """Compile the routers' data plane into $XDG_CACHE_HOME/nobleflow, so that their first start does not have to."""
-    try:
-        importlib.import_module("nobleflow.router.process")
-    except OSError as error:
-        raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {error}") from error
+    from nobleflow.dataplane.kernels.cache import write_errors
+
+    importlib.import_module("nobleflow.router.process")
+    if write_errors:
+        raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {write_errors[0]}")
 
 
 def _build_annotation(setting: Setting) -> Any:

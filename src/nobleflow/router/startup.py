@@ -4,6 +4,7 @@ import logging
 import os
 from functools import partial
 
+from nobleflow.dataplane.kernels.cache import write_errors
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.listener import create_listener
 from nobleflow.network.logs import configure_logging, install_handler
@@ -26,6 +27,8 @@ def run_router(config: RouterConfig) -> int:
     install_handler(logging.StreamHandler(), config.log_level, {"router_id": config.router_id})
     for variable in list_unknown_variables(os.environ):
         logger.warning("environment variable is not a router setting", extra={"variable": variable})
+    if write_errors:
+        logger.warning("compiled code is not cached; set XDG_CACHE_HOME", extra={"reason": str(write_errors[0])})
     configure_server_process()
     load_security(config)
     directory = DataDirectory(config.data_dir, config.router_id)

@@ -4,21 +4,17 @@ A kernel validates its input, so an IndexError from the bounds checks is a defec
 items with `get_item`: uncompiled, their arithmetic would overflow, and compiled, it would yield floats.
 """
 
-import fcntl
-import gc
-import hashlib
 import inspect
-import os
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any, TypeVar, cast, get_args
 
 import numba
 import numpy as np
-from numba.core.caching import FunctionCache
-from numba.core.runtime.nrt import rtsys
 from numba.extending import register_jitable
 from numpy.typing import NDArray
+
+from nobleflow.dataplane.kernels.cache import compile_with_cache
+from nobleflow.dataplane.kernels.digest import compute_kernel_digest
 
 Bytes = NDArray[np.uint8]
 Words = NDArray[np.uint32]
@@ -29,47 +25,13 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 _ARRAY_ITEM_TYPES = {Bytes: np.uint8, Words: np.uint32, Integers: np.int64}
 
 
-def _create_cache_directory() -> Path:
-    """Numba notices a change only in a kernel's own file, so the directory is named after the whole package.
-
-    The name includes the package's path, so that no router waits for the lock while another installation compiles.
-    """
-    package_directory = Path(__file__).parent
-    sources = b"".join(path.read_bytes() for path in sorted(package_directory.glob("*.py")))
-    root = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
-    directory = root / "nobleflow" / hashlib.sha256(bytes(package_directory) + sources).hexdigest()[:16]
-    directory.mkdir(parents=True, exist_ok=True)
-    return directory
-
-
-CACHE_DIRECTORY = _create_cache_directory()
-numba.config.CACHE_DIR = str(CACHE_DIRECTORY)  # type: ignore[attr-defined]
-
-
-class _KernelCache(FunctionCache):
-    """Loads machine code without Numba's compiler, whose imports would add a third to a router's start."""
-
-    def load_overload(self, sig: Any, target_context: Any) -> Any:
-        rtsys.initialize(target_context)
-        with self._guard_against_spurious_io_errors():
-            return self._load_overload(sig, target_context)  # type: ignore[no-untyped-call]
-
-    def save_overload(self, sig: Any, data: Any) -> None:
-        super().save_overload(sig, data)  # type: ignore[no-untyped-call]
-        gc.collect()  # A server freezes its heap without a collection.
-
-
 def compile_kernel(function: Function) -> Function:
     """Compile `function` for its annotated parameter types now, or load it from the cache. No token ever waits."""
     signature = tuple(_get_numba_type(item.annotation) for item in inspect.signature(function).parameters.values())
     kernel: Any = numba.njit(boundscheck=True)(function)
     if kernel is function:
         return function
-    kernel._cache = _KernelCache(function)  # type: ignore[no-untyped-call]
-    # Routers that start together on one machine compile once.
-    with (CACHE_DIRECTORY / "lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        kernel.compile(signature)
+    compile_with_cache(kernel, signature, compute_kernel_digest(kernel, signature))
     kernel.disable_compile()
     return cast("Function", kernel)
 
