@@ -18,7 +18,8 @@ WALLET_BALANCE = 1_000_000
 
 
 class SimulatedCluster:
-    def __init__(self, *, seed=0, router_count=3, process_count=1, config=None):
+    def __init__(self, *, seed=0, router_count=3, process_count=1, zone_count=1, config=None):
+        """`process_count` is that of every router, or a list with that of each."""
         self.random = Random(seed)
         self.config = config or CoreConfig()
         self.min_flush_seconds = 0.001
@@ -28,7 +29,9 @@ class SimulatedCluster:
         self.ledger.create_wallet(WALLET_ID, WALLET_BALANCE)
         self.fault_log = FaultLog(self.events)
         self.checker = PromiseChecker(self)
-        self.routers = [Router(self, f"router{index}", process_count) for index in range(router_count)]
+        self._zone_count = zone_count
+        process_counts = process_count if isinstance(process_count, list) else [process_count] * router_count
+        self.routers = [self._build_router(index, count) for index, count in enumerate(process_counts)]
         self.lost_routers = []
         self.workers = []
         self.clients = []
@@ -46,9 +49,11 @@ class SimulatedCluster:
         return self
 
     def add_router(self):
-        router_id = f"router{len(self.routers) + len(self.lost_routers)}"
-        self.routers.append(Router(self, router_id, len(self.routers[0].disks)))
+        self.routers.append(self._build_router(len(self.routers) + len(self.lost_routers), len(self.routers[0].disks)))
         self.routers[-1].start()
+
+    def _build_router(self, index, process_count):
+        return Router(self, f"router{index}", process_count, f"zone{index % self._zone_count}")
 
     def lose_router(self, router, *, is_power_loss=False):
         """Kill it for good. Clients stop using it, and its disks no longer count as copies."""

@@ -1,6 +1,6 @@
 """Router processes: the production core, membership and HTTP server on simulated disks and an unreliable network."""
 
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 from math import inf
 from random import Random
@@ -9,6 +9,7 @@ from nobleflow.api.context import ApiContext
 from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.peer_network import IDLE_TIMEOUT_SECONDS
 from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
@@ -20,6 +21,8 @@ from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.cluster.requests import SECRETS
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
+SEED_COUNT = 6
+
 
 class PeerNetwork:
     def __init__(self, events, random):
@@ -29,6 +32,8 @@ class PeerNetwork:
         """The latest boot of each process."""
         self.blocked_links = []
         """One-way pairs of router ids. A pair is repeated when partitions overlap."""
+        self.counts = Counter()
+        """The frames and bytes that all processes have sent, and the links that they would have dialed."""
         self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
 
     def send(self, sender, receiver_id, receive):
@@ -80,16 +85,17 @@ class RouterProcess:
         self._defers_worker_reads = False
         self._unread_worker_input = deque()
         self.refuses_connections = False
+        self._send_times = {}
         self.connections = {}
         """Client and worker connections, which are reset when the process is killed."""
         process_id = build_process_id(router.router_id, index)
         self.info = ProcessInfo(
-            process_id, router.router_id, random.getrandbits(63), "", str(process_id), router.url, router.url
+            process_id, router.router_id, random.getrandbits(63), router.zone, str(process_id), router.url, router.url
         )
         self._storage = MemoryStorage(router.disks[index], self._schedule_storage)
         self._membership = Membership(
             info=self.info,
-            seeds=[str(build_process_id(seed.router_id, 0)) for seed in cluster.routers],
+            seeds=[str(build_process_id(seed.router_id, 0)) for seed in cluster.routers[:SEED_COUNT]],
             saved_members=router.saved_members,
             retention_seconds=3600,
             clock=self.machine,
@@ -130,8 +136,12 @@ class RouterProcess:
         if not is_power_loss:
             for connection in list(self.connections):
                 connection.reset()
-            for peer_id in self.cluster.network.processes:
-                self.cluster.network.send(self, peer_id, lambda peer: peer.handle_link_reset(self.info.process_id))
+            for peer_id, peer in self.cluster.network.processes.items():
+                if peer.has_link_to(self.info.process_id):
+                    self.cluster.network.send(self, peer_id, lambda peer: peer.handle_link_reset(self.info.process_id))
+
+    def has_link_to(self, process_id):
+        return self.cluster.events.now - self._send_times.get(process_id, -inf) < IDLE_TIMEOUT_SECONDS
 
     def handle_link_reset(self, process_id):
         self._membership.handle_link_reset(process_id)
@@ -166,7 +176,11 @@ class RouterProcess:
         self.send_membership_message(process_id, CoreBatch(messages))
 
     def send_membership_message(self, process_id, message):
-        payload = encode_peer_frame(message)
+        payload, counts = encode_peer_frame(message), self.cluster.network.counts
+        counts["frames"] += 1
+        counts["bytes"] += len(payload)
+        counts["dials"] += not self.has_link_to(process_id)
+        self._send_times[process_id] = self.cluster.events.now
         self.cluster.network.send(self, process_id, lambda peer: peer.receive_frame(self.info.process_id, payload))
 
     def introduce_to(self, address):
@@ -190,8 +204,9 @@ class RouterProcess:
 
 
 class Router:
-    def __init__(self, cluster, router_id, process_count):
+    def __init__(self, cluster, router_id, process_count, zone):
         self.cluster = cluster
+        self.zone = zone
         self.router_id = router_id
         self.url = f"ws://{router_id}"
         self.disks = [MemoryDisk() for _ in range(process_count)]
