@@ -20,6 +20,7 @@ from tests.certificates import create_certificates
 from tests.conftest import ClusterFactory
 from tests.integration.commands import NOBLEFLOW, run_command, run_program
 from tests.support import wait_until
+from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS, FakeLlamaServer
 
 CREDENTIAL = "nfw.volunteer.0123"
 
@@ -108,6 +109,48 @@ async def test_pause_hands_off_the_answer_and_resume_takes_new_ones(start_cluste
         stream = client.create_stream(max_tokens=5, **request)
         await stream.read_text()
         assert (await client.wait_for_settlement(stream.receipt)).paid_worker_id == worker.node_id
+
+
+async def test_worker_follows_the_restarts_of_its_llama_server(
+    start_cluster, start_worker, allocate_port, tmp_path
+) -> None:
+    async def read_event(name: str) -> dict:
+        while (event := json.loads(await read_line(worker)))["event"] != name:
+            pass
+        return event
+
+    def create_server(context_tokens: int) -> FakeLlamaServer:
+        server = FakeLlamaServer(model_file)
+        server.http_server.port = port
+        server.properties["default_generation_settings"]["n_ctx"] = context_tokens
+        return server
+
+    port, model_file = allocate_port(), tmp_path / "model.gguf"
+    model_file.write_bytes(b"weights")
+    async with create_server(CONTEXT_TOKENS).http_server:
+        options = ("--llama-server", f"http://127.0.0.1:{port}", "--model", "model", "--json")
+        entry = (await run_command("fingerprint", *options, cwd=tmp_path)).stdout
+        cluster = await start_cluster(router_options={"models": f"[{entry}]"})
+    credential = sign_worker_credential(cluster.secrets, "volunteer")
+    worker = await start_worker("--router", cluster.worker_urls[0], credential=credential, back_end=options)
+
+    for context_tokens in (CONTEXT_TOKENS, 2 * CONTEXT_TOKENS):
+        await read_event("waiting")
+        server = create_server(context_tokens)
+        server.is_loading = True
+        async with server.http_server, AsyncClient(cluster.router_urls, cluster.api_key) as client:
+            await asyncio.sleep(1)
+            server.is_loading = False
+            await read_event("connected")
+            stream = client.create_stream(model="model", messages=[{"role": "user", "content": "Hi"}], max_tokens=99)
+            assert await stream.read_text() == bytes(ANSWER_IDS).decode()
+
+    await read_event("waiting")
+    model_file.write_bytes(b"other weights")
+    async with create_server(500).http_server:
+        error = (await worker.communicate())[1].decode()
+    assert worker.returncode == 1
+    assert "GGUF file differs" in error and "context_tokens=500 and needs 2000" in error and "template" not in error
 
 
 async def test_pause_lasts_until_the_last_program_ends(tmp_path) -> None:

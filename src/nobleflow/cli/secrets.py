@@ -85,11 +85,16 @@ def rotate_secret(
         RotationStep,
         typer.Option(help="add: accept a new secret. promote: use the new secret. retire: accept only that one."),
     ],
+    leaked: Annotated[
+        bool, typer.Option("--leaked", help="The old signing secret has leaked, so renew no credential that it signed.")
+    ] = False,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Apply one step of a rotation. Copy the file to every node before the next step; nodes reload it by themselves."""
     secrets: Secrets | LedgerSecrets
+    if leaked and kind != SecretKind.SIGNING:
+        raise ConfigError(f"--leaked applies only to --kind signing, not to {kind}")
     if kind == SecretKind.LEDGER:
         secrets = read_ledger_secrets(secrets_file)
         secrets_file, entries = get_ledger_secrets_file(secrets_file), secrets.ledger_secrets
@@ -113,9 +118,15 @@ def rotate_secret(
         entries.sort(key=_get_generation, reverse=True)
     else:
         if not force:
+            if kind == SecretKind.SIGNING:
+                typer.echo("`nobleflow volunteer list --old-credentials` names the workers at risk.", err=True)
             typer.confirm(f"Whatever relies on the old {kind} secret will be refused. Continue?", abort=True, err=True)
         del entries[1:]
+    if kind == SecretKind.SIGNING and isinstance(secrets, Secrets):
+        secrets.is_signing_secret_leaked = (leaked or secrets.is_signing_secret_leaked) and step != RotationStep.RETIRE
     _save_secrets(secrets_file, secrets)
+    if kind == SecretKind.ADMIN and step == RotationStep.PROMOTE:
+        typer.echo("Before `retire`, give Prometheus the new output of `nobleflow secrets metrics-token`.", err=True)
     print_record({"kind": kind, "step": step, "accepted_secret_count": len(entries)}, as_json=as_json)
 
 

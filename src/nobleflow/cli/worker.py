@@ -1,8 +1,8 @@
 """`nobleflow worker`: a volunteer's machine."""
 
 import asyncio
+import hashlib
 import os
-import re
 import time
 from collections.abc import Awaitable, Iterator
 from contextlib import aclosing
@@ -31,17 +31,14 @@ from nobleflow.network.files import read_text_file
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.worker.credentials import CredentialStore, parse_credential
 from nobleflow.worker.interface import GeneratorProfile, WorkerError
 from nobleflow.worker.pause import PauseRequests
-from nobleflow.worker.runner import WorkerRunner
-from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.runner import WorkerRunner, find_first_error
+from nobleflow.worker.simulated import SimulatedBackEnd, SimulatedGenerator
 from nobleflow.worker.status import Event
-from nobleflow.worker.websocket import WebSocketDialer
 
 CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
-
-_CREDENTIAL_PATTERN = re.compile(r"(?:worker_id +\S+\s+credential +)?(nfw\.[\w.-]{1,256})", re.ASCII)
-"""The credential alone, or the whole output of `nobleflow volunteer enroll`."""
 
 SIMULATED_SLOT_COUNT = 4
 
@@ -94,7 +91,6 @@ def run_worker(
 ) -> None:
     """Write answers for a cluster and earn credits. Ctrl-C gives notice and leaves."""
     router_urls = parse_router_urls(router, allow_plaintext=allow_plaintext)
-    dialer = WebSocketDialer(_read_credential(credential_file), create_client_context(tls_ca_file))
 
     def print_event(event: Event) -> None:
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
@@ -102,7 +98,8 @@ def run_worker(
 
     create_runner = partial(
         WorkerRunner,
-        dialer=dialer,
+        credentials=_load_credentials(credential_file),
+        ssl_context=create_client_context(tls_ca_file),
         router_urls=router_urls,
         uses_discovery=not no_discovery,
         notice_seconds=notice_seconds,
@@ -115,21 +112,16 @@ def run_worker(
         slot_count = slots or SIMULATED_SLOT_COUNT
         profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slot_count, *speeds)
         generator = SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random())
-        await create_runner(generator).run()
+        await create_runner(SimulatedBackEnd(generator)).run()
 
     async def serve_llama_model(url: str, model: str) -> None:
         # Imported here because aiohttp doubles the start-up time of a simulated worker.
+        from nobleflow.worker.llama_back_end import LlamaBackEnd
         from nobleflow.worker.llama_client import LlamaClient
-        from nobleflow.worker.llama_startup import create_llama_generator
 
-        async with aclosing(LlamaClient(url)) as client, asyncio.TaskGroup() as tasks:
-            generator = await create_llama_generator(
-                client, model, model_file=model_file, slot_count=slots, print_event=print_event
-            )
-            runner = create_runner(generator)
-            generator_task = tasks.create_task(generator.run())
-            await runner.run()
-            generator_task.cancel()
+        async with aclosing(LlamaClient(url)) as client:
+            back_end = LlamaBackEnd(client, model, model_file=model_file, slot_count=slots, print_event=print_event)
+            await create_runner(back_end).run()
 
     if simulate == (llama_server is not None):
         raise ConfigError("give either --llama-server with --model, or --simulate to write random words")
@@ -155,12 +147,13 @@ def print_fingerprint(
 ) -> None:
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
-    from nobleflow.worker.llama_model import compute_fingerprint, detect_reasoning_format, export_vocabulary
+    from nobleflow.worker.llama_model import detect_reasoning_format, export_vocabulary, identify_model
 
     async def print_model_config() -> None:
         async with aclosing(LlamaClient(llama_server)) as client:
             properties = await client.get_properties()
-            fingerprint = await compute_fingerprint(client, properties, model_file)
+            identity = await identify_model(client, properties, model_file)
+            fingerprint = identity.compute_fingerprint(properties.context_tokens)
             reasoning = await detect_reasoning_format(client, properties)
             vocabulary = await export_vocabulary(client, fingerprint, reasoning)
         path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
@@ -169,7 +162,12 @@ def print_fingerprint(
         except OSError as error:
             raise CommandError(f"cannot write vocabulary_file={path}: {error}") from error
         config = ModelConfig(
-            model, fingerprint, properties.context_tokens, vocabulary_file=str(path), reasoning=reasoning
+            model,
+            fingerprint,
+            properties.context_tokens,
+            vocabulary_file=str(path),
+            reasoning=reasoning,
+            fingerprint_parts=identity.compute_parts(properties.context_tokens),
         )
         if as_json:
             print_json(config)
@@ -191,9 +189,7 @@ async def _report_errors(work: Awaitable[None]) -> None:
     try:
         await work
     except* WorkerError as group:
-        error: BaseException = group
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
+        error = find_first_error(group)
         raise CommandError(str(error)) from error
 
 
@@ -211,15 +207,16 @@ def parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
     return urls
 
 
-def _read_credential(credential_file: Path | None) -> str:
+def _load_credentials(credential_file: Path | None) -> CredentialStore:
     try:
         text = read_text_file(credential_file) if credential_file else os.environ.get(CREDENTIAL_VARIABLE, "")
     except (OSError, ValueError) as error:
         raise ConfigError(f"cannot read credential_file={credential_file}: {error}") from error
-    match = _CREDENTIAL_PATTERN.fullmatch(text.strip())
-    if match is None:
+    if (credential := parse_credential(text)) is None:
         raise ConfigError(
             f"--credential-file or ${CREDENTIAL_VARIABLE} must hold the credential (nfw...) that "
             "`nobleflow volunteer enroll` printed"
         )
-    return match[1]
+    # The renewals of a credential from the environment go to a file that is named after it.
+    renewal_file = DEFAULT_PAUSE_DIR / f"{hashlib.sha256(credential.encode()).hexdigest()[:16]}.credential"
+    return CredentialStore(credential, credential_file or renewal_file)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -17,7 +18,7 @@ def replace_file(path: Path, content: bytes) -> None:
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
-            if path.exists():
+            if sys.platform != "win32" and path.exists():
                 os.fchown(descriptor, path.stat().st_uid, -1)
             file.write(content)
             file.flush()
@@ -26,8 +27,9 @@ def replace_file(path: Path, content: bytes) -> None:
     except OSError:
         os.unlink(temporary_name)
         raise
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    if sys.platform != "win32":  # Windows cannot open a directory.
+        directory = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)

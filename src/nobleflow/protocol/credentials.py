@@ -29,6 +29,8 @@ class Secrets(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Allow /admin and /metrics."""
     management_tokens: list[Token] = []
     """Allow only the management API."""
+    is_signing_secret_leaked: bool = False
+    """Anyone may hold a valid credential of the old signing secret, so routers must not renew those."""
 
 
 class LedgerSecrets(Struct, forbid_unknown_fields=True):
@@ -91,6 +93,17 @@ def verify_worker_credential(secrets: Secrets, token: str) -> WorkerCredential |
         case worker_id, credential_id, secret_id:
             return WorkerCredential(worker_id, credential_id, secret_id)
     return None
+
+
+def renew_worker_credential(secrets: Secrets, credential: WorkerCredential) -> str | None:
+    """Return the same credential under the current signing secret, or None if it has that one or may be forged."""
+    if secrets.is_signing_secret_leaked or not is_credential_old(secrets, credential):
+        return None
+    return sign_worker_credential(secrets, credential.worker_id, credential.credential_id)
+
+
+def is_credential_old(secrets: Secrets, credential: WorkerCredential) -> bool:
+    return credential.secret_id != compute_secret_id(secrets.signing_secrets[0])
 
 
 def sign_resume_token(secrets: Secrets, api_key: ApiKey, receipt: str) -> str:

@@ -39,6 +39,15 @@ class GenerationRequest(Struct, omit_defaults=True):
     repetition_penalty: float | None = None
 
 
+class FingerprintParts(Struct, frozen=True):
+    """What a fingerprint covers, so that a refused worker can say what differs. The strings are hashes."""
+
+    model_file: str
+    chat_template: str
+    sample_prompts: str
+    context_tokens: int
+
+
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """A pool. It admits only workers that report this name and this hash of weights, tokenizer and template."""
 
@@ -52,6 +61,13 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """No honest worker writes one answer faster."""
     reasoning: ReasoningFormat | None = None
     """How the OpenAI routes separate the model's reasoning from its answer."""
+    fingerprint_parts: FingerprintParts | None = None
+    ignore_optional_tools: bool = False
+    """Answer with text when a request offers tools but does not require one, as some front ends always do.
+
+    It is off because an application that relies on its tools would silently get answers without them. Turn it on for
+    Open WebUI. See journal/openai-compatibility.md.
+    """
 
     def compute_fingerprint_digest(self) -> bytes:
         return hashlib.sha256(self.fingerprint.encode()).digest()[:8]

@@ -8,12 +8,13 @@ after the job has finished and freed its slot, so tokens need no acknowledgement
 """
 
 import struct
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import FinishReason
+from nobleflow.protocol.generation import FingerprintParts, FinishReason, ModelConfig
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -245,6 +246,16 @@ class Earnings(Frame, tag="earnings"):
     earned: int
     paid_out: int
     clawed_back: int
+    renewed_credential: str | None = None
+    """Set while the connection's credential has an older signing secret. The worker stores it and reconnects."""
+
+
+class ServedModel(Frame):
+    name: str
+    fingerprint: str
+    context_tokens: int
+    """The value that `fingerprint` covers."""
+    fingerprint_parts: FingerprintParts | None
 
 
 class Rejected(Frame, tag="rejected"):
@@ -252,6 +263,8 @@ class Rejected(Frame, tag="rejected"):
 
     message: str
     is_permanent: bool
+    served_models: list[ServedModel] = []
+    """Set if the model or the fingerprint of Hello is the cause."""
 
 
 RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Move | ClaimResult | Earnings | Rejected
@@ -273,6 +286,19 @@ decode_router_frame = msgspec.msgpack.Decoder(RouterFrame).decode
 
 def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
+
+
+def check_model(hello: Hello, models: Sequence[ModelConfig]) -> Rejected | None:
+    served = [(model.name, model.fingerprint) for model in models]
+    if (hello.model, hello.model_fingerprint) in served:
+        return None
+    message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"
+    return Rejected(message, is_permanent=True, served_models=list(map(_describe_model, models)))
+
+
+def _describe_model(model: ModelConfig) -> ServedModel:
+    parts = model.fingerprint_parts
+    return ServedModel(model.name, model.fingerprint, (parts or model).context_tokens, parts)
 
 
 class _AnyHello(Frame, tag="hello"):

@@ -21,6 +21,7 @@ from nobleflow.protocol.worker import (
     Prepare,
     RefusalReason,
     Refused,
+    Rejected,
     RouterFrame,
     Stop,
     Welcome,
@@ -83,6 +84,10 @@ class WorkerAgent:
         """Refuse new jobs and ask the routers to move the current ones. The caller closes the agent later."""
         self.is_departing = True
         self._link.send(Notice())
+
+    def reconnect(self) -> None:
+        """Present the dialer's new credential, and keep all jobs."""
+        self._link.reconnect()
 
     def close(self) -> None:
         """Leave at once and delete all jobs."""
@@ -156,6 +161,8 @@ class WorkerAgent:
             self._claims.handle_result(frame)
         elif isinstance(frame, Earnings):
             self._observer.handle_earnings(frame)
+        elif isinstance(frame, Rejected):
+            self._observer.handle_served_models(frame.served_models)
 
     def _prepare_job(self, frame: Prepare) -> None:
         if frame.receipt in self.jobs:

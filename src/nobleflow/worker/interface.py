@@ -1,11 +1,11 @@
 """The ports of the worker agent: timers, connections, the generator and an observer."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, Earnings, RefusalReason, Welcome
+from nobleflow.protocol.worker import ClaimStatus, Earnings, RefusalReason, ServedModel, Welcome
 from nobleflow.worker.job import Job
 
 TIMER_RESOLUTION_SECONDS = 0.002
@@ -14,6 +14,10 @@ TIMER_RESOLUTION_SECONDS = 0.002
 
 class WorkerError(Exception):
     """The worker cannot continue: a router rejected it permanently, or its generator is unusable."""
+
+
+class BackEndUnavailableError(WorkerError):
+    """The program that runs the model has not started yet, or has stopped. The worker waits for it."""
 
 
 class Timer(Protocol):
@@ -78,7 +82,7 @@ class GeneratorListener(Protocol):
 
 
 class Generator(Protocol):
-    """A model back end. It writes the prefill position, tokens and finish reason of the jobs that it is given."""
+    """A model. It writes the prefill position, tokens and finish reason of the jobs that it is given."""
 
     profile: GeneratorProfile
     step_count: int
@@ -99,6 +103,18 @@ class Generator(Protocol):
     def remove_job(self, job: Job) -> None: ...
 
 
+class BackEnd(Protocol):
+    """Supplies the generator. The asynchronous methods may raise BackEndUnavailableError, also in an ExceptionGroup."""
+
+    async def create_generator(self) -> Generator: ...
+
+    async def run_generator(self) -> None:
+        """Run the generator that was created last, until cancelled."""
+
+    def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
+        """Return whether its profile has changed to match one of `models`. Raise WorkerError to say why it cannot."""
+
+
 class WorkerObserver:
     """Events for a status display or a recorder. Subclasses override what they need."""
 
@@ -107,6 +123,9 @@ class WorkerObserver:
 
     def handle_disconnected(self, reason: str) -> None:
         """The connection was lost, or an attempt failed while there was none."""
+
+    def handle_served_models(self, models: list[ServedModel]) -> None:
+        """Precedes a router's rejection. The list is empty unless the worker's model is the cause."""
 
     def handle_rejected(self, message: str) -> None:
         """A router refused this worker permanently, and the agent has closed."""

@@ -152,6 +152,12 @@ class RouterLink:
         self._is_move_required = True
         self._start_dialing(preferred_url, prefers_spare)
 
+    def reconnect(self) -> None:
+        """Replace every connection, because the dialer has another credential."""
+        self._spares.stop()
+        self._stop_dialing()
+        self.move(self._current.url if self._current else None)
+
     def close(self) -> None:
         self._stop_dialing()
         self._spares.stop()
@@ -173,6 +179,7 @@ class RouterLink:
 
     def handle_frame(self, channel: _Channel, frame: RouterFrame) -> None:
         if isinstance(frame, Rejected):
+            self._listener.handle_frame(frame)
             self.handle_failure(channel, frame.message, frame.is_permanent)
         elif channel is self._current:
             channel.received_at = self._clock.monotonic()

@@ -10,6 +10,8 @@ import time
 from dataclasses import dataclass
 from http import HTTPStatus
 
+import msgspec
+
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError
@@ -55,6 +57,11 @@ class LlamaGenerator:
 
     def start(self, listener: GeneratorListener) -> None:
         self._listener = listener
+
+    def limit_context(self, context_tokens: int, fingerprint: str) -> None:
+        """Behave like a server with that smaller context. The generator must have no job."""
+        self._context_tokens = context_tokens
+        self.profile = msgspec.structs.replace(self.profile, model_fingerprint=fingerprint)
 
     def prepare_job(self, job: Job) -> None:
         self._jobs[job] = None

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.worker.interface import WorkerError
+from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
 _SAMPLING_FIELDS = ("temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty")
 _RANDOM_SEED = (1 << 32) - 1
@@ -23,7 +23,11 @@ Reply = TypeVar("Reply")
 
 
 class LlamaServerError(WorkerError):
-    """The server is unreachable or unsuitable, so the worker cannot continue."""
+    """The server is unreachable or unsuitable."""
+
+
+class LlamaUnavailableError(LlamaServerError, BackEndUnavailableError):
+    """The server does not listen, or is loading its model."""
 
 
 class LlamaRequestError(LlamaServerError):
@@ -132,8 +136,16 @@ class LlamaClient:
     async def tokenize(self, prompt: str) -> list[int]:
         return (await self._send_request("/tokenize", {"content": prompt, "add_special": True}, _Tokens)).tokens
 
+    async def find_special_tokens(self, texts: list[str]) -> set[int]:
+        """Return the ids that `texts` yield only if the tokenizer recognizes special tokens."""
+        with_special, without_special = [
+            (await self._send_request("/tokenize", {"content": texts, "parse_special": is_parsed}, _Tokens)).tokens
+            for is_parsed in (True, False)
+        ]
+        return set(with_special) - set(without_special)
+
     async def list_token_bytes(self) -> list[bytes]:
-        """Return what the server writes for each id; nothing for a control token.
+        """Return what the server writes for each id; nothing for a control token, unless it has --special.
 
         Only a list of probabilities has the bytes of tokens that are not valid UTF-8, so this asks for all of them.
         """
@@ -187,10 +199,14 @@ class LlamaClient:
                 reply = await response.read()
             if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
                 raise LlamaServerError(SHARED_CONTEXT_ADVICE)
+            if response.status in (502, 503, 504):
+                raise LlamaUnavailableError(f"{url} answered with status {response.status}")
             if response.status != 200:
                 raise LlamaRequestError(f"{url} answered with status {response.status}", response.status)
             return msgspec.json.decode(reply, type=reply_type)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError) as error:
+            raise LlamaUnavailableError(f"{url}: {str(error) or 'timed out'}") from error
+        except (aiohttp.ClientError, msgspec.DecodeError) as error:
             raise LlamaServerError(f"no valid answer from llama-server at {url}: {error!s}") from error
 
 

@@ -7,13 +7,15 @@ import asyncio
 import calendar
 import hashlib
 import re
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
-from nobleflow.protocol.generation import ChatMessage
+from nobleflow.protocol.generation import ChatMessage, FingerprintParts
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.vocabulary import VocabularyFile
+from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, LlamaServerError, ServerProperties
 
 _QUESTION = ChatMessage("user", " Why do tides turn? 🌊 東京")
@@ -37,8 +39,50 @@ _REASONING_MARKERS = (
 _NEWLINES = "\n" * 4
 
 
-async def compute_fingerprint(client: LlamaClient, properties: ServerProperties, model_file: Path | None) -> str:
-    """Hash the GGUF file, the chat template, the context size of a slot, and the prompts of sample conversations."""
+_PART_DESCRIPTIONS = {
+    "model_file": "the GGUF file differs, as with another quantization: its SHA-256 begins with",
+    "chat_template": "the chat template differs: its hash is",
+    "sample_prompts": "the token ids of prompts differ, as with another template, --reasoning, "
+    "--chat-template-kwargs or --override-kv: their hash is",
+}
+
+
+@dataclass(frozen=True)
+class ModelIdentity:
+    file_digest: "hashlib._Hash"
+    chat_template: str
+    sample_prompts: list[list[int] | None]
+
+    def compute_fingerprint(self, context_tokens: int) -> str:
+        digest = self.file_digest.copy()
+        digest.update(msgspec.json.encode([self.chat_template, context_tokens, self.sample_prompts]))
+        return digest.hexdigest()[:32]
+
+    def compute_parts(self, context_tokens: int) -> FingerprintParts:
+        template_hash, prompts_hash = (
+            hashlib.sha256(msgspec.json.encode(value)).hexdigest()[:16]
+            for value in (self.chat_template, self.sample_prompts)
+        )
+        return FingerprintParts(self.file_digest.hexdigest()[:16], template_hash, prompts_hash, context_tokens)
+
+    def list_differences(self, model: ServedModel, context_tokens: int) -> list[str]:
+        """Return why a server with slots of `context_tokens` cannot serve `model`. A larger context is no obstacle."""
+        differences = []
+        if self.compute_fingerprint(model.context_tokens) != model.fingerprint:
+            parts = self.compute_parts(context_tokens)
+            differences = [
+                f"{description} {getattr(parts, name)}, not {getattr(model.fingerprint_parts, name)}"
+                for name, description in _PART_DESCRIPTIONS.items()
+                if model.fingerprint_parts and getattr(parts, name) != getattr(model.fingerprint_parts, name)
+            ] or ["the GGUF file, the chat template or an option that changes prompts differs"]
+        if context_tokens < model.context_tokens:
+            differences.append(
+                f"a slot has {context_tokens=} and needs {model.context_tokens} (raise --ctx-size or lower --parallel)"
+            )
+        return differences
+
+
+async def identify_model(client: LlamaClient, properties: ServerProperties, model_file: Path | None) -> ModelIdentity:
     path = model_file or Path(properties.model_path)
     try:
         with path.open("rb") as file:
@@ -46,8 +90,7 @@ async def compute_fingerprint(client: LlamaClient, properties: ServerProperties,
     except OSError as error:
         raise LlamaServerError(f"cannot read the server's model file; give --model-file: {error}") from error
     prompts = [await _tokenize_sample(client, properties, messages) for messages in _SAMPLE_CONVERSATIONS]
-    digest.update(msgspec.json.encode([properties.chat_template, properties.context_tokens, prompts]))
-    return digest.hexdigest()[:32]
+    return ModelIdentity(digest, properties.chat_template, prompts)
 
 
 async def _tokenize_sample(
@@ -71,7 +114,8 @@ async def detect_reasoning_format(client: LlamaClient, properties: ServerPropert
         for is_open in (True, False):
             opening = "" if is_open else start + _NEWLINES
             message = await client.force_chat_answer(f"{opening}A{end}{_NEWLINES}B")
-            if (message.reasoning_content.strip(), message.content.strip()) == ("A", "B"):
+            # With --special, the text of the end-of-text token follows.
+            if (message.reasoning_content.strip(), message.content.strip()[:1]) == ("A", "B"):
                 start += "" if is_open else _NEWLINES[message.reasoning_content.count("\n") :]
                 return ReasoningFormat(start, end + _NEWLINES[message.content.count("\n") :], is_open)
     return None
@@ -84,7 +128,8 @@ async def export_vocabulary(
     tokens = await client.list_token_bytes()
     markers = (reasoning_format.start.rstrip(), reasoning_format.end.rstrip()) if reasoning_format else ()
     control_token_ids = []
-    for token_id in [token_id for token_id, token in enumerate(tokens) if not token]:
+    special_token_ids = await client.find_special_tokens([token.decode(errors="ignore") for token in tokens])
+    for token_id in [token_id for token_id, token in enumerate(tokens) if not token or token_id in special_token_ids]:
         text = await client.detokenize([token_id])
         tokens[token_id] = text.encode()
         if text not in markers:

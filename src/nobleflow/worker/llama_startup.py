@@ -2,15 +2,13 @@
 
 import time
 from collections.abc import Callable
-from pathlib import Path
 from random import Random
 
 from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.llama import LlamaGenerator
-from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError
-from nobleflow.worker.llama_model import compute_fingerprint
+from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError, ServerProperties
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
 from nobleflow.worker.status import Event, SlotsLimited
 
@@ -23,17 +21,16 @@ _REQUEST = GenerationRequest(ignore_eos=True)
 
 async def create_llama_generator(
     client: LlamaClient,
+    properties: ServerProperties,
     model: str,
+    fingerprint: str,
     *,
-    model_file: Path | None,
     slot_count: int | None,
     print_event: Callable[[Event], None],
 ) -> LlamaGenerator:
     """Without `slot_count`, use as many slots as are certain to have a whole context each."""
-    properties = await client.get_properties()
     if slot_count and slot_count > properties.total_slots:
         raise LlamaServerError(f"--slots {slot_count} exceeds llama-server's total_slots={properties.total_slots}")
-    fingerprint = await compute_fingerprint(client, properties, model_file)
 
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import signal
+import ssl
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -12,12 +13,27 @@ from random import Random
 import msgspec
 
 from nobleflow.worker.agent import WorkerAgent
-from nobleflow.worker.interface import Dialer, Generator, WorkerError
+from nobleflow.worker.credentials import CredentialStore
+from nobleflow.worker.interface import BackEnd, BackEndUnavailableError, Generator, WorkerError
 from nobleflow.worker.pause import PauseRequests
-from nobleflow.worker.status import Departing, Event, Paused, Resumed, StatusObserver, Totals
+from nobleflow.worker.status import (
+    CredentialChanged,
+    CredentialRefused,
+    Departing,
+    Event,
+    Paused,
+    RenewalFailed,
+    Resumed,
+    StatusObserver,
+    Totals,
+    Waiting,
+)
+from nobleflow.worker.websocket import WebSocketDialer
 
 STATUS_INTERVAL_SECONDS = 10.0
 POLL_INTERVAL_SECONDS = 0.1
+BACK_END_RETRY_SECONDS = 0.5
+CREDENTIAL_RELOAD_SECONDS = 1.0
 CLAIM_TIMEOUT_SECONDS = 4.0
 """How long a departing worker without jobs waits to learn its pay. This covers two attempts of each claim."""
 
@@ -26,29 +42,42 @@ if sys.platform == "win32":
     _EXIT_SIGNALS.append(signal.SIGBREAK)
 
 
+class _RejectedError(WorkerError):
+    pass
+
+
+def find_first_error(error: BaseException) -> BaseException:
+    return find_first_error(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
 class WorkerRunner:
     def __init__(
         self,
-        generator: Generator,
-        dialer: Dialer,
+        back_end: BackEnd,
+        credentials: CredentialStore,
         *,
+        ssl_context: ssl.SSLContext,
         router_urls: Sequence[str],
         uses_discovery: bool,
         notice_seconds: float,
         pause_requests: PauseRequests,
         print_event: Callable[[Event], None],
     ) -> None:
-        self._slot_count = generator.profile.slot_count
+        self._back_end = back_end
+        self._credentials = credentials
+        self._dialer = WebSocketDialer(credentials.credential, ssl_context)
+        self._slot_count = 0
+        self._is_waiting = False
+        self._next_reload_time = 0.0
         self._notice_seconds = notice_seconds
         self._pause_requests = pause_requests
         self._print_event = print_event
         self._observer = StatusObserver(print_event)
         self._create_agent = partial(
             WorkerAgent,
-            generator,
             router_urls=router_urls,
             uses_discovery=uses_discovery,
-            dialer=dialer,
+            dialer=self._dialer,
             clock=time,
             timers=asyncio.get_running_loop(),
             random=Random(),
@@ -64,7 +93,27 @@ class WorkerRunner:
             # The Windows event loop has no add_signal_handler.
             signal.signal(signal_number, self._count_signal)
         while not self._signal_count:
-            await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent())
+            try:
+                await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_back_end())
+            except* BackEndUnavailableError as errors:
+                if not self._is_waiting:
+                    self._print_event(Waiting(str(find_first_error(errors))))
+                self._is_waiting = True
+                await asyncio.sleep(BACK_END_RETRY_SECONDS)
+
+    async def _run_back_end(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            creation = tasks.create_task(self._back_end.create_generator())
+            while not (creation.done() or self._signal_count):
+                await asyncio.wait([creation], timeout=POLL_INTERVAL_SECONDS)
+            if creation.cancel():
+                return
+            generator = creation.result()
+            self._slot_count, self._is_waiting = generator.profile.slot_count, False
+            generator_task = tasks.create_task(self._back_end.run_generator())
+            while not self._signal_count:
+                await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent(generator))
+            generator_task.cancel()
 
     def _count_signal(self, *_: object) -> None:
         self._signal_count += 1
@@ -77,9 +126,10 @@ class WorkerRunner:
                 return
         self._print_event(Resumed())
 
-    async def _run_agent(self) -> None:
+    async def _run_agent(self, generator: Generator) -> None:
         """To the routers, the agents before and after a pause are like two runs of the command."""
-        agent = self._create_agent()
+        first_credential = self._dialer.credential = self._credentials.credential
+        agent = self._create_agent(generator)
         agent.start()
         try:
             await self._serve_while(agent, lambda: not (self._signal_count or self._pause_requests.is_paused))
@@ -89,12 +139,42 @@ class WorkerRunner:
             await self._serve_while(agent, lambda: bool(agent.jobs), self._notice_seconds)
             await self._serve_while(agent, lambda: not agent.jobs and agent.open_claim_count > 0, CLAIM_TIMEOUT_SECONDS)
             pending_job_count = agent.open_claim_count + sum(job.epoch > 0 for job in agent.jobs.values())
+        except _RejectedError as error:
+            self._handle_rejection(error, first_credential)
+            return
         finally:
             agent.close()
         self._observer.totals.pending_job_count += pending_job_count
         self._print_totals(self._get_totals(agent))
         # The event loop must still write the close frame.
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def _handle_rejection(self, error: _RejectedError, first_credential: str) -> None:
+        """Raise `error` unless another agent can do better."""
+        models, self._observer.served_models, self._observer.rejection_message = self._observer.served_models, [], None
+        if models:
+            if not self._back_end.adapt_generator(models):
+                raise error
+        # After a change of the credential, either may be the refused one. The next agent finds out.
+        elif self._dialer.credential == first_credential:
+            if not self._credentials.discard_credential(first_credential):
+                raise error
+            self._print_event(CredentialRefused(str(error)))
+
+    def _update_credential(self, agent: WorkerAgent) -> None:
+        credentials = self._credentials
+        renewed_credential, self._observer.renewed_credential = self._observer.renewed_credential, None
+        credentials.reload_file()
+        # The renewal of the previous credential must not overwrite one that the volunteer has just supplied.
+        if renewed_credential and credentials.credential == self._dialer.credential:
+            try:
+                credentials.save_renewal(renewed_credential)
+            except (OSError, ValueError) as error:
+                self._print_event(RenewalFailed(str(credentials.path), str(error)))
+        if credentials.credential != self._dialer.credential:
+            self._dialer.credential = credentials.credential
+            self._print_event(CredentialChanged(str(credentials.path)))
+            agent.reconnect()
 
     async def _serve_while(
         self, agent: WorkerAgent, condition: Callable[[], bool], timeout_seconds: float = math.inf
@@ -103,7 +183,10 @@ class WorkerRunner:
         while condition() and time.monotonic() < deadline and self._signal_count < 2:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             if self._observer.rejection_message is not None:
-                raise WorkerError(self._observer.rejection_message)
+                raise _RejectedError(self._observer.rejection_message)
+            if time.monotonic() >= self._next_reload_time:
+                self._next_reload_time = time.monotonic() + CREDENTIAL_RELOAD_SECONDS
+                self._update_credential(agent)
             if (
                 time.monotonic() >= self._next_status_time
                 and (totals := self._get_totals(agent)) != self._printed_totals

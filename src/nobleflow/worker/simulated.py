@@ -39,6 +39,22 @@ class SimulatedJob:
     """The tokens of the current prefill so far, and the chunks that they would need without a time limit."""
 
 
+class SimulatedBackEnd:
+    """Implements BackEnd for a generator that runs on timers and never fails."""
+
+    def __init__(self, generator: "SimulatedGenerator") -> None:
+        self._generator = generator
+
+    async def create_generator(self) -> "SimulatedGenerator":
+        return self._generator
+
+    async def run_generator(self) -> None:
+        pass
+
+    def adapt_generator(self, models: object) -> bool:
+        return False
+
+
 class SimulatedGenerator:
     def __init__(
         self,

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, Earnings, Welcome
+from nobleflow.protocol.worker import ClaimStatus, Earnings, ServedModel, Welcome
 from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 
@@ -85,6 +85,46 @@ class SlotsLimited(Event, tag="slots_limited"):
         )
 
 
+class ContextLimited(Event, tag="context_limited"):
+    context_tokens: int
+    server_context_tokens: int
+
+    def describe(self) -> str:
+        return (
+            f"Using {self.context_tokens:,} of the {self.server_context_tokens:,} tokens of each slot's context, "
+            "as the routers ask. A smaller --ctx-size would save memory."
+        )
+
+
+class Waiting(Event, tag="waiting"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"Offering no slots until llama-server answers ({self.reason})."
+
+
+class CredentialChanged(Event, tag="credential_changed"):
+    path: str
+
+    def describe(self) -> str:
+        return f"Using the new credential in {self.path}."
+
+
+class CredentialRefused(Event, tag="credential_refused"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"Trying another credential, because {self.reason}."
+
+
+class RenewalFailed(Event, tag="renewal_failed"):
+    path: str
+    reason: str
+
+    def describe(self) -> str:
+        return f"The credential will expire, and its renewal cannot be written to {self.path}: {self.reason}"
+
+
 class Totals(Event, tag="status"):
     """Since this process started."""
 
@@ -111,9 +151,11 @@ class StatusObserver(WorkerObserver):
     def __init__(self, print_event: Callable[[Event], None]) -> None:
         self.totals = Totals()
         self.rejection_message: str | None = None
+        self.served_models: list[ServedModel] = []
+        self.renewed_credential: str | None = None
         self._print_event = print_event
         self._is_outage_reported = False
-        self._earnings: Earnings | None = None
+        self._earnings: LifetimeEarnings | None = None
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._is_outage_reported = False
@@ -124,13 +166,17 @@ class StatusObserver(WorkerObserver):
             self._is_outage_reported = True
             self._print_event(Disconnected(reason))
 
+    def handle_served_models(self, models: list[ServedModel]) -> None:
+        self.served_models = models
+
     def handle_rejected(self, message: str) -> None:
         self.rejection_message = message
 
     def handle_earnings(self, earnings: Earnings) -> None:
-        if earnings != self._earnings:
-            self._earnings = earnings
-            self._print_event(LifetimeEarnings(earnings.earned, earnings.paid_out, earnings.clawed_back))
+        self.renewed_credential = earnings.renewed_credential
+        if (event := LifetimeEarnings(earnings.earned, earnings.paid_out, earnings.clawed_back)) != self._earnings:
+            self._earnings = event
+            self._print_event(event)
 
     def handle_job_removed(self, job: Job) -> None:
         self.totals.generated_token_count += len(job.token_ids)

@@ -106,8 +106,8 @@ class WebSocketConnection(WSListener):
 class WebSocketDialer:
     def __init__(self, credential: str, ssl_context: ssl.SSLContext | None = None) -> None:
         """`ssl_context` applies to wss URLs; None trusts the system's certificate authorities."""
-        self._credential = credential
+        self.credential = credential
         self._ssl_context = ssl_context
 
     def dial(self, url: str, listener: ConnectionListener) -> WebSocketConnection:
-        return WebSocketConnection(url, self._credential, self._ssl_context, listener)
+        return WebSocketConnection(url, self.credential, self._ssl_context, listener)

@@ -24,7 +24,7 @@ class FakeLlamaServer:
             "chat_template": "template",
         }
         self.caches = {}
-        self.clears_idle_slots = self.is_context_full = False
+        self.clears_idle_slots = self.is_context_full = self.writes_special_tokens = self.is_loading = False
         self.header = ""
         self.bos_token_ids = []
         self.reasoning_format = None
@@ -37,12 +37,18 @@ class FakeLlamaServer:
 
     async def handle_request(self, request):
         body = await request.json() if request.method == "POST" else None
+        if self.is_loading:
+            return web.json_response({"error": {"message": "Loading model"}}, status=503)
         match request.path:
             case "/props":
                 return web.json_response(self.properties)
             case "/apply-template":
                 prompt = "".join(f"<{message['role']}>{message['content']}" for message in body["messages"])
                 return web.json_response({"prompt": self.header + prompt + "\0"})
+            case "/tokenize" if isinstance(body["content"], list):
+                special_ids = {text: [i] for i, text in CONTROL_TOKENS.items() if body["parse_special"]}
+                texts = [text.encode() for text in body["content"]]
+                return web.json_response({"tokens": [i for text in texts for i in special_ids.get(text, text)]})
             case "/tokenize":
                 return web.json_response({"tokens": self.bos_token_ids + list(body["content"].encode())})
             case "/detokenize":
@@ -52,11 +58,13 @@ class FakeLlamaServer:
             case "/v1/chat/completions":
                 text = json.loads(body["grammar"].removeprefix("root ::= "))
                 reasoning, content = ReasoningSplitter(self.reasoning_format).split(text, is_final=True)
+                content += "<end>" * self.writes_special_tokens
                 return web.json_response(
                     {"choices": [{"message": {"content": content, "reasoning_content": reasoning}}]}
                 )
             case "/completion" if "n_probs" in body:
-                candidates = [{"id": i, "bytes": [] if i in CONTROL_TOKENS else [i]} for i in reversed(range(258))]
+                control_bytes = {i: list(text) * self.writes_special_tokens for i, text in CONTROL_TOKENS.items()}
+                candidates = [{"id": i, "bytes": control_bytes.get(i, [i])} for i in reversed(range(258))]
                 return web.json_response(
                     {"completion_probabilities": [{"top_logprobs": candidates[: body["n_probs"]]}]}
                 )

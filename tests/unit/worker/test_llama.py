@@ -8,8 +8,8 @@ import pytest
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.worker import Accepted, Assign, Extend, Refused, Report, Stop
 from nobleflow.worker.agent import WorkerAgent
+from nobleflow.worker.llama_back_end import LlamaBackEnd
 from nobleflow.worker.llama_client import LlamaServerError
-from nobleflow.worker.llama_startup import create_llama_generator
 from nobleflow.worker.llama_timing import MIN_CHUNK_TOKENS
 from nobleflow.worker.status import SlotsLimited
 from tests.support import wait_until
@@ -22,9 +22,9 @@ ENDLESS_REQUEST = GenerationRequest(messages=REQUEST.messages, ignore_eos=True)
 
 
 async def create_generator(client, *, slot_count=None, print_event=print):
-    return await create_llama_generator(
+    return await LlamaBackEnd(
         client, "model", model_file=None, slot_count=slot_count, print_event=print_event
-    )
+    ).create_generator()
 
 
 @pytest.fixture

@@ -8,12 +8,17 @@ import pytest
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.router.vocabulary_files import read_model_vocabulary
-from nobleflow.worker.llama_model import compute_fingerprint
+from nobleflow.worker.llama_model import identify_model
 from tests.integration.commands import run_command
 
 
 async def get_fingerprint(client, model_file=None):
-    return await compute_fingerprint(client, await client.get_properties(), model_file)
+    properties = await client.get_properties()
+    return (await identify_model(client, properties, model_file)).compute_fingerprint(properties.context_tokens)
+
+
+async def test_fingerprint_is_that_of_release_0_2_0(client):
+    assert await get_fingerprint(client) == "287d804b6d45a1c4ae906d73acd4d24a"
 
 
 async def test_fingerprint_covers_the_weights_and_everything_that_changes_the_prompt(server, client, tmp_path):
@@ -43,7 +48,9 @@ async def test_fingerprint_ignores_the_date_in_a_prompt(server, client):
 @pytest.mark.parametrize(
     "reasoning", [None, ReasoningFormat("<think>\n", "</think>\n\n"), ReasoningFormat("<think>", "</think>", True)]
 )
-async def test_routers_can_load_the_printed_entry(server, reasoning, tmp_path):
+@pytest.mark.parametrize("writes_special_tokens", [False, True])
+async def test_routers_can_load_the_printed_entry(server, reasoning, writes_special_tokens, tmp_path):
+    server.writes_special_tokens = writes_special_tokens
     server.properties["chat_template"], server.reasoning_format = "{{ '<think>' }}", reasoning
     url = server.http_server.make_url("")
     result = await run_command("fingerprint", "--llama-server", url, "--model", "model", cwd=tmp_path)

@@ -22,6 +22,7 @@ from nobleflow.protocol.worker import (
     Ping,
     Rejected,
     Welcome,
+    check_model,
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -162,10 +163,8 @@ class WorkerRegistry:
         session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls, spare_url))
 
     def _check_hello(self, hello: Hello) -> Rejected | None:
-        served = [(model.name, model.fingerprint) for model in self._config.models]
-        if (hello.model, hello.model_fingerprint) not in served:
-            message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"
-            return Rejected(message, is_permanent=True)
+        if rejection := check_model(hello, self._config.models):
+            return rejection
         if not self.accepts_workers:
             return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
         return None
