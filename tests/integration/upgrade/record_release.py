@@ -1,4 +1,4 @@
-"""Fills a cluster of release 0.1.0 with streams in every state, crashes it, and packs its files.
+"""Fills a cluster of an earlier release with streams in every state, crashes it, and packs its files.
 
 scripts/write-upgrade-fixtures runs this against that release's source, so every import below is the old code.
 """
@@ -6,6 +6,7 @@ scripts/write-upgrade-fixtures runs this against that release's source, so every
 import asyncio
 import contextlib
 import json
+import signal
 import subprocess
 import sys
 import tarfile
@@ -13,7 +14,6 @@ import time
 from pathlib import Path
 
 import aiohttp
-from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
 
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.protocol.ledger import Deposit, RevokeKey, RevokeWorker, SetConcurrencyLimit
@@ -21,10 +21,17 @@ from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.probe import Probe
 from tests.support import wait_until
 
+IS_FIRST_RELEASE = sys.argv[1] == "0.1.0"
+if IS_FIRST_RELEASE:
+    from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
+else:
+    from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator
+
 BALANCE = 100_000
 MESSAGES = [{"role": "user", "content": "Tell me about the tide."}]
 TOKEN_IDS = list(range(0, 300, 7))
 OPEN_MAX_TOKENS = 400
+HALF_CHARACTER_TEXT = "" if IS_FIRST_RELEASE else " "
 
 
 class Recorder:
@@ -74,7 +81,7 @@ class Recorder:
         assert self.cases[f"{prefix}-stop"]["document"]["choices"][0]["finish_reason"] == "stop"
         await self.probe.cancel_stream(await self.start_native(f"{prefix}-cancelled", 1000))
         await native.wait_for_end()
-        assert "" in native.texts, "the answer has no two-token character; run the script again"
+        assert HALF_CHARACTER_TEXT in native.texts, "the answer has no two-token character; run the script again"
 
     async def record_handoff(self):
         stream = await self.start_native("closed-handoff", 100)
@@ -90,8 +97,25 @@ class Recorder:
         self.streams["closed-abandoned"] = self.probe.resume_stream(stream.receipt)
         assert (await self.streams["closed-abandoned"].wait_for_end())["reason"] == "abandoned"
 
+    async def record_member_changes(self):
+        """A drain while a router is down removes that router from the stream's segment, and its return adds it."""
+        cluster = self.probe.cluster
+        stream = await self.start_native("open-after-member-changes", OPEN_MAX_TOKENS)
+        await stream.disconnect()
+        await cluster.kill(cluster.routers[2:])
+        cluster.routers[1].send_signal(signal.SIGTERM)
+        await cluster.routers[1].wait_for_exit()
+        for router in cluster.routers[1:]:
+            await cluster.restart(router)
+        await cluster.wait_until_ready(cluster.routers)
+        await self.probe.wait_for_segment_phase(stream, "active")
+        assert any("segment changes its members" in router.read_log() for router in cluster.routers)
+        await asyncio.sleep(3)  # The workers reconnect.
+
     async def record_settlements(self):
         for name, stream in self.streams.items():
+            if stream.end is None:
+                continue
             self.cases[name]["settlement"] = await self.probe.wait_for_settlement(stream.receipt)
             self.cases[name]["assignments"] = await self.probe.list_assignments(stream)
 
@@ -122,6 +146,8 @@ class Recorder:
             await cluster.restart(router)
         await cluster.wait_until_ready(cluster.routers)
         await asyncio.sleep(3)  # The workers reconnect.
+        if not IS_FIRST_RELEASE:
+            await self.record_member_changes()
         await self.record_finished_streams("settled")
         await self.record_settlements()
 
@@ -131,7 +157,7 @@ class Recorder:
         self.accounts["unread"] = {"receipt": unread.receipt, "texts": unread.texts}
         await (await self.start_native("open-without-reader", OPEN_MAX_TOKENS)).disconnect()
         reading = await self.start_native("open-with-reader", OPEN_MAX_TOKENS)
-        await wait_until(lambda: "" in reading.texts or len(reading.texts) > 250)
+        await wait_until(lambda: HALF_CHARACTER_TEXT in reading.texts or len(reading.texts) > 250)
         await self.start_native("open-background", OPEN_MAX_TOKENS, background=True)
         await self.start_chat("open-stop", messages=MESSAGES, max_tokens=150, stop=["never written"])
         unsettled = await self.start_native("ended-unsettled", 40)
@@ -140,7 +166,7 @@ class Recorder:
         await unsettled.wait_for_end()
         await other_probe.close()
         await cluster.kill(cluster.routers)
-        assert reading.end is None and "" in reading.texts, "run the script again"
+        assert reading.end is None and HALF_CHARACTER_TEXT in reading.texts, "run the script again"
 
     def build_document(self):
         for name, stream in self.streams.items():
@@ -188,4 +214,4 @@ def write_fixture(ledger, directory, output_file):
 
 
 if __name__ == "__main__":
-    write_fixture(sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3]))
+    write_fixture(sys.argv[2], Path(sys.argv[3]), Path(sys.argv[4]))

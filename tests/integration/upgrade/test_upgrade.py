@@ -1,4 +1,4 @@
-"""The data directories and ledgers that release 0.1.0 wrote open whole. See scripts/write-upgrade-fixtures."""
+"""The data directories and ledgers of earlier releases open whole. See scripts/write-upgrade-fixtures."""
 
 import asyncio
 import contextlib
@@ -13,22 +13,10 @@ import pytest
 from nobleflow.localcluster import Wallet
 from nobleflow.protocol.ledger import Deposit, ListRevocations
 from tests.conftest import ClusterFactory
+from tests.integration.clocks import set_clock_offset
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
 from tests.integration.probe import Document, Probe, Stream, build_done
-
-CLOCK_MODULE = """
-import time
-get_real_time = time.time
-time.time = lambda: get_real_time() + {offset_seconds}
-"""
-
-
-def set_node_clocks(unix_time: float, directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Idempotency keys and receipts expire by the wall clock, so the nodes start when the old ones stopped."""
-    directory.mkdir()
-    (directory / "sitecustomize.py").write_text(CLOCK_MODULE.format(offset_seconds=unix_time - time.time()))
-    monkeypatch.setenv("PYTHONPATH", str(directory))
 
 
 async def repeat_request(probe: Probe, name: str, case: Document) -> None:
@@ -58,8 +46,8 @@ async def verify_case(probe: Probe, name: str, case: Document) -> Stream:
     if "settlement" in case:
         assert (await probe.wait_for_settlement(stream.receipt)).items() >= case["settlement"].items(), name
         assert list(map(list, await probe.list_assignments(stream))) == case["assignments"], name
-    if "" in case["texts"]:
-        await probe.verify_replay(stream, probe.cluster.routers, first_offset=case["texts"].index("") + 1)
+    for half_character in {"", " "}.intersection(case["texts"]):
+        await probe.verify_replay(stream, probe.cluster.routers, first_offset=case["texts"].index(half_character) + 1)
     if case["resume_token"]:
         url = f"{probe.cluster.router_urls[1]}/v1/streams/{stream.receipt}"
         async with probe.session.get(url, params={"resume_token": case["resume_token"]}) as response:
@@ -86,16 +74,28 @@ async def verify_accounts(probe: Probe, accounts: Document) -> Stream:
     return abandoned
 
 
+async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
+    """The next turn of a stored response gets that response's prompt and answer."""
+    for name in ("closed-response", "settled-response"):
+        case = cases[name]
+        body = case["body"] | {"previous_response_id": case["receipt"], "max_output_tokens": 16}
+        response = await probe.send_request("POST", case["path"], json=body)
+        assert response.status == 200, response
+        assert response.document["usage"]["input_tokens"] > case["document"]["usage"]["input_tokens"] + 30, name
+
+
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
-async def test_data_of_the_first_release_opens_whole(
-    start_cluster: ClusterFactory, allocate_port, tmp_path: Path, monkeypatch, ledger: str, process_count: int
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+async def test_data_of_an_earlier_release_opens_whole(
+    start_cluster: ClusterFactory, allocate_port, tmp_path, monkeypatch, release: str, ledger: str, process_count: int
 ) -> None:
     """The old routers had two processes each, so one run also lowers that number."""
     directory = tmp_path / "cluster"
-    with tarfile.open(Path(__file__).with_name(f"0.1.0-{ledger}.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{release}-{ledger}.tar.xz")) as archive:
         archive.extractall(directory, filter="tar")
     expected = json.loads((directory / "expected.json").read_text())
-    set_node_clocks(expected["unix_time"], tmp_path / "clock", monkeypatch)
+    # Idempotency keys and receipts expire by the wall clock, so the nodes start when the old ones stopped.
+    set_clock_offset(expected["unix_time"] - time.time(), tmp_path / "clock", monkeypatch)
     async with contextlib.AsyncExitStack() as resources:
         ledger_options = {}
         if ledger == "postgres":
@@ -133,3 +133,5 @@ async def test_data_of_the_first_release_opens_whole(
             await cluster.restart(router, disk=disk)
         await cluster.wait_until_ready(cluster.routers)
         await probe.verify_streams(*streams)
+        if release != "0.1.0":
+            await verify_stored_prompts(probe, expected["cases"])
