@@ -91,6 +91,8 @@ class Ingress(Generic[Worker, Job]):
         self.queued_handles: list[int] = []
         self.queued_reports: list[bytes] = []
         """The connections append to these two lists. A report's size must be a multiple of 4."""
+        self.read_interval_seconds = 0.0
+        """How long a report may have waited in its socket."""
         self._data = bytearray()
 
     def add_job(self, job: Job, detached_row: JobRow, worker: WorkerRow) -> JobRow:
@@ -110,7 +112,7 @@ class Ingress(Generic[Worker, Job]):
         self.queued_reports.clear()
         words = np.frombuffer(self._data, np.uint32)
         leader_ids, runs, token_ids, events = _parse_reports(
-            words, handles, sizes, self.workers.rows, self.jobs.rows, self._job_indexes, now
+            words, handles, sizes, self.workers.rows, self.jobs.rows, self._job_indexes, self.read_interval_seconds, now
         )
         return split_runs(leader_ids, runs, token_ids), list_events(events)
 
@@ -140,10 +142,10 @@ def _is_valid_report(words: Words, start: int, end: int) -> bool:
 
 
 @compile_helper
-def _record_liveness(worker: WorkerRow, words: Words, start: int, now: float) -> bool:
+def _record_liveness(worker: WorkerRow, words: Words, start: int, read_interval_seconds: float, now: float) -> bool:
     """Apply a report's header, and return whether the worker has made a step."""
     if words[start + 2]:
-        record_echo(worker, get_item(words, start + 2), get_item(words, start + 3) / 1e6, now)
+        record_echo(worker, get_item(words, start + 2), get_item(words, start + 3) / 1e6, read_interval_seconds, now)
     worker.heard_at = now
     expect_report(worker)
     step_count = get_item(words, start) >> 16
@@ -181,6 +183,7 @@ def _parse_reports(
     workers: Sequence[WorkerRow],
     jobs: Sequence[JobRow],
     job_indexes: Words,
+    read_interval_seconds: float,
     now: float,
 ) -> tuple[Integers, Any, Words, Any]:
     """A job's consecutive items become one run, which is one record in the journal and one write to each reader."""
@@ -196,7 +199,7 @@ def _parse_reports(
         if not _is_valid_report(words, start, report_end):
             event_count = append_event(events, event_count, IngressEvent.MALFORMED.value, worker.handle, 0)
             continue
-        has_stepped = _record_liveness(worker, words, start, now)
+        has_stepped = _record_liveness(worker, words, start, read_interval_seconds, now)
         worker_index, previous_event_count = worker.handle & INDEX_MASK, event_count
         end = start + _REPORT_HEADER_WORDS
         while end < report_end:

@@ -90,22 +90,30 @@ def compute_ping_sequence(now: float) -> int:
 
 
 @compile_helper
-def record_echo(worker: WorkerRow, sequence: int, delay_seconds: float, now: float) -> None:
-    """Update the mean and deviation as TCP does (RFC 6298), with an outage clipped so that it is not jitter."""
+def record_echo(
+    worker: WorkerRow, sequence: int, delay_seconds: float, read_interval_seconds: float, now: float
+) -> None:
+    """Update the mean and deviation as TCP does (RFC 6298), with an outage clipped so that it is not jitter.
+
+    The echo waited for an unknown part of `read_interval_seconds`, so a sample is a range, and its error is the mean's
+    distance from that range. Otherwise a long tick would pass for jitter, and delay the detection of a failure.
+    """
     age_seconds = (compute_ping_sequence(now) - sequence) % _PING_SEQUENCE_MODULUS / _PING_SEQUENCES_PER_SECOND
     if age_seconds > _MAX_PING_AGE_SECONDS or now - age_seconds < worker.pings_valid_since:
         return
     worker.echoed_ping_sent_at = now - age_seconds
     if sequence == worker.ping_sequence:
         worker.idle_interval_seconds = worker.requested_idle_interval_seconds
-    seconds = max(age_seconds - delay_seconds, 0.0)
+    max_seconds = max(age_seconds - delay_seconds, 0.0)
+    min_seconds = max(max_seconds - read_interval_seconds, 0.0)
     if worker.has_round_trip_sample:
+        seconds = min(max(worker.round_trip_seconds, min_seconds), max_seconds)
         error_seconds = min(seconds - worker.round_trip_seconds, 2 * worker.margin_seconds)
         worker.round_trip_seconds += error_seconds / 8
         worker.deviation_seconds += (abs(error_seconds) - worker.deviation_seconds) / 8
     else:
         worker.has_round_trip_sample = True
-        worker.round_trip_seconds = min(seconds, MAX_MARGIN_SECONDS)
+        worker.round_trip_seconds = min((min_seconds + max_seconds) / 2, MAX_MARGIN_SECONDS)
         worker.deviation_seconds = worker.round_trip_seconds / 2
     worker.false_alarm_seconds *= _FALSE_ALARM_DECAY_PER_PING
     update_margin(worker)

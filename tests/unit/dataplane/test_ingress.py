@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from nobleflow.dataplane.ingress import Ingress, IngressEvent, JobRow
-from nobleflow.dataplane.liveness import compute_ping_sequence
+from nobleflow.dataplane.liveness import MIN_MARGIN_SECONDS, compute_ping_sequence
 from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, encode_frame
 from tests.unit.dataplane.support import list_runs
 from tests.worker_frames import decode_worker_frame
@@ -102,3 +102,17 @@ def test_kernel_and_reference_decoder_refuse_the_same_reports(values):
         is_malformed = True
     runs, events = Registry().receive_reports(data, Report([JobRun(HANDLE + 1, EPOCH, 0, [1])], 0, 0.0))
     assert (events == [(IngressEvent.MALFORMED, 0)] and not runs) == is_malformed
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.01, 0.05, 0.11, 0.3])
+def test_wait_for_the_tick_is_not_taken_for_jitter(round_trip_seconds):
+    registry, random, tick_seconds = Registry(), Random(1), 0.06
+    registry.ingress.read_interval_seconds = tick_seconds
+    for sent_at in range(10, 70):
+        report = Report([], 0, 0.0)
+        report.ping_sequence, report.ping_delay_seconds = compute_ping_sequence(sent_at), random.uniform(0, 0.05)
+        tick_count = (round_trip_seconds + report.ping_delay_seconds) // tick_seconds + 1
+        registry.receive_reports(report, now=sent_at + tick_count * tick_seconds)
+
+    assert registry.worker.round_trip_seconds == pytest.approx(round_trip_seconds, abs=tick_seconds / 3)
+    assert registry.worker.margin_seconds == MIN_MARGIN_SECONDS
