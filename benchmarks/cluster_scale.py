@@ -29,11 +29,10 @@ class ScaleRun:
         ).start()
         self.load = SteadyLoad(self.cluster)
         self.load.add_workers(options.workers * options.routers * options.processes)
-        self.drops_per_worker_second = CHURN_PER_WORKER_SECOND
         self.affected_clients = []
         worker_count = len(self.cluster.workers)
         self.load.start_requests()
-        self.load.repeat_at_rate(lambda: worker_count * self.drops_per_worker_second, self._drop_worker)
+        self.load.repeat_at_rate(lambda: worker_count * CHURN_PER_WORKER_SECOND, self._drop_worker)
         self.load.repeat_at_rate(lambda: worker_count * OUTAGES_PER_WORKER_SECOND, self._start_outage)
 
     def run_phase(self, name, seconds):
@@ -57,6 +56,10 @@ class ScaleRun:
         requests = {key: self.load.counts[key] for key in ("accepted", "rejected", "interrupted")}
         print(json.dumps({"phase": name, **rates, "busiest_ratio": round(busiest_ratio, 2), **requests}), flush=True)
         gc.collect()
+
+    def start_storm(self):
+        self.affected_clients.clear()
+        self.load.repeat_at_rate(lambda: len(self.cluster.workers) * STORM_DROPS_PER_WORKER_SECOND, self._drop_worker)
 
     def kill_router(self):
         router = self.cluster.routers[-1]
@@ -96,8 +99,7 @@ def main():
     run = ScaleRun(options)
     run.run_phase("warmup", 7)
     run.run_phase("calm", 3)
-    run.drops_per_worker_second += STORM_DROPS_PER_WORKER_SECOND
-    run.affected_clients.clear()
+    run.start_storm()
     run.run_phase("start of the storm", 10)
     run.run_phase("storm", 4)
     storm_clients = run.affected_clients.copy()
