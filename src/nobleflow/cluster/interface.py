@@ -1,6 +1,6 @@
 """The view of the cluster that a router process acts on. Safety never depends on it."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from msgspec import Struct
@@ -47,13 +47,19 @@ class Peer(Protocol):
 
 class MembershipView(Protocol):
     def list_peers(self) -> Sequence[Peer]:
-        """Return every other known process, those of this router and the dead ones included. The call is O(1)."""
+        """Return every other known process, those of this router and the dead ones included.
+
+        They are in the ring's order from this process on, so the nearest are at both ends. The call is O(1).
+        """
 
     def list_neighbors(self) -> Sequence[Peer]:
         """Return the few live processes to which a message costs no frame of its own. The relation is symmetric.
 
         The call is O(1), and returns the same object until the neighbors change.
         """
+
+    def list_serving_peers(self, model: str | None = None) -> Sequence[Peer]:
+        """Return the live processes that accept workers, of `model` if given: the same object until they change."""
 
     def list_peers_with_slots(self, model: str) -> Sequence[Peer]:
         """Return every other live process that advertises a free or preemptible slot of `model`."""
@@ -64,3 +70,8 @@ class MembershipView(Protocol):
     def get_peer(self, process_id: ProcessId) -> Peer | None: ...
 
     def publish_load(self, load: ProcessLoad) -> None: ...
+
+    def announce_to_peers(self, topic: str, payload: bytes) -> None:
+        """Deliver `payload` to the subscriber of `topic` in every reachable peer, within about a second."""
+
+    def subscribe_to_topic(self, topic: str, receive_payload: Callable[[bytes], None]) -> None: ...

@@ -5,20 +5,48 @@ from msgspec import Struct
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.protocol.identifiers import ProcessId
 
-Heartbeat = tuple[ProcessId, int, int, float, bytes]
-"""Process id, version, boot id, age in seconds, and ProcessLoad in MessagePack.
 
-A higher version replaces a lower one. The age grows at every hop, so no two clocks are ever compared.
-"""
+class Heartbeats(Struct, array_like=True, gc=False):
+    """The latest heartbeats of one or more processes, as little-endian arrays with a row for each."""
+
+    process_ids: bytes
+    """int64."""
+    boot_ids: bytes
+    """int64."""
+    versions: bytes
+    """int64. A higher version replaces a lower one."""
+    age_seconds: bytes
+    """float32. The age grows at every hop, so no two clocks are ever compared."""
+    loads: dict[str, bytes]
+    """float32 matrices: that of the processes under "", and that of each model's pools. A release may add columns."""
+
+    def __post_init__(self) -> None:
+        column_bytes = len(self.age_seconds)
+        sizes = {len(self.process_ids), len(self.boot_ids), len(self.versions), 8 * (column_bytes // 4)}
+        if (
+            not column_bytes
+            or sizes != {2 * column_bytes}
+            or any(len(data) % column_bytes for data in self.loads.values())
+        ):
+            raise ValueError("the arrays of Heartbeats must have the same number of rows, and at least one")
 
 
 class MemberRecord(Struct, array_like=True, gc=False):
     info: ProcessInfo
-    heartbeat: Heartbeat
+    heartbeat: Heartbeats
+
+
+class Announcement(Struct, array_like=True, gc=False):
+    announcement_id: int
+    topic: str
+    payload: bytes
+    hop_limit: int = 64
+    """Ends the forwarding even if processes have forgotten the id."""
 
 
 class Gossip(Struct, array_like=True, gc=False, tag="gossip"):
-    heartbeats: list[Heartbeat]
+    heartbeats: Heartbeats
+    announcements: list[Announcement] = []
 
 
 class MemberQuery(Struct, array_like=True, gc=False, tag="member_query"):
@@ -28,7 +56,8 @@ class MemberQuery(Struct, array_like=True, gc=False, tag="member_query"):
 
 
 class MemberRecords(Struct, array_like=True, gc=False, tag="member_records"):
-    records: list[MemberRecord]
+    infos: list[ProcessInfo]
+    heartbeats: Heartbeats
 
 
 MembershipMessage = Gossip | MemberQuery | MemberRecords

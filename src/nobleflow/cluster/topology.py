@@ -1,31 +1,50 @@
-"""Which processes exchange frames in every tick. See journal/cells.md."""
+"""Which processes exchange frames: neighbors in every tick, and gossip targets in turn. See journal/cells.md."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import TypeVar
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Generic, TypeVar
 
-from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.interface import Peer, ProcessInfo
 from nobleflow.protocol.identifiers import ProcessId
 
 NEIGHBOR_DISTANCE = 3
 """A process's neighbors are this many live processes on each side of it on the ring."""
+GOSSIP_TARGET_COUNT = 4
 
-Item = TypeVar("Item")
+PeerType = TypeVar("PeerType", bound=Peer)
+
+
+@dataclass(frozen=True, slots=True)
+class Topology(Generic[PeerType]):
+    peers: list[PeerType]
+    """All of them, once around the ring from this process, so the nearest are at both ends."""
+    alive_peers: list[PeerType]
+    """In the order of their ids, from that of this process on."""
+    neighbors: list[PeerType]
+    gossip_indexes: list[int]
+    """Of `alive_peers`. Among N, the targets are 1, N^(1/4), N^(2/4) and N^(3/4) positions ahead."""
+
+
+def build_topology(info: ProcessInfo, members: Mapping[ProcessId, PeerType]) -> Topology[PeerType]:
+    ring = build_ring([info, *(member.info for member in members.values())])
+    peers = [members[process_id] for process_id in _list_successors(ring, info.process_id)]
+    neighbors = [peer for peer in peers if peer.is_alive and not peer.info.is_retiring]
+    del neighbors[NEIGHBOR_DISTANCE:-NEIGHBOR_DISTANCE]
+    alive_ids = sorted([info.process_id, *(peer.info.process_id for peer in peers if peer.is_alive)])
+    alive_peers = [members[process_id] for process_id in _list_successors(alive_ids, info.process_id)]
+    indexes = {round(len(alive_peers) ** (step / GOSSIP_TARGET_COUNT)) - 1 for step in range(GOSSIP_TARGET_COUNT)}
+    return Topology(peers, alive_peers, neighbors, sorted(indexes) if alive_peers else [])
 
 
 def build_ring(infos: Iterable[ProcessInfo]) -> list[ProcessId]:
     """Order the processes so that those of each zone, and those of each router, are evenly spaced."""
     zones: dict[str, dict[str, list[ProcessId]]] = defaultdict(lambda: defaultdict(list))
-    for zone, router_id, process_id in sorted((info.zone, info.router_id, info.process_id) for info in infos):
-        zones[zone][router_id].append(process_id)
-    return _interleave_groups([_interleave_groups(list(routers.values())) for routers in zones.values()])
-
-
-def select_neighbors(successors: list[Item]) -> list[Item]:
-    """Return the nearest of `successors`, which are all other processes in the ring's order, from this one on."""
-    if len(successors) <= 2 * NEIGHBOR_DISTANCE:
-        return successors
-    return successors[:NEIGHBOR_DISTANCE] + successors[-NEIGHBOR_DISTANCE:]
+    for info in infos:
+        zones[info.zone][info.router_id].append(info.process_id)
+    return _interleave_groups(
+        [_interleave_groups([sorted(routers[key]) for key in sorted(routers)]) for _, routers in sorted(zones.items())]
+    )
 
 
 def _interleave_groups(groups: list[list[ProcessId]]) -> list[ProcessId]:
@@ -35,3 +54,8 @@ def _interleave_groups(groups: list[list[ProcessId]]) -> list[ProcessId]:
         for index, process_id in enumerate(group)
     }
     return sorted(positions, key=positions.__getitem__)
+
+
+def _list_successors(ring: list[ProcessId], process_id: ProcessId) -> list[ProcessId]:
+    index = ring.index(process_id)
+    return ring[index + 1 :] + ring[:index]

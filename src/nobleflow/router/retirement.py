@@ -22,6 +22,9 @@ class RetiringMembership:
         self.list_neighbors = membership.list_neighbors
         self.list_peers_with_slots = membership.list_peers_with_slots
         self.sum_peer_loads = membership.sum_peer_loads
+        self.list_serving_peers = membership.list_serving_peers
+        self.announce_to_peers = membership.announce_to_peers
+        self.subscribe_to_topic = membership.subscribe_to_topic
         self.get_peer = membership.get_peer
 
     def publish_load(self, load: ProcessLoad) -> None:

@@ -22,7 +22,7 @@ class SimulatedProcess:
         self.info = info
         self.clock_skew_seconds = clock_skew_seconds
         self.refusals: set[str] = set()
-        self.receiver_ids: set[ProcessId] = set()
+        self.linked_boots: set[ProcessInfo] = set()
         self.membership = Membership(
             info=info,
             seeds=cluster.seeds,
@@ -41,8 +41,8 @@ class SimulatedProcess:
 
     def send_membership_message(self, process_id: ProcessId, message: MembershipMessage) -> None:
         def deliver(receiver: SimulatedProcess) -> None:
-            if process_id in self.receiver_ids or self._open_link(receiver):
-                self.receiver_ids.add(process_id)
+            if receiver.info in self.linked_boots or self._open_link(receiver):
+                self.linked_boots.add(receiver.info)
                 receiver.membership.receive_message(self.info.process_id, message)
 
         if peer := self.membership.get_peer(process_id):

@@ -21,11 +21,11 @@ def test_loads_stay_fresh_over_few_links(
 ) -> None:
     cluster = start_converged_cluster(router_count, processes_per_router)
     for process in cluster.processes.values():
-        process.receiver_ids.clear()
+        process.linked_boots.clear()
     for _ in range(10):
         cluster.advance_time(0.13)
         assert max(cluster.list_staleness_seconds()) <= max_staleness_seconds
-    assert {len(process.receiver_ids) for process in cluster.processes.values()} == {max_link_count}
+    assert {len(process.linked_boots) for process in cluster.processes.values()} == {max_link_count}
 
 
 def test_message_loss_marks_no_live_process_dead() -> None:

@@ -3,18 +3,18 @@ import contextlib
 from hypothesis import given, settings, strategies
 
 from nobleflow.cluster.interface import ProcessInfo
-from nobleflow.cluster.messages import Gossip, MemberRecord, MemberRecords
+from nobleflow.cluster.messages import Gossip, Heartbeats, MemberRecords
 from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.router.driver import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply, SegmentCopy
 
-HEARTBEAT = (1, 2, 3, 0.5, b"load")
+HEARTBEATS = Heartbeats(bytes(8), bytes(8), bytes(8), bytes(4), {"": bytes(16)})
 FRAMES = [
     CoreBatch([]),
-    Gossip([HEARTBEAT]),
-    MemberRecords([MemberRecord(ProcessInfo(1, "router", 3, "zone", "host:1", "http://host", "ws://host"), HEARTBEAT)]),
+    Gossip(HEARTBEATS),
+    MemberRecords([ProcessInfo(1, "router", 3, "zone", "host:1", "http://host", "ws://host")], HEARTBEATS),
     PeerCall(1, InspectSegment(bytes(27))),
     PeerReply(1, SegmentCopy("active", True, LogPosition(1, 2), VoterConfiguration(1, (1, 2)), [1, 2, 3])),
 ]
