@@ -13,6 +13,11 @@ from msgspec import Meta, Struct
 IDENTIFIER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 """Wallet, key, worker and router ids."""
 
+DEFAULT_MAX_SLOTS = 8
+HIGHEST_MAX_SLOTS = 128
+MaxSlots = Annotated[int, Meta(ge=1, le=HIGHEST_MAX_SLOTS)]
+"""The most answers that a worker gets at a time, whatever it declares. It starts with half of them."""
+
 SecretList = Annotated[list[Annotated[str, Meta(min_length=32)]], Meta(min_length=1)]
 Token = Annotated[str, Meta(min_length=32, pattern=r"\A[!-~][ -~]*[!-~]\Z")]
 """A token must survive an HTTP header unchanged."""
@@ -52,6 +57,7 @@ class WorkerCredential(NamedTuple):
     credential_id: str
     """Empty in a worker's first credential."""
     secret_id: str
+    max_slots: int = DEFAULT_MAX_SLOTS
 
 
 class ResumeGrant(NamedTuple):
@@ -82,8 +88,12 @@ def verify_api_key(secrets: Secrets, token: str) -> ApiKey | None:
     return ApiKey(*fields) if fields else None
 
 
-def sign_worker_credential(secrets: Secrets, worker_id: str, credential_id: str = "") -> str:
-    return _sign_fields(secrets, "nfw", worker_id, *([credential_id] if credential_id else []))
+def sign_worker_credential(
+    secrets: Secrets, worker_id: str, credential_id: str = "", max_slots: int = DEFAULT_MAX_SLOTS
+) -> str:
+    if max_slots != DEFAULT_MAX_SLOTS:
+        return _sign_fields(secrets, "nfw", worker_id, "slots", str(max_slots), *filter(None, [credential_id]))
+    return _sign_fields(secrets, "nfw", worker_id, *filter(None, [credential_id]))
 
 
 def verify_worker_credential(secrets: Secrets, token: str) -> WorkerCredential | None:
@@ -92,6 +102,8 @@ def verify_worker_credential(secrets: Secrets, token: str) -> WorkerCredential |
             return WorkerCredential(worker_id, "", secret_id)
         case worker_id, credential_id, secret_id:
             return WorkerCredential(worker_id, credential_id, secret_id)
+        case worker_id, "slots", max_slots, *credential_ids, secret_id:
+            return WorkerCredential(worker_id, "".join(credential_ids), secret_id, int(max_slots))
     return None
 
 
@@ -99,7 +111,7 @@ def renew_worker_credential(secrets: Secrets, credential: WorkerCredential) -> s
     """Return the same credential under the current signing secret, or None if it has that one or may be forged."""
     if secrets.is_signing_secret_leaked or not is_credential_old(secrets, credential):
         return None
-    return sign_worker_credential(secrets, credential.worker_id, credential.credential_id)
+    return sign_worker_credential(secrets, credential.worker_id, credential.credential_id, credential.max_slots)
 
 
 def is_credential_old(secrets: Secrets, credential: WorkerCredential) -> bool:

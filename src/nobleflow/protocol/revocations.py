@@ -52,7 +52,7 @@ class RevocationList:
         return grant.key_digest in self._key_digests or self.is_secret_retired(grant.secret_id)
 
     def find_worker_refusal(self, credential: WorkerCredential) -> str | None:
-        worker_id, credential_id, secret_id = credential
+        worker_id, credential_id, secret_id, _ = credential
         if worker_id in self._worker_ids:
             return f"the credential of {worker_id=} was revoked"
         if (worker_id, credential_id) in self._replaced_credentials:
