@@ -62,7 +62,6 @@ class Link(asyncio.Protocol):
         self._options = options
         self._create_handler = create_handler
         self._handler: LinkHandler | None = None
-        self._receive_frame: Callable[[bytes], None] = self._check_client if is_server else self._answer_challenge
         self._is_server = is_server
         self._nonces = os.urandom(_NONCE_BYTES)
         self._max_frame_bytes = _MAX_HANDSHAKE_FRAME_BYTES
@@ -105,6 +104,8 @@ class Link(asyncio.Protocol):
         self._handshake_timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_SECONDS, self.abort, f"no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s"
         )
+        # Not in __init__: after a failed TLS handshake, no `connection_lost` would break this reference cycle.
+        self._receive_frame: Callable[[bytes], None] = self._check_client if self._is_server else self._answer_challenge
         if self._is_server:
             self.send_frame(self._nonces)
 
@@ -229,12 +230,16 @@ async def connect_link(address: str, options: LinkOptions, create_handler: Handl
     host, port = parse_address(address)
     timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else CONNECT_TIMEOUT_SECONDS
     async with asyncio.timeout(timeout_seconds):
-        _, link = await loop.create_connection(
-            lambda: Link(options, create_handler, is_server=False),
-            sock=await connect_socket(host, port),
-            ssl=options.tls_context,
-            server_hostname=host if options.tls_context else None,
-        )
+        try:
+            _, link = await loop.create_connection(
+                lambda: Link(options, create_handler, is_server=False),
+                sock=await connect_socket(host, port),
+                ssl=options.tls_context,
+                server_hostname=host if options.tls_context else None,
+            )
+        except OSError as error:
+            # aiofastnet's frames refer to the error. That cycle would keep the transport's TLS buffers.
+            raise error.with_traceback(None) from None
     try:
         await link.wait_until_open()
     except asyncio.CancelledError:
