@@ -166,6 +166,8 @@ class _Host:
             own_balances = schedule.wallet_balances[own_wallet_indexes]
             plan = ProcessPlan(
                 name=f"load-{host_index}-{index}",
+                process_index=index,
+                process_count=process_count,
                 settings=self._settings,
                 id_prefix=id_prefix,
                 coordinator=self._client.link,

@@ -1,4 +1,4 @@
-"""Child processes that never outlive their parent."""
+"""Child processes that never outlive their parent, and their CPUs."""
 
 import ctypes
 import multiprocessing
@@ -24,3 +24,13 @@ def fork_child(run_child: Callable[[], None]) -> BaseProcess:
     child = multiprocessing.get_context("fork").Process(target=run_until_parent_exits)
     child.start()
     return child
+
+
+def pin_process(process_index: int, process_count: int) -> None:
+    """Bind this process and its future threads to one CPU, whose cache then holds its working set.
+
+    With fewer processes than CPUs, other programs on the machine could select the same CPU, so the kernel decides.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    if process_index < process_count == len(cpus):
+        os.sched_setaffinity(0, {cpus[process_index]})

@@ -6,6 +6,7 @@ from functools import partial
 
 from nobleflow.dataplane.kernels.cache import write_errors
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.forking import pin_process
 from nobleflow.network.listener import create_listener
 from nobleflow.network.logs import configure_logging, install_handler
 from nobleflow.router.config import RouterConfig
@@ -43,7 +44,7 @@ def run_router(config: RouterConfig) -> int:
 
 
 def _run_process(config: RouterConfig, process_index: int) -> int:
-    _pin_process(process_index, config.processes)
+    pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
 
     async def serve_with_monitor() -> int:
@@ -51,13 +52,3 @@ def _run_process(config: RouterConfig, process_index: int) -> int:
             return await serve_process(config, process_index, log_handler)
 
     return run_event_loop(serve_with_monitor())
-
-
-def _pin_process(process_index: int, process_count: int) -> None:
-    """Bind this process and its future threads to one CPU, whose cache then holds its working set.
-
-    With fewer processes than CPUs, other routers on the machine could select the same CPU, so the kernel decides.
-    """
-    cpus = sorted(os.sched_getaffinity(0))
-    if process_index < process_count == len(cpus):
-        os.sched_setaffinity(0, {cpus[process_index]})

@@ -26,6 +26,7 @@ from nobleflow.bench.schedule import RequestPlan, WorkerPlan, build_wallet_id
 from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSettings
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.forking import pin_process
 from nobleflow.router.huge_pages import maintain_huge_pages
 
 CONNECTIONS_PER_SECOND = 400
@@ -37,6 +38,9 @@ _POLL_INTERVAL_SECONDS = 0.05
 @dataclass(frozen=True, kw_only=True)
 class ProcessPlan:
     name: str
+    process_index: int
+    process_count: int
+    """On this host."""
     settings: RunSettings
     id_prefix: str
     coordinator: CoordinatorLink
@@ -51,6 +55,7 @@ class ProcessPlan:
 def run_load_process(plan: ProcessPlan) -> None:
     # Linux shares the CPUs among sessions, and each server node has its own. The host handles Ctrl-C.
     os.setsid()
+    pin_process(plan.process_index, plan.process_count)
     configure_server_process()
     # A collection walks every prompt and takes long enough to distort stalls. Finished streams leave no cycles.
     gc.disable()
