@@ -5,6 +5,7 @@ import fnmatch
 import inspect
 import subprocess
 import sys
+import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -58,8 +59,10 @@ def run_scenarios(patterns: list[str], output_directory: Path, job_count: int) -
         directory = output_directory.resolve() / name
         directory.mkdir(parents=True)
         command = build_isolated_command(["scenarios", name, "--output-directory", str(directory)])
+        start_time = time.monotonic()
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
-        print(f"== {name}: {'FAILED' if result.returncode else 'passed'}\n{result.stdout}", end="", flush=True)
+        outcome = "FAILED" if result.returncode else "passed"
+        print(f"== {name}: {outcome} in {time.monotonic() - start_time:.0f} s\n{result.stdout}", end="", flush=True)
         return result.returncode == 0
 
     names = [name for name in find_scenarios() if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]

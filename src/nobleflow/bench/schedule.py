@@ -290,15 +290,20 @@ def draw_node_faults(workload: Workload, router_ids: list[str], ledger_ids: list
             for index, duration in enumerate(durations.tolist()):
                 timed_faults.append((fault.start_s + index * fault.spread_s / fault.count, duration, fault))
     generator = _create_generator(workload, "node order")
+    ids_by_role = {"router": router_ids, "ledger": ledger_ids}
     orders = {
         role: [node_ids[index] for index in generator.permutation(len(node_ids))]
-        for role, node_ids in (("router", router_ids), ("ledger", ledger_ids))
+        for role, node_ids in ids_by_role.items()
     }
     events = []
     for start_time, duration, fault in sorted(timed_faults, key=lambda item: item[0]):
         if start_time < workload.duration_s:
-            order = orders[fault.kind.partition("_")[0]]
-            node_count = max(1, math.floor(fault.node_share * len(order)))
-            events.append(NodeFaultEvent(fault, start_time, start_time + duration, order[:node_count]))
-            order[:] = order[node_count:] + order[:node_count]
+            role = fault.kind.partition("_")[0]
+            if fault.zone_index is None:
+                target_ids = orders[role][: max(1, math.floor(fault.node_share * len(orders[role])))]
+                orders[role] = orders[role][len(target_ids) :] + target_ids
+            else:
+                target_ids = ids_by_role[role][fault.zone_index :: workload.zone_count]
+            if target_ids:
+                events.append(NodeFaultEvent(fault, start_time, start_time + duration, target_ids))
     return events

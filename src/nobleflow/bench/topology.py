@@ -7,7 +7,7 @@ from pathlib import Path
 from nobleflow.bench.settings import ClusterDescription, LedgerEntry, RouterEntry
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.config import MIN_ROUTER_COUNT, Options
-from nobleflow.localcluster.node_factory import SEED_COUNT, build_command
+from nobleflow.localcluster.node_factory import SEED_COUNT, build_command, build_zone_options
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.worker import WORKER_PATH
 
@@ -24,6 +24,7 @@ def describe_cluster(
     base_port: int,
     router_options: Options,
     router_cpus: str | None,
+    zone_count: int,
     tls_directory: Path | None,
 ) -> ClusterDescription:
     """One ledger host runs SQLite, and three run PostgreSQL. `tls_directory` receives the certificates."""
@@ -58,6 +59,7 @@ def describe_cluster(
             "seeds": [f"{seed}:{peer_port}" for seed in router_addresses[:SEED_COUNT]],
             "ledger_addresses": members,
             "simulate": True,
+            **build_zone_options(node_id, zone_count),
             **router_options,
         }
         prefix = ["taskset", "--cpu-list", router_cpus] if router_cpus else []

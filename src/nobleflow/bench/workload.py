@@ -185,6 +185,7 @@ class WorkerMisbehaviour(WorkerFault, frozen=True, kw_only=True, tag="worker_mis
 
 class NodeFault(BaseFault, frozen=True, kw_only=True):
     node_share: Share = 0.0
+    zone_index: Annotated[int, Meta(ge=0)] | None = None
 
 
 class NodeKill(NodeFault, frozen=True, kw_only=True):
@@ -242,6 +243,7 @@ class Workload(Section, frozen=True):
     fleet: Fleet
     faults: list[AnyWorkerFault | AnyNodeFault] = []
     floods: Annotated[list[Flood], Meta(max_length=255)] = []
+    zone_count: Annotated[int, Meta(ge=0, le=1000)] = 0
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
@@ -250,6 +252,13 @@ class Workload(Section, frozen=True):
         _require_unique("floods", [flood.name for flood in self.floods])
         class_names = [worker_class.name for worker_class in self.fleet.classes]
         for fault in self.faults:
+            if isinstance(fault, NodeFault) and fault.zone_index is not None:
+                if fault.zone_index >= self.zone_count:
+                    raise ValueError(
+                        f"fault {fault.name!r}: zone_index={fault.zone_index} must be below {self.zone_count=}"
+                    )
+                if fault.node_share:
+                    raise ValueError(f"fault {fault.name!r}: zone_index excludes node_share={fault.node_share}")
             if isinstance(fault, WorkerFault) and fault.worker_class not in (None, *class_names):
                 raise ValueError(
                     f"fault {fault.name!r}: worker_class={fault.worker_class!r} must be one of {class_names}"

@@ -89,6 +89,7 @@ def run_bench(
             directory=run.history_directory / "cluster",
             router_count=routers,
             processes_per_router=processes_per_router,
+            zone_count=run.workload.zone_count,
             ledger=ledger,
             router_options=router_options,
             server_cpus=cpus,
@@ -187,6 +188,7 @@ def print_cluster_description(
     data_dir: Annotated[Path, typer.Option(help="Each node stores its data in a subdirectory of this one.")],
     processes_per_router: Annotated[int, typer.Option(min=1, help="Processes of each router.")] = 1,
     router_cpus: Annotated[str | None, typer.Option(help="Pins each router to these CPUs, such as 0-3.")] = None,
+    zone_count: Annotated[int, typer.Option(min=0, help="The workload's zone_count, if it has one.")] = 0,
     base_port: Annotated[int, typer.Option(min=1, max=65000, help="The first port on each host.")] = 8400,
     tls_dir: Annotated[
         Path | None, typer.Option(help="Use TLS, with new certificates in this directory. Copy it to every host.")
@@ -202,6 +204,7 @@ def print_cluster_description(
         base_port=base_port,
         router_options={"processes": processes_per_router, **dict(map(_parse_router_option, router_option or ()))},
         router_cpus=router_cpus,
+        zone_count=zone_count,
         tls_directory=tls_dir,
     )
     print_json(cluster)

@@ -20,6 +20,8 @@ class ClusterConfig:
     router_count: int = MIN_ROUTER_COUNT
     """0, without workers, starts only the ledger."""
     processes_per_router: int = 1
+    zone_count: int = 0
+    """The routers are in this many zones, in turn. With 0 they have no `zone`."""
     worker_count: int = 0
     ledger: LedgerKind = "sqlite"
     base_port: int | None = None

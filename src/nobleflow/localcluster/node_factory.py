@@ -29,6 +29,10 @@ def build_command(*words: str, options: Options) -> list[str]:
     return command
 
 
+def build_zone_options(router_id: str, zone_count: int) -> dict[str, object]:
+    return {"zone": f"zone-{int(router_id.removeprefix('router-')) % zone_count}"} if zone_count else {}
+
+
 class NodeFactory:
     def __init__(
         self,
@@ -143,6 +147,7 @@ class NodeFactory:
             "seeds": ",".join(seed.peer_address for seed in routers[:SEED_COUNT]),
             "ledger_addresses": ",".join(node.address for node in ledger_nodes),
         }
+        options |= build_zone_options(router.node_id, self._config.zone_count)
         if self._authority:
             options |= self._authority.issue_certificate(router.node_id, f"IP:{router.host}").router_options
         router.command = build_command("router", options={**options, **self._config.router_options})

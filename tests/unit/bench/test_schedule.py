@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.bench.schedule import BEHAVIOURS, build_schedule
+from nobleflow.bench.schedule import BEHAVIOURS, build_schedule, draw_node_faults
 from nobleflow.bench.workload import WorkloadError, read_workload
+from nobleflow.localcluster.node_factory import build_zone_options
 
 WORKLOADS_DIRECTORY = Path(__file__).parents[3] / "workloads"
 ROUTER_IDS = [f"router-{index}" for index in range(8)]
@@ -91,3 +92,14 @@ def test_floods_add_requests_of_their_own_wallets_and_change_no_other():
     assert len(empty_wallet_requests) == 8000 * 0.05 * 15
     assert set(empty_wallet_requests["wallet_index"]) == {len(plain.wallet_balances)}
     assert flooded.wallet_balances[len(plain.wallet_balances) :].tolist() == [0, 0, 10**10, 10**10, 10**10]
+
+
+def test_zone_fault_takes_the_routers_and_the_ledger_node_of_its_zone():
+    workload = read_workload(Path(__file__).parents[3] / "workloads" / "zone-loss.toml")
+    router_ids = [f"router-{index}" for index in range(8)]
+
+    routers, ledger = draw_node_faults(workload, router_ids, ["ledger-0", "ledger-1", "ledger-2"])
+
+    assert (routers.node_ids, ledger.node_ids) == (["router-1", "router-4", "router-7"], ["ledger-1"])
+    assert routers.node_ids == [item for item in router_ids if build_zone_options(item, 3) == {"zone": "zone-1"}]
+    assert draw_node_faults(workload, router_ids, ["ledger-0"]) == [routers]
