@@ -16,6 +16,7 @@ PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 0.3
 _WATCH_SECONDS = 1.5
 """Longer than the interval at which a search asks again."""
+_MAX_SURVEYED_ROUTERS = 16
 
 
 class Probe(RelayMessage, tag="c_probe"):
@@ -31,7 +32,7 @@ class Reachability:
         self._watched_until: dict[ProcessId, float] = {}
         self._unanswered_since: dict[ProcessId, float] = {}
         self._surveyed_peers: list[ProcessInfo] = []
-        """One process of each other router that was alive when a partition was first suspected."""
+        """One process of each of the next routers that were alive when a partition was first suspected."""
         self._read_at = self._next_probe_at = self._survey_until = -inf
 
     def watch_members(self, receipt: str) -> None:
@@ -96,14 +97,18 @@ class Reachability:
         probed_peers = (*(peer.info for peer in failing_peers), *self._surveyed_peers)
         probed_ids = (*self._watched_until, *(info.process_id for info in probed_peers))
         self._unanswered_since = {key: self._unanswered_since.get(key, now) for key in probed_ids}
+        # A failed dial would keep a dead peer failing for ever. Gossip notices its return.
+        dead_ids = {peer.info.process_id for peer in failing_peers if not peer.is_alive} - self._watched_until.keys()
         for process_id in self._unanswered_since:
-            self._outbox.send(process_id, Probe(is_reply=False))
+            if process_id not in dead_ids:
+                self._outbox.send(process_id, Probe(is_reply=False))
 
     def _extend_survey(self) -> None:
-        """Probe every router for a while, to learn which ones are beyond the partition."""
+        """Probe other routers for a while, to learn which ones are beyond the partition."""
         self._survey_until = self._read_at + _WATCH_SECONDS
         if not self._surveyed_peers:
-            self._surveyed_peers = list({peer.info.router_id: peer.info for peer in self.list_remote_peers()}.values())
+            infos = {peer.info.router_id: peer.info for peer in self.list_remote_peers()}
+            self._surveyed_peers = list(infos.values())[:_MAX_SURVEYED_ROUTERS]
 
     def _is_unreachable(self, process_id: ProcessId) -> bool:
         return self._unanswered_since.get(process_id, inf) < self._read_at - PROBE_TIMEOUT_SECONDS
