@@ -2,41 +2,46 @@
 
 from collections.abc import Callable, Collection, Sequence
 from hashlib import blake2s
-from typing import TypeVar
+from itertools import chain
+from operator import attrgetter
 
 from nobleflow.cluster.interface import Peer, ProcessInfo
-from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, SegmentId
-
-Item = TypeVar("Item")
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 
-def select_followers(
+def select_follower_pairs(
     info: ProcessInfo, peers: Sequence[Peer], is_healthy: Callable[[Peer], bool]
-) -> tuple[Peer, Peer] | None:
-    """Return processes of two other routers, or None unless at least one of them is healthy.
+) -> list[tuple[Peer, Peer]]:
+    """Return up to four pairs of processes of two other routers, from both ends of `peers`, which is in ring order.
 
-    Routers form a ring, and each process of a router starts two steps further along it. So every process follows
-    about two others, a dead router's streams spread over many survivors, and the choice is stable.
+    The first of a pair is healthy, and takes the segment over if this process fails. It differs in every pair.
     """
-    process_index = info.process_id % MAX_PROCESSES_PER_ROUTER
-    peers_by_router: dict[str, list[Peer]] = {}
-    for peer in sorted(peers, key=lambda peer: peer.info.process_id):
-        if peer.info.router_id != info.router_id and not peer.info.is_retiring:
-            peers_by_router.setdefault(peer.info.router_id, []).append(peer)
-    if len(peers_by_router) < 2:
+    candidates = [peer for peer in peers if peer.info.router_id != info.router_id and not peer.info.is_retiring]
+    pairs: dict[ProcessId, tuple[Peer, Peer]] = {}
+    for nearest_first in (candidates, candidates[::-1]):
+        if pair := _select_pair(info, nearest_first, is_healthy):
+            for first, second in (pair, pair[::-1]):
+                if is_healthy(first):
+                    pairs.setdefault(first.info.process_id, (first, second))
+    return list(pairs.values())
+
+
+def _select_pair(
+    info: ProcessInfo, candidates: list[Peer], is_healthy: Callable[[Peer], bool]
+) -> tuple[Peer, Peer] | None:
+    """Health counts most, then a zone that the segment lacks, then the order."""
+
+    def find_peer(is_usable: Callable[[Peer], bool], *zones: str) -> Peer | None:
+        other_zones_first = chain((peer for peer in candidates if peer.info.zone not in zones), candidates)
+        return next(filter(is_usable, other_zones_first), None)
+
+    if (first := find_peer(is_healthy, info.zone)) is None:
         return None
-    router_ids = sorted(peers_by_router, key=lambda router_id: (router_id < info.router_id, router_id))
-    candidates = [
-        peer
-        for router_id in _rotate(router_ids, 2 * process_index)
-        for peer in _rotate(peers_by_router[router_id], process_index)
-    ]
-    first = max(candidates, key=lambda peer: (is_healthy(peer), peer.info.zone != info.zone))
-    second = max(
-        (peer for peer in candidates if peer.info.router_id != first.info.router_id),
-        key=lambda peer: (is_healthy(peer), peer.is_alive, peer.info.zone not in (info.zone, first.info.zone)),
-    )
-    return (first, second) if is_healthy(first) else None
+    candidates = [peer for peer in candidates if peer.info.router_id != first.info.router_id]
+    for is_usable in (is_healthy, attrgetter("is_alive"), bool):
+        if second := find_peer(is_usable, info.zone, first.info.zone):
+            return first, second
+    return None
 
 
 def select_replacement(
@@ -57,8 +62,3 @@ def select_replacement(
         return info.process_id in former_ids, info.zone not in zones, digest
 
     return max((info for info in candidates if info.router_id not in router_ids), key=rank_candidate, default=None)
-
-
-def _rotate(items: list[Item], step_count: int) -> list[Item]:
-    index = step_count % len(items)
-    return items[index:] + items[:index]

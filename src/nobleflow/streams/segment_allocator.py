@@ -1,15 +1,26 @@
-"""Keeps one segment open for this process's new streams, and replaces it when it is old or a follower fails."""
+"""Keeps segments open for this process's new streams, and replaces each when it is old or a follower fails."""
 
+from itertools import count
 from math import inf
+from typing import NamedTuple
 
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.journal.interface import Member
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, ProcessId, build_receipt
-from nobleflow.streams.followers import select_followers
+from nobleflow.streams.followers import select_follower_pairs
 from nobleflow.streams.records import Intent
 from nobleflow.streams.segments import Segment, SegmentTable
 
+STREAMS_PER_OPEN_SEGMENT = 100
+"""One process takes over a whole segment, so a busy leader deals its streams to several. See journal/cells.md."""
 _FOLLOWER_REVIEW_SECONDS = 1.0
+
+
+class _OpenSegment(NamedTuple):
+    segment: Segment
+    followers: set[Member]
+    expires_at: float
+    stream_indexes: "count[int]"
 
 
 class SegmentAllocator:
@@ -17,55 +28,58 @@ class SegmentAllocator:
         self._table = table
         self._info = info
         self._membership = membership
-        self._followers: tuple[Member, Member] | None = None
+        self._follower_pairs: list[tuple[Member, Member]] = []
+        self._open_segments: dict[int, _OpenSegment] = {}
+        """By the index of their followers in `_follower_pairs`."""
+        self._pair_index = 0
         self._next_review_at = -inf
-        self._segment: Segment | None = None
-        self._sealed_at = inf
-        self._next_stream_index = 0
 
     @property
     def has_quorum(self) -> bool:
-        return self._followers is not None
+        return bool(self._follower_pairs)
 
     def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
         """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
-        segment = self._get_segment(now)
-        stream_index = self._next_stream_index
-        self._next_stream_index += 1
+        pair_count = min(len(self._table.context.streams) // STREAMS_PER_OPEN_SEGMENT, len(self._follower_pairs))
+        self._pair_index = (self._pair_index + 1) % max(pair_count, 1)
+        opened = self._get_open_segment(self._pair_index, now)
+        segment, stream_index = opened.segment, next(opened.stream_indexes)
         segment.count_allocated_receipt(1)
+        if stream_index == MAX_STREAMS_PER_SEGMENT - 1:
+            segment.stop_accepting_streams()
         return segment, Intent(stream_index, build_receipt(segment.segment_id, stream_index, wallet_id), wallet_id)
 
     def seal_segment(self) -> None:
-        if self._segment:
-            self._segment.stop_accepting_streams()
-            self._segment = None
+        for opened in self._open_segments.values():
+            opened.segment.stop_accepting_streams()
 
     def review_followers(self, now: float) -> None:
-        if now >= self._sealed_at:
-            self.seal_segment()
-        if self._followers and now < self._next_review_at and any(map(self._is_member_healthy, self._followers)):
-            return
-        self._next_review_at = now + _FOLLOWER_REVIEW_SECONDS
-        peers = select_followers(self._info, self._membership.list_peers(), self._is_peer_healthy)
-        followers = (_build_member(peers[0]), _build_member(peers[1])) if peers else None
-        if followers is None or self._followers is None or set(followers) != set(self._followers):
-            self.seal_segment()
-        self._followers = followers
+        pairs = self._follower_pairs
+        if (
+            not pairs
+            or now >= self._next_review_at
+            or not all(any(map(self._is_member_healthy, pair)) for pair in pairs)
+        ):
+            self._next_review_at = now + _FOLLOWER_REVIEW_SECONDS
+            peers = select_follower_pairs(self._info, self._membership.list_peers(), self._is_peer_healthy)
+            pairs = self._follower_pairs = [(_build_member(first), _build_member(second)) for first, second in peers]
+        for index, opened in list(self._open_segments.items()):
+            if now >= opened.expires_at or index >= len(pairs) or opened.followers != set(pairs[index]):
+                self._open_segments.pop(index).segment.stop_accepting_streams()
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
-        if self._followers and any(member.process_id == process_id for member in self._followers):
+        if any(member.process_id == process_id for pair in self._follower_pairs for member in pair):
             self._next_review_at = -inf
 
-    def _get_segment(self, now: float) -> Segment:
-        assert self._followers is not None
-        segment = self._segment
-        if segment is None or not segment.accepts_streams or self._next_stream_index == MAX_STREAMS_PER_SEGMENT:
-            self.seal_segment()
-            segment = self._segment = self._table.get_segment(self._table.journal.open_segment(self._followers))
+    def _get_open_segment(self, pair_index: int, now: float) -> _OpenSegment:
+        opened = self._open_segments.get(pair_index)
+        if opened is None or not opened.segment.accepts_streams:
+            followers = self._follower_pairs[pair_index]
+            segment = self._table.get_segment(self._table.journal.open_segment(followers))
             segment.start_accepting_streams()
-            self._sealed_at = now + self._table.context.config.segment_duration_seconds
-            self._next_stream_index = 0
-        return segment
+            expires_at = now + self._table.context.config.segment_duration_seconds
+            opened = self._open_segments[pair_index] = _OpenSegment(segment, set(followers), expires_at, count())
+        return opened
 
     def _is_member_healthy(self, member: Member) -> bool:
         peer = self._membership.get_peer(member.process_id)

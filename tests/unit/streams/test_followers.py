@@ -1,54 +1,88 @@
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.topology import build_topology
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.streams.followers import select_followers
+from nobleflow.streams.followers import select_follower_pairs
 
 
-def build_peers(router_count, process_count, zone_count=1):
+def build_peers(process_counts, zones="a"):
     return [
         SimpleNamespace(
             info=ProcessInfo(
-                build_process_id(f"r{router}", index), f"r{router}", 1, str(router % zone_count), "", "", ""
+                build_process_id(f"r{router}", index), f"r{router}", 1, zones[router % len(zones)], "", "", ""
             ),
             is_alive=True,
         )
-        for router in range(router_count)
+        for router, process_count in enumerate(process_counts)
         for index in range(process_count)
     ]
 
 
-def select_for(peer, peers):
-    return select_followers(peer.info, [other for other in peers if other is not peer], lambda other: other.is_alive)
+def get_topology(peer, peers):
+    return build_topology(peer.info, {other.info.process_id: other for other in peers if other is not peer})
 
 
-def test_every_process_follows_two_others_on_other_routers():
-    peers = build_peers(16, 4)
-    selections = [(peer, *select_for(peer, peers)) for peer in peers]
-
-    assert all(len({member.info.router_id for member in members}) == 3 for members in selections)
-    assert set(Counter(member.info for members in selections for member in members[1:]).values()) == {2}
-    assert len({member.info.router_id for members in selections[:4] for member in members[1:]}) == 8
+def select_pairs(peer, peers):
+    return select_follower_pairs(peer.info, get_topology(peer, peers).peers, lambda other: other.is_alive)
 
 
-def test_members_are_in_three_zones():
-    peers = build_peers(8, 2, zone_count=3)
-    assert all(len({member.info.zone for member in (peer, *select_for(peer, peers))}) == 3 for peer in peers)
+def list_member_sets(peers):
+    return [(peer, *pair) for peer in peers if peer.is_alive for pair in select_pairs(peer, peers)]
+
+
+@pytest.mark.parametrize(("router_count", "zones"), [(16, "a"), (15, "abc")])
+def test_four_neighbors_on_other_routers_share_the_takeovers_of_each_process(router_count, zones):
+    peers = build_peers([4] * router_count, zones)
+    member_sets = list_member_sets(peers)
+
+    assert all(len({member.info.router_id for member in members}) == 3 for members in member_sets)
+    assert all(member in get_topology(leader, peers).neighbors for leader, *pair in member_sets for member in pair)
+    assert set(Counter(members[1].info for members in member_sets).values()) == {4}
+    assert len({first.info for leader, first, _ in member_sets if leader.info.router_id == "r0"}) == 16
+
+
+@pytest.mark.parametrize("zones", ["abc", "aaaaabbc"])
+def test_members_are_in_three_zones(zones):
+    member_sets = list_member_sets(build_peers([2] * 8, zones))
+    assert all(len({member.info.zone for member in members}) == 3 for members in member_sets)
+
+
+def test_routers_of_different_sizes_follow_about_equally_per_process():
+    peers = build_peers([1, 1, 2, 2, 4, 4, 8, 8, 16])
+    member_sets = list_member_sets(peers)
+
+    assert all(len({member.info.router_id for member in members}) == 3 for members in member_sets)
+    follower_counts = Counter(member.info for members in member_sets for member in members[1:])
+    assert max(follower_counts.values()) <= 1.5 * follower_counts.total() / len(peers)
+
+
+def test_neighbors_are_mutual_and_skip_a_dead_router():
+    peers = build_peers([1, 2, 4, 4, 8] * 3, "abc")
+    for peer in peers:
+        peer.is_alive = peer.info.router_id != "r3"
+    pairs = {
+        (peer.info, other.info) for peer in peers if peer.is_alive for other in get_topology(peer, peers).neighbors
+    }
+
+    assert pairs == {(second, first) for first, second in pairs}
+    assert len(set(Counter(first for first, _ in pairs).values())) == 1
 
 
 def test_retiring_process_is_not_chosen_while_the_rest_of_its_router_starts():
-    leader, _, healthy, _, starting, retiring = peers = build_peers(3, 2)
+    leader, _, first, second, starting, retiring = peers = build_peers([2] * 3)
     starting.is_alive, retiring.info = False, replace(retiring.info, is_retiring=True)
 
-    assert select_for(leader, peers) == (healthy, starting)
+    assert select_pairs(leader, peers) == [(first, starting), (second, starting)]
 
 
 def test_dead_router_is_the_third_member_but_never_the_second():
-    own, second, third = peers = build_peers(3, 1)
+    own, second, third = peers = build_peers([1] * 3)
     second.is_alive = False
-    assert select_for(own, peers) == (third, second)
+    assert select_pairs(own, peers) == [(third, second)]
     third.is_alive = False
-    assert select_for(own, peers) is None
+    assert select_pairs(own, peers) == []
