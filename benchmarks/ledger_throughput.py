@@ -167,7 +167,8 @@ async def preload_database(client: LedgerClient, dsn: str, wallet_count: int, re
                 for first in range(0, receipt_count, 500_000)
             )
         )
-        for sql in (APPLY_PRELOADED_RECEIPTS, "VACUUM ANALYZE", "CHECKPOINT"):
+        age_partitions = f"UPDATE partitions SET written_at = least(0, partition_time + {PARTITION_SECONDS - now})"
+        for sql in (APPLY_PRELOADED_RECEIPTS, age_partitions, "VACUUM ANALYZE", "CHECKPOINT"):
             await pool.execute(sql)
         byte_count = await pool.fetchval("SELECT sum(pg_total_relation_size(relid)) FROM pg_partition_tree('receipts')")
     print(f"stored {receipt_count:,} receipts, {byte_count / receipt_count:.0f} bytes each")

@@ -5,6 +5,7 @@ import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
+from nobleflow.ledger.state import Totals
 from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage
 from nobleflow.ledger.transactions import LocalWriter
 from nobleflow.ledger.writer_process import WriterProcess
@@ -27,7 +28,7 @@ class BatchWriter:
         self._storage = storage
         self._local_writer = LocalWriter(storage)
         self._writer_processes = writer_processes
-        self.revocation_count = 0
+        self.totals = Totals()
         """As of the last commit."""
 
     async def open(self) -> None:
@@ -71,8 +72,7 @@ class BatchWriter:
         self, writer: LocalWriter | WriterProcess, operations: list[TransactionOperation], shards: Sequence[int]
     ) -> list[Result]:
         commit = await writer.commit_transaction(operations, shards)
-        if commit.revocation_count is not None:
-            self.revocation_count = commit.revocation_count
+        self.totals = commit.totals or self.totals
         return commit.results
 
 

@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from nobleflow.ledger.call_queue import Call, CallQueue, Lane
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
+    CountResult,
     CreateWallets,
     GetReceipts,
     GetWallets,
@@ -22,6 +24,7 @@ from nobleflow.protocol.ledger import (
     Operation,
     OperationError,
     ReceiptInfo,
+    ReleaseSegment,
     ReservationOperation,
     ReserveResult,
     Result,
@@ -89,6 +92,8 @@ class LedgerClient:
         self._flush_timer: asyncio.Handle | None = None
         self._revocation_sequence = 0
         self._is_listing_revocations = False
+        self._time_offset_seconds: float | None = None
+        """The ledger's `receipt_time` minus the local monotonic time."""
 
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
@@ -111,25 +116,26 @@ class LedgerClient:
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit(self._queue.settlements, operation, _replace_error(callback, SettleResult("conflict")))
 
+    def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
+        self._submit(self._queue.settlements, operation, _replace_error(callback, CountResult(0)))
+
+    def get_receipt_time(self) -> float:
+        return time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
+
     def get_outage_seconds(self) -> float:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
         return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
 
     async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 5.0) -> ResultT:
         """Return the result, or raise LedgerError or LedgerUnavailableError. Cancelling stops the retries."""
-        future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
-        lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.urgent_calls
-        call = self._submit(lane, operation, lambda result: None if future.done() else future.set_result(result))
-        self._futures.add(future)
         try:
             async with asyncio.timeout(timeout_seconds):
-                result = await future
+                result = await self._execute_attempt(operation)
+                while isinstance(result, OperationError) and result.next_attempt:
+                    result = await self._execute_attempt(replace(operation, attempt=result.next_attempt))
         except TimeoutError:
             statuses = "; ".join(f"{endpoint.address}: {endpoint.status}" for endpoint in self._endpoints)
             raise LedgerUnavailableError(f"the ledger did not answer within {timeout_seconds} s ({statuses})") from None
-        finally:
-            call.cancel()
-            self._futures.remove(future)
         if isinstance(result, OperationError):
             raise LedgerError(result)
         return result
@@ -175,17 +181,30 @@ class LedgerClient:
             if not future.done():
                 future.set_exception(LedgerUnavailableError(message))
 
-    def handle_results(self, request_id: int, results: Sequence[object], revocation_sequence: int) -> None:
-        calls = self._queue.complete_request(request_id)
+    def handle_results(self, response: LedgerResponse, results: Sequence[object]) -> None:
+        calls = self._queue.complete_request(response.request_id)
         if calls is None:
             return
+        if response.receipt_time:
+            self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
-        if self._on_revocations and revocation_sequence > self._revocation_sequence:
+        if self._on_revocations and response.revocation_sequence > self._revocation_sequence:
             self._list_revocations(self._on_revocations)
         if self._queue.has_unsent_calls():
             self._schedule_flush()
         for call, result in zip(calls, results, strict=True):
             call.callback(result)
+
+    async def _execute_attempt(self, operation: Operation[ResultT]) -> ResultT | OperationError:
+        future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
+        lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.urgent_calls
+        call = self._submit(lane, operation, lambda result: None if future.done() else future.set_result(result))
+        self._futures.add(future)
+        try:
+            return await future
+        finally:
+            call.cancel()
+            self._futures.remove(future)
 
     def _submit(self, lane: Lane, operation: Operation[object], callback: Callable[[Any], None]) -> Call:
         try:
@@ -291,7 +310,7 @@ class _Endpoint:
         elif is_probe:
             self._client.handle_probe_success(self)
         else:
-            self._client.handle_results(response.request_id, response.results, response.revocation_sequence)
+            self._client.handle_results(response, response.results)
 
     def handle_close(self) -> None:
         self._link = None

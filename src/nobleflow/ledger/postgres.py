@@ -12,8 +12,9 @@ from datetime import UTC, datetime
 
 import asyncpg
 
+from nobleflow.ledger.expiry_rules import get_key_range
 from nobleflow.ledger.postgres_statements import Snapshot, build_load_query, build_store_query, parse_snapshot
-from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range, get_partition_time
+from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range
 from nobleflow.ledger.storage import (
     ALL_SHARDS,
     ARCHIVE_STATEMENTS,
@@ -26,7 +27,6 @@ from nobleflow.ledger.storage import (
     read_migrations,
 )
 from nobleflow.network.errors import ConfigError
-from nobleflow.protocol.identifiers import get_segment_time
 
 CONNECT_TIMEOUT_SECONDS = 2.0
 TRANSACTION_TIMEOUT_SECONDS = 5.0
@@ -64,6 +64,8 @@ class PostgresStorage:
         self._writer_index = writer_index
         self._writer: asyncpg.Connection | None = None
         self._scan_pool: asyncpg.Pool | None = None
+        self._key_range = get_key_range(())
+        """As of the last load. Only a parameter lets the executor skip the other partitions before it starts."""
 
     async def open(self) -> None:
         """On a standby this fails but keeps the connection, so that a promotion is noticed quickly and cheaply."""
@@ -93,10 +95,13 @@ class PostgresStorage:
         connection = self._writer
         if connection is None:
             raise StorageUnavailableError("the database is closed")
-        load_query = build_load_query(keys)
         async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
             while True:
+                load_query = build_load_query(keys, self._key_range)
                 snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
+                loaded_range, self._key_range = self._key_range, get_key_range(snapshot.state.partitions)
+                if keys.key_bindings and loaded_range != self._key_range:
+                    continue
                 outcome = apply(snapshot.state)
                 if await _store_changes(connection, snapshot, shards, self._writer_index):
                     return outcome
@@ -207,9 +212,8 @@ async def _store_changes(
     connection: asyncpg.Connection, snapshot: Snapshot, shards: Sequence[int], writer_index: int
 ) -> bool:
     """Return False, having changed nothing, if another service has committed in one of `shards` since `snapshot`."""
-    segment_times = set(map(get_segment_time, snapshot.state.changes.new_receipts))
-    for partition_time in set(map(get_partition_time, segment_times)).difference(snapshot.partition_times):
-        await _create_partition(connection, partition_time)
+    for partition_time, written_at in snapshot.state.changes.partitions.items():
+        await _store_partition(connection, partition_time, written_at)
     try:
         await _commit_statement(connection, build_store_query(snapshot, shards, writer_index))
     except asyncpg.NotNullViolationError as error:
@@ -219,7 +223,8 @@ async def _store_changes(
     return True
 
 
-async def _create_partition(connection: asyncpg.Connection, partition_time: int) -> None:
+async def _store_partition(connection: asyncpg.Connection, partition_time: int, written_at: int) -> None:
+    """Commit before the receipts, so that parallel writers hold no lock on the partition's row."""
     name = _format_partition_name(partition_time)
     start, end = get_partition_range(partition_time)
     async with _open_transaction(connection):
@@ -232,6 +237,8 @@ async def _create_partition(connection: asyncpg.Connection, partition_time: int)
                      ALTER TABLE receipts ATTACH PARTITION {name}
                      FOR VALUES FROM ('\x{start.hex()}') TO ('\x{end.hex()}')"""
             )
+        sql = "UPDATE partitions SET written_at = $2 WHERE partition_time = $1 AND written_at < $2"
+        await connection.execute(sql, partition_time, written_at)
 
 
 def _format_partition_name(partition_time: int) -> str:

@@ -16,14 +16,15 @@ from nobleflow.ledger.state import (
     Totals,
     Wallet,
     Withdrawals,
-    get_partition_time,
     get_segment_range,
-    get_time_bound,
 )
 from nobleflow.ledger.storage import (
     ADD_EARNINGS,
     RECEIPT_COLUMNS,
+    RECENT_PARTITIONS,
+    TOTALS_COLUMNS,
     TRANSFERS_TARGET,
+    UPDATE_FENCE,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
@@ -31,7 +32,6 @@ from nobleflow.ledger.storage import (
     Query,
     Row,
 )
-from nobleflow.protocol.identifiers import get_segment_time
 
 
 class Snapshot(NamedTuple):
@@ -40,8 +40,6 @@ class Snapshot(NamedTuple):
     """A copy that the rules do not change."""
     versions: list[int]
     """By shard."""
-    partition_times: list[int]
-    """The existing partitions among those of the requested receipts."""
 
 
 class _Parameters(list[object]):
@@ -56,12 +54,12 @@ class _Parameters(list[object]):
         return f"unnest({', '.join(self.add_value(column, f'{name}[]') for column, name in columns)})"
 
 
-def build_load_query(keys: StateKeys) -> Query:
+def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     """Return a query for one row of arrays. It names only the tables that `keys` needs, since each has a fixed cost."""
     parameters = _Parameters()
     selections = {
-        "totals": "SELECT ROW(version, deposits, operator_revenue, revocation_count, expired_before) FROM totals"
-        " ORDER BY shard"
+        "totals": f"SELECT ROW(version, {TOTALS_COLUMNS}) FROM totals ORDER BY shard",
+        "partitions": f"SELECT ROW(partition_time, written_at) FROM {RECENT_PARTITIONS}",
     }
     receipt_selections = []
     if keys.receipts:
@@ -74,10 +72,6 @@ def build_load_query(keys: StateKeys) -> Query:
                     LIMIT 1
                 ) AS found"""
         )
-        selections["partitions"] = f"""
-            SELECT partition_time FROM partitions WHERE partition_time
-            BETWEEN {parameters.add_value(get_partition_time(get_segment_time(first)), "int8")}
-            AND {parameters.add_value(get_segment_time(last), "int8")}"""
     if keys.segment_ids:
         ranges = parameters.add_rows(map(get_segment_range, keys.segment_ids), ("bytea", "bytea"))
         receipt_selections.append(
@@ -97,7 +91,8 @@ def build_load_query(keys: StateKeys) -> Query:
             FROM {parameters.add_rows(keys.key_bindings, ("text", "bytea"))} AS key (wallet_id, key_digest), LATERAL (
                 SELECT receipt, request_hash FROM receipts WHERE wallet_id = key.wallet_id
                 AND key_digest = key.key_digest
-                AND receipt >= {parameters.add_value(get_time_bound(keys.key_bindings_since), "bytea")}
+                AND receipt >= {parameters.add_value(key_range[0], "bytea")}
+                AND receipt < {parameters.add_value(key_range[1], "bytea")}
                 ORDER BY wallet_sequence DESC LIMIT 1
             ) AS found"""
     if keys.worker_ids:
@@ -116,13 +111,16 @@ def build_load_query(keys: StateKeys) -> Query:
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
         selections["revocations"] = f"SELECT subject FROM revocations WHERE subject = ANY({subjects})"
+    if keys.fence_subjects:
+        subjects = parameters.add_value(list(keys.fence_subjects), "text[]")
+        selections["fences"] = f"SELECT ROW(fences.*) FROM fences WHERE subject = ANY({subjects})"
     arrays = ", ".join(f"ARRAY({sql}) AS {name}" for name, sql in selections.items())
     return Query(f"{prefix}SELECT {arrays}", tuple(parameters))
 
 
 def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
-    versions, deposits, revenues, revocation_counts, expiry_times = zip(*arrays["totals"], strict=True)
-    totals = Totals(sum(deposits), sum(revenues), revocation_counts[0], expiry_times[0])
+    versions, deposits, revenues, revocation_counts, expiry_times, running_times = zip(*arrays["totals"], strict=True)
+    totals = Totals(sum(deposits), sum(revenues), revocation_counts[0], expiry_times[0], running_times[0])
     state = LedgerState(
         totals=replace(totals),
         wallets={row[0]: Wallet(*row) for row in arrays["wallets"]},
@@ -133,8 +131,10 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
         revocation_subjects=set(arrays.get("revocations", ())),
+        fences=dict(arrays.get("fences", ())),
+        partitions=dict(arrays["partitions"]),
     )
-    return Snapshot(state, totals, list(versions), arrays.get("partitions", []))
+    return Snapshot(state, totals, list(versions))
 
 
 def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: int) -> Query:
@@ -160,6 +160,7 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     )
     add_insertion("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
     add_insertion("revocations", changes.revocations)
+    add_insertion("fences", list(changes.fences.items()), UPDATE_FENCE)
     if changes.transfers:
         transfers = parameters.add_rows(changes.transfers, ("text", "text", "text", "int8"))
         insertions.append(f"INSERT INTO {TRANSFERS_TARGET} SELECT * FROM {transfers}")
@@ -174,6 +175,7 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
         deposits = deposits + {is_first_shard} * {deposited},
         operator_revenue = operator_revenue + {is_first_shard} * {retained},
         revocation_count = {parameters.add_value(totals.revocation_count, "int8")},
-        expired_before = {parameters.add_value(totals.expired_before, "int8")}
+        expired_before = {parameters.add_value(totals.expired_before, "int8")},
+        running_seconds = {parameters.add_value(totals.running_seconds, "int8")}
         WHERE shard = ANY({parameters.add_value(shards, "int4[]")})"""
     return Query(sql, tuple(parameters))

@@ -1,10 +1,11 @@
-"""Exports and deletes the partitions that are past the retention period.
+"""Counts the ledger's running time, and exports and deletes the partitions that are past the retention period.
 
 A partition is touched only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
 receipt, and it has no open reservation.
 """
 
 import asyncio
+import contextlib
 import gzip
 import logging
 import os
@@ -17,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 
+from nobleflow.ledger.expiry_rules import RUNNING_TIME_STEP_SECONDS, advance_expiry
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.state import (
     PARTITION_SECONDS,
@@ -24,7 +26,6 @@ from nobleflow.ledger.state import (
     ReceiptRecord,
     StateKeys,
     get_partition_range,
-    get_partition_time,
 )
 from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query, StorageUnavailableError
 
@@ -43,6 +44,22 @@ class RetentionPolicy:
     export_directory: Path
 
 
+async def count_running_time(storage: LedgerStorage, write_lock: asyncio.Lock) -> None:
+    """Run until cancelled. Each step starts from the stored value, so several services count a second only once."""
+    running_seconds = 0
+
+    def raise_running_time(state: LedgerState) -> int:
+        state.totals.running_seconds = max(state.totals.running_seconds, running_seconds)
+        return state.totals.running_seconds
+
+    while True:
+        with contextlib.suppress(StorageUnavailableError):  # The service's next batch reports it.
+            async with write_lock:
+                stored_seconds = await storage.run_transaction(StateKeys(), raise_running_time)
+            running_seconds = stored_seconds + RUNNING_TIME_STEP_SECONDS
+        await asyncio.sleep(RUNNING_TIME_STEP_SECONDS)
+
+
 async def enforce_retention(storage: LedgerStorage, policy: RetentionPolicy, write_lock: asyncio.Lock) -> None:
     """Run until cancelled. `write_lock` is held by whoever calls `storage.run_transaction`."""
     while True:
@@ -55,15 +72,14 @@ async def enforce_retention(storage: LedgerStorage, policy: RetentionPolicy, wri
 
 
 async def expire_partitions(storage: LedgerStorage, retention_seconds: int, write_lock: asyncio.Lock) -> None:
-    (((newest_time,),),) = await storage.read_snapshot(Query("SELECT max(partition_time) FROM partitions"))
-    # The value never decreases, so one wrong clock, here or on a router, must not move it past the present.
-    expired_before = get_partition_time(min(int(time.time()), newest_time or 0) - retention_seconds)
+    (rows,) = await storage.read_snapshot(Query("SELECT partition_time, written_at FROM partitions"))
 
-    def advance_expiry(state: LedgerState) -> None:
-        state.totals.expired_before = max(state.totals.expired_before, expired_before)
+    def expire_idle_partitions(state: LedgerState) -> None:
+        partitions = {row[0]: row[1] for row in rows} | state.partitions  # The latter has the writes since the read.
+        advance_expiry(state.totals, partitions.items(), retention_seconds, time.time())
 
     async with write_lock:
-        await storage.run_transaction(StateKeys(), advance_expiry)
+        await storage.run_transaction(StateKeys(), expire_idle_partitions)
 
 
 async def delete_expired_partitions(storage: LedgerStorage, export_directory: Path) -> None:

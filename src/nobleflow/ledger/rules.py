@@ -7,6 +7,8 @@ import hashlib
 from collections.abc import Iterable
 from typing import assert_never
 
+from nobleflow.ledger.expiry_rules import record_partition_write
+from nobleflow.ledger.fence_rules import apply_unless_fenced, format_fence_subject
 from nobleflow.ledger.revocation_rules import (
     format_key_subject,
     format_reissue_subject,
@@ -28,10 +30,10 @@ from nobleflow.ledger.transfer_rules import (
 )
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
-    IDEMPOTENCY_KEY_LIFETIME_SECONDS,
     CountResult,
     CreateWallets,
     Deposit,
+    FencedOperation,
     FindIdempotencyKey,
     GetReceipts,
     GetWallets,
@@ -58,16 +60,10 @@ from nobleflow.protocol.ledger import (
     WorkerAccountList,
 )
 
-_KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + 120
-"""A receipt carries the time of its segment, which opened somewhat before the request."""
 
-
-def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -> StateKeys:
-    """Return the keys of all rows that `apply_operation` may read for `operations`.
-
-    An idempotency key expires by no longer being loaded.
-    """
-    keys = StateKeys(key_bindings_since=int(unix_time) - _KEY_RETENTION_SECONDS)
+def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
+    """Return the keys of all rows that `apply_operation` may read for `operations`."""
+    keys = StateKeys()
     for operation in operations:
         match operation:
             case Reserve():
@@ -78,9 +74,6 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                 keys.revocation_subjects.add(format_segment_subject(receipt))
                 if operation.idempotency_key is not None and not operation.replaces_idempotency_key:
                     keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
-                    # A reservation that an outage delayed is judged at the time of its request.
-                    since = get_segment_time(receipt) - _KEY_RETENTION_SECONDS
-                    keys.key_bindings_since = min(keys.key_bindings_since, since)
             case Settle() | WithdrawReservation():
                 keys.receipts.add(decode_receipt(operation.receipt))
             case FindIdempotencyKey():
@@ -91,19 +84,8 @@ def collect_keys(operations: Iterable[TransactionOperation], unix_time: float) -
                 keys.receipts.update(map(decode_receipt, operation.receipts))
             case GetWorkerAccounts():
                 keys.worker_ids.update(operation.worker_ids)
-            case Deposit() | Refund() | RefundReceipt():
-                keys.wallet_ids.add(operation.wallet_id)
-                keys.transfers.add(get_transfer_key(operation))
-                if isinstance(operation, RefundReceipt):
-                    keys.receipts.add(decode_receipt(operation.receipt))
-            case WithdrawEarnings():
-                keys.worker_ids.add(operation.worker_id)
-                keys.transfers.add(get_transfer_key(operation))
-            case SetConcurrencyLimit():
-                keys.wallet_ids.add(operation.wallet_id)
-            case RevokeKey():
-                keys.wallet_ids.add(operation.wallet_id)
-                keys.revocation_subjects.add(format_key_subject(operation.wallet_id, operation.key_id))
+            case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
+                _collect_fenced_keys(keys, operation)
             case RevokeWorker():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
             case ReissueCredential():
@@ -139,24 +121,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return WorkerAccountList([describe_worker(state, worker_id) for worker_id in operation.worker_ids])
         case CreateWallets():
             return create_wallets(state, operation)
-        case Deposit() | Refund() | RefundReceipt() | SetConcurrencyLimit() | RevokeKey() if (
-            operation.wallet_id not in state.wallets
-        ):
-            return OperationError("not_found", f"wallet_id={operation.wallet_id!r} does not exist")
-        case Deposit():
-            return deposit_credits(state, operation)
-        case Refund():
-            return refund_credits(state, operation)
-        case RefundReceipt():
-            return refund_receipt(state, operation)
-        case WithdrawEarnings():
-            return withdraw_earnings(state, operation)
-        case SetConcurrencyLimit():
-            wallet = state.changes.wallets[operation.wallet_id] = state.wallets[operation.wallet_id]
-            wallet.concurrency_limit = operation.concurrency_limit
-            return describe_wallet(wallet)
-        case RevokeKey():
-            return revoke_subject(state, format_key_subject(operation.wallet_id, operation.key_id))
+        case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
+            return apply_unless_fenced(state, operation, _apply_fenced_operation)
         case RevokeWorker():
             return revoke_subject(state, format_worker_subject(operation.worker_id))
         case ReissueCredential():
@@ -183,6 +149,45 @@ def describe_receipt(record: ReceiptRecord) -> ReceiptInfo:
     )
 
 
+def _collect_fenced_keys(keys: StateKeys, operation: FencedOperation) -> None:
+    keys.fence_subjects.add(format_fence_subject(operation))
+    if isinstance(operation, WithdrawEarnings):
+        keys.worker_ids.add(operation.worker_id)
+    else:
+        keys.wallet_ids.add(operation.wallet_id)
+    if isinstance(operation, RevokeKey):
+        keys.revocation_subjects.add(format_key_subject(operation.wallet_id, operation.key_id))
+    elif not isinstance(operation, SetConcurrencyLimit):
+        keys.transfers.add(get_transfer_key(operation))
+    if isinstance(operation, RefundReceipt):
+        keys.receipts.add(decode_receipt(operation.receipt))
+
+
+def _apply_fenced_operation(state: LedgerState, operation: FencedOperation) -> Result:
+    if isinstance(operation, WithdrawEarnings):
+        return withdraw_earnings(state, operation)
+    if operation.wallet_id not in state.wallets:
+        return OperationError("not_found", f"wallet_id={operation.wallet_id!r} does not exist")
+    match operation:
+        case Deposit():
+            return deposit_credits(state, operation)
+        case Refund():
+            return refund_credits(state, operation)
+        case RefundReceipt():
+            return refund_receipt(state, operation)
+        case SetConcurrencyLimit():
+            wallet = state.changes.wallets[operation.wallet_id] = state.wallets[operation.wallet_id]
+            wallet.concurrency_limit = operation.concurrency_limit
+            return describe_wallet(wallet)
+        case RevokeKey():
+            return revoke_subject(state, format_key_subject(operation.wallet_id, operation.key_id))
+
+
+def _add_receipt(state: LedgerState, record: ReceiptRecord) -> None:
+    state.receipts[record.receipt] = state.changes.new_receipts[record.receipt] = record
+    record_partition_write(state, record.receipt)
+
+
 def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
     receipt = decode_receipt(operation.receipt)
     # The stored answer comes before every check: the key may have been revoked or rebound, or the receipt expired.
@@ -194,7 +199,7 @@ def _reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
         ):
             return ReserveResult("too_old")  # Both conditions are permanent, so this answer needs no row.
         record = _decide_reservation(state, operation, receipt)
-        state.receipts[receipt] = state.changes.new_receipts[receipt] = record
+        _add_receipt(state, record)
     elif record.wallet_id != operation.wallet_id:
         return ReserveResult("invalid")
     return ReserveResult(
@@ -251,8 +256,7 @@ def _withdraw_reservation(state: LedgerState, operation: WithdrawReservation) ->
     if record is None:
         # The row refuses a delayed `Reserve`. That of an expired segment is refused without one.
         if get_segment_time(receipt) >= state.totals.expired_before:
-            record = ReceiptRecord(receipt, operation.wallet_id, "withdrawn")
-            state.receipts[receipt] = state.changes.new_receipts[receipt] = record
+            _add_receipt(state, ReceiptRecord(receipt, operation.wallet_id, "withdrawn"))
     elif record.wallet_id != operation.wallet_id or record.state == "settled":
         return ReserveResult("invalid")
     elif record.state == "reserved":

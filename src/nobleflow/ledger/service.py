@@ -13,8 +13,10 @@ from typing import NamedTuple
 import msgspec
 
 from nobleflow.ledger.batch_writer import BatchWriter
-from nobleflow.ledger.retention import RetentionPolicy, enforce_retention
+from nobleflow.ledger.expiry_rules import compute_receipt_time
+from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention
 from nobleflow.ledger.scans import Scanner
+from nobleflow.ledger.state import Totals
 from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
@@ -140,9 +142,9 @@ class LedgerService:
 
     async def _run_while_active(self) -> None:
         self._is_active = True
-        retention_task = None
+        tasks = [asyncio.create_task(count_running_time(self._storage, self._write_lock))]
         if self._retention:
-            retention_task = asyncio.create_task(enforce_retention(self._storage, self._retention, self._write_lock))
+            tasks.append(asyncio.create_task(enforce_retention(self._storage, self._retention, self._write_lock)))
         try:
             while True:
                 await self._has_work.wait()
@@ -156,8 +158,8 @@ class LedgerService:
                     await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
             self._is_active = False
-            if retention_task:
-                retention_task.cancel()
+            for task in tasks:
+                task.cancel()
             while self._requests:
                 request = self._requests.popleft()
                 request.session.send_response(request.request_id, None)
@@ -189,12 +191,12 @@ class LedgerService:
         for request in requests:
             self._requests.popleft()
             request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]
-            request.session.send_response(request.request_id, request_results, self._writer.revocation_count)
+            request.session.send_response(request.request_id, request_results, self._writer.totals)
         return len(operations)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:
-            session.send_response(request_id, [await self._scanner.run_scan(operation)], self._writer.revocation_count)
+            session.send_response(request_id, [await self._scanner.run_scan(operation)], self._writer.totals)
         except StorageUnavailableError as error:
             logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
             session.send_response(request_id, None)
@@ -221,5 +223,9 @@ class _Session:
         for task in self.scan_tasks:
             task.cancel()
 
-    def send_response(self, request_id: int, results: list[Result] | None, revocation_sequence: int = 0) -> None:
-        self.link.send_frame(_encode_response(LedgerResponse(request_id, results, revocation_sequence)))
+    def send_response(self, request_id: int, results: list[Result] | None, totals: Totals | None = None) -> None:
+        response = LedgerResponse(request_id, results)
+        if totals:
+            response.revocation_sequence = totals.revocation_count
+            response.receipt_time = compute_receipt_time(totals, time.time())
+        self.link.send_frame(_encode_response(response))

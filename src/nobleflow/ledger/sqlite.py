@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import astuple
 
+from nobleflow.ledger.expiry_rules import get_key_range
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -16,16 +17,17 @@ from nobleflow.ledger.state import (
     Wallet,
     Withdrawals,
     get_partition_range,
-    get_partition_time,
     get_segment_range,
-    get_time_bound,
 )
 from nobleflow.ledger.storage import (
     ADD_EARNINGS,
     ALL_SHARDS,
     ARCHIVE_STATEMENTS,
     RECEIPT_COLUMNS,
+    RECENT_PARTITIONS,
+    TOTALS_COLUMNS,
     TRANSFERS_TARGET,
+    UPDATE_FENCE,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
@@ -37,14 +39,12 @@ from nobleflow.ledger.storage import (
     StorageUnavailableError,
     read_migrations,
 )
-from nobleflow.protocol.identifiers import get_segment_time
 
 DATABASE_FILE_NAME = "ledger.sqlite3"
 DELETE_CHUNK_ROWS = 500
 DELETE_INTERVAL_SECONDS = 0.02
 _CACHE_KIBIBYTES = 256 * 1024
 _CANCELLATION_CHECK_INSTRUCTIONS = 1_000_000
-_TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 
 
 class SqliteStorage:
@@ -78,7 +78,7 @@ class SqliteStorage:
             earlier_totals = astuple(state.totals)
             outcome = apply(state)
             if astuple(state.totals) != earlier_totals:
-                connection.execute(f"UPDATE totals SET ({_TOTALS_COLUMNS}) = (?, ?, ?, ?)", astuple(state.totals))
+                connection.execute(f"UPDATE totals SET ({TOTALS_COLUMNS}) = (?, ?, ?, ?, ?)", astuple(state.totals))
             _store_changes(connection, state)
         return outcome
 
@@ -148,7 +148,7 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         for parameters in parameter_rows:
             yield from connection.execute(sql, parameters)
 
-    state = LedgerState(Totals(*connection.execute(f"SELECT {_TOTALS_COLUMNS} FROM totals").fetchone()))
+    state = LedgerState(Totals(*connection.execute(f"SELECT {TOTALS_COLUMNS} FROM totals").fetchone()))
     receipt_rows = list(find_rows(f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt = ?", zip(keys.receipts)))
     receipt_rows += find_rows(
         f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt >= ? AND receipt < ? AND state = 'reserved'",
@@ -159,11 +159,13 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
     wallet_ids = keys.wallet_ids.union(record.wallet_id for record in state.receipts.values())
     for row in find_rows(f"SELECT {WALLET_COLUMNS} FROM wallets WHERE wallet_id = ?", zip(wallet_ids)):
         state.wallets[row[0]] = Wallet(*row)
-    since = get_time_bound(keys.key_bindings_since)
+    state.partitions = dict(connection.execute(f"SELECT partition_time, written_at FROM {RECENT_PARTITIONS}"))
+    key_range = get_key_range(state.partitions)
     for wallet_id, key_digest, receipt, request_hash in find_rows(
         """SELECT wallet_id, key_digest, receipt, request_hash FROM receipts
-           WHERE wallet_id = ? AND key_digest = ? AND receipt >= ? ORDER BY wallet_sequence DESC LIMIT 1""",
-        ((*binding, since) for binding in keys.key_bindings),
+           WHERE wallet_id = ? AND key_digest = ? AND receipt >= ? AND receipt < ?
+           ORDER BY wallet_sequence DESC LIMIT 1""",
+        ((*binding, *key_range) for binding in keys.key_bindings),
     ):
         state.key_bindings[wallet_id, key_digest] = receipt, request_hash
     for worker_id, earned, count in find_rows("SELECT * FROM earnings WHERE worker_id = ?", zip(keys.worker_ids)):
@@ -178,6 +180,8 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         state.transfers[account_id, kind, transfer_id] = amount
     for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
         state.revocation_subjects.add(subject)
+    for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject = ?", zip(keys.fence_subjects)):
+        state.fences[subject] = next_attempt
     return state
 
 
@@ -188,8 +192,8 @@ def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
             connection.executemany(f"INSERT INTO {target} VALUES ({placeholders}) {conflict_clause}", rows)
 
     changes = state.changes
-    partition_times = {get_partition_time(get_segment_time(receipt)) for receipt in changes.new_receipts}
-    insert_rows("partitions (partition_time)", list(zip(partition_times)), "ON CONFLICT DO NOTHING")
+    update_partition = "ON CONFLICT DO UPDATE SET written_at = excluded.written_at"
+    insert_rows("partitions (partition_time, written_at)", list(changes.partitions.items()), update_partition)
     insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
     insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.new_receipts.values())))
     insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
@@ -197,3 +201,4 @@ def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
     insert_rows("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
     insert_rows(TRANSFERS_TARGET, changes.transfers)
     insert_rows("revocations", changes.revocations)
+    insert_rows("fences", list(changes.fences.items()), UPDATE_FENCE)

@@ -22,6 +22,8 @@ class Totals(Struct, gc=False):
     revocation_count: int = 0
     expired_before: int = 0
     """Unix seconds. Older segments get no new reservations, so their partitions can be exported."""
+    running_seconds: int = 0
+    """For how long a service has been active. See expiry_rules.py."""
 
 
 class Wallet(Struct, gc=False):
@@ -73,11 +75,11 @@ class StateKeys:
     segment_ids: set[bytes] = field(default_factory=set)
     """Segments whose open receipts are all needed."""
     key_bindings: set[KeyBinding] = field(default_factory=set)
-    key_bindings_since: int = 2**32 - 1
-    """Unix seconds; the bindings of older receipts are not needed."""
+    """Sought only in the `get_key_range` of the recent partitions, which is how a key expires."""
     worker_ids: set[str] = field(default_factory=set)
     transfers: set[TransferKey] = field(default_factory=set)
     revocation_subjects: set[str] = field(default_factory=set)
+    fence_subjects: set[str] = field(default_factory=set)
 
 
 @dataclass(slots=True)
@@ -95,6 +97,8 @@ class StateChanges:
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: list[tuple[str, TransferKind, str, int]] = field(default_factory=list)
     revocations: list[tuple[int, str]] = field(default_factory=list)
+    fences: dict[str, int] = field(default_factory=dict)
+    partitions: dict[int, int] = field(default_factory=dict)
 
     def list_worker_increments(self) -> list[tuple[str, int, int]]:
         """Return the worker id, the payment and the handoff count. They are sorted, so two services cannot deadlock."""
@@ -118,6 +122,10 @@ class LedgerState:
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: dict[TransferKey, int] = field(default_factory=dict)
     revocation_subjects: set[str] = field(default_factory=set)
+    fences: dict[str, int] = field(default_factory=dict)
+    """By subject, the next attempt. See fence_rules.py."""
+    partitions: dict[int, int] = field(default_factory=dict)
+    """By the time of each recent partition, the running time at its last new receipt."""
     changes: StateChanges = field(default_factory=StateChanges)
 
 

@@ -4,7 +4,8 @@ from collections.abc import Callable, Sequence
 from importlib import resources
 from typing import Any, NamedTuple, Protocol, TypeVar
 
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Wallet
+from nobleflow.ledger.expiry_rules import KEY_RETENTION_SECONDS
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet
 from nobleflow.network.errors import ConfigError
 
 OutcomeT = TypeVar("OutcomeT")
@@ -13,6 +14,7 @@ Row = Sequence[Any]
 ALL_SHARDS = range(8)
 """Transactions on different shards of the wallets do not conflict. The number is part of the schema."""
 
+TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
 RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
 
@@ -29,6 +31,8 @@ ADD_EARNINGS = (
     "DO UPDATE SET earned = earnings.earned + excluded.earned,"
     " handoff_count = earnings.handoff_count + excluded.handoff_count"
 )
+UPDATE_FENCE = "ON CONFLICT (subject) DO UPDATE SET next_attempt = excluded.next_attempt"
+RECENT_PARTITIONS = f"partitions WHERE written_at > (SELECT max(running_seconds) FROM totals) - {KEY_RETENTION_SECONDS}"
 TRANSFERS_TARGET = "transfers (account_id, kind, transfer_id, amount)"
 ARCHIVE_STATEMENTS = (
     """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts

@@ -1,12 +1,11 @@
 """Applies the rules to a list of operations in one transaction."""
 
 import logging
-import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from nobleflow.ledger.rules import apply_operation, collect_keys
-from nobleflow.ledger.state import LedgerState
+from nobleflow.ledger.state import LedgerState, Totals
 from nobleflow.ledger.storage import ConstraintError, LedgerStorage
 from nobleflow.protocol.ledger import OperationError, Result, TransactionOperation
 
@@ -16,7 +15,7 @@ logger = logging.getLogger(__name__)
 class Commit(NamedTuple):
     results: list[Result]
     """In the order of the operations."""
-    revocation_count: int | None = None
+    totals: Totals | None = None
     """None if the transaction was rolled back."""
 
 
@@ -31,16 +30,16 @@ class LocalWriter:
 
         def apply_operations(state: LedgerState) -> Commit:
             results = [apply_operation(state, operation) for operation in operations]
-            return Commit(results, state.totals.revocation_count)
+            return Commit(results, state.totals)
 
         try:
-            return await self._storage.run_transaction(collect_keys(operations, time.time()), apply_operations, shards)
+            return await self._storage.run_transaction(collect_keys(operations), apply_operations, shards)
         except ConstraintError as error:
             # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
             if len(operations) > 1:
                 middle = len(operations) // 2
                 first = await self.commit_transaction(operations[:middle], shards)
                 second = await self.commit_transaction(operations[middle:], shards)
-                return Commit(first.results + second.results, second.revocation_count)
+                return Commit(first.results + second.results, second.totals)
             logger.error("operation violates a constraint", extra={"reason": str(error)})
             return Commit([OperationError("conflict", f"the database refused the operation; run an audit: {error}")])

@@ -49,6 +49,8 @@ class Operation(LedgerMessage, Generic[ResultT]):
 class OperationError(LedgerMessage, tag="error"):
     code: Literal["invalid", "not_found", "conflict", "insufficient_balance"]
     message: str
+    next_attempt: int = 0
+    """If set, the operation is fenced. A client whose caller still waits repeats it with this `attempt`."""
 
 
 ReserveStatus = Literal[
@@ -161,6 +163,7 @@ class Deposit(Operation[WalletInfo], tag="deposit"):
     wallet_id: Identifier
     deposit_id: TransferId
     amount: Amount
+    attempt: Sequence = 0
 
 
 class Refund(Operation[WalletInfo], tag="refund"):
@@ -176,12 +179,14 @@ class RefundReceipt(Operation[WalletInfo], tag="refund_receipt"):
 
     wallet_id: Identifier
     receipt: Receipt
+    attempt: Sequence = 0
 
 
 class SetConcurrencyLimit(Operation[WalletInfo], tag="set_concurrency_limit"):
     wallet_id: Identifier
     concurrency_limit: ConcurrencyLimit | None
     """The most open reservations; None removes the limit."""
+    attempt: Sequence = 0
 
 
 class ReceiptInfo(LedgerMessage):
@@ -322,6 +327,7 @@ class ListSelfDealing(Operation[SelfDealingReport], tag="list_self_dealing"):
 class RevokeKey(Operation[CountResult], tag="revoke_key"):
     wallet_id: Identifier
     key_id: Identifier
+    attempt: Sequence = 0
 
 
 class RevokeWorker(Operation[CountResult], tag="revoke_worker"):
@@ -378,6 +384,8 @@ class Audit(Operation[AuditReport], tag="audit"):
     """Recompute every balance from transfers and receipts, in one snapshot."""
 
 
+FencedOperation = Deposit | Refund | RefundReceipt | WithdrawEarnings | SetConcurrencyLimit | RevokeKey
+"""Their outcome depends on when they arrive. See ledger/fence_rules.py."""
 TransactionOperation = (
     Reserve
     | FindIdempotencyKey
@@ -385,15 +393,10 @@ TransactionOperation = (
     | Settle
     | GetWallets
     | CreateWallets
-    | Deposit
-    | SetConcurrencyLimit
     | GetReceipts
-    | Refund
-    | RefundReceipt
     | GetWorkerAccounts
-    | WithdrawEarnings
+    | FencedOperation
     | ReissueCredential
-    | RevokeKey
     | RevokeWorker
     | ReleaseSegment
 )
@@ -431,6 +434,8 @@ class LedgerResponse(LedgerMessage):
     """None means "not active": the outcome is unknown and the client repeats the operations, here or elsewhere."""
     revocation_sequence: int = 0
     """The number of revocations so far, which tells a client when to send `ListRevocations`."""
+    receipt_time: float = 0.0
+    """Unix seconds for new receipts."""
 
 
 ReservationOperation = Reserve | FindIdempotencyKey | WithdrawReservation
@@ -447,6 +452,11 @@ class LedgerPort(Protocol):
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None: ...
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None: ...
+
+    def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None: ...
+
+    def get_receipt_time(self) -> float:
+        """Return Unix seconds on the ledger's clock, or on the local one until the ledger has answered."""
 
     def get_outage_seconds(self) -> float:
         """Return for how long the ledger has failed to answer; 0 while it answers."""

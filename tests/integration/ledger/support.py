@@ -51,6 +51,14 @@ class Database:
         finally:
             await connection.close()
 
+    async def advance_running_time(self, seconds: int) -> None:
+        await self.run_sql(f"UPDATE totals SET running_seconds = running_seconds + {seconds}{self._version_update}")
+
+    @property
+    def _version_update(self) -> str:
+        """Makes a concurrent transaction of the service load `totals` again."""
+        return ", version = version + 1" if self.dsn else ""
+
 
 class Client(LedgerClient):
     """Has a default timeout that suits a busy machine."""

@@ -30,9 +30,13 @@ from nobleflow.protocol.ledger import (
     GetWallets,
     LedgerResponse,
     ListReceipts,
+    Refund,
+    RefundReceipt,
     RevokeKey,
     RevokeWorker,
+    SetConcurrencyLimit,
     Settle,
+    WithdrawEarnings,
 )
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import (
@@ -141,6 +145,37 @@ async def test_client_leaves_a_paused_service_whose_late_commits_change_nothing(
             service.send_signal(signal.SIGCONT)
             await traffic.wait_for_progress()
         await traffic.stop_and_audit()
+
+
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_operations_in_a_paused_service_do_not_overturn_the_answers_of_another(start_service, allocate_port):
+    first_port, second_port = allocate_port(), allocate_port()
+    first_service = start_service(first_port)
+    async with Client([f"127.0.0.1:{first_port}", f"127.0.0.1:{second_port}"], LINK_OPTIONS) as client:
+        await client.create_wallets(["alice"], 100)
+        await client.execute(reserve := build_reserve(60))
+        start_service(second_port)
+        refused_operations = [
+            Refund("alice", "refund", 50),
+            WithdrawEarnings("payout", "worker", "payout", 10),
+            RefundReceipt("alice", reserve.receipt),
+            Deposit("bob", "deposit", 5),
+        ]
+
+        first_service.send_signal(signal.SIGSTOP)
+        calls = map(client.execute, [SetConcurrencyLimit("alice", 1), *refused_operations])
+        _, *errors = await asyncio.gather(*calls, return_exceptions=True)
+        assert [error.code for error in errors] == ["insufficient_balance"] * 2 + ["conflict", "not_found"]
+        await client.execute(Settle(reserve.receipt, 10, "worker", 10))
+        await client.execute(SetConcurrencyLimit("alice", 2))
+        await client.create_wallets(["bob"], 0)
+        first_service.send_signal(signal.SIGCONT)
+        async with Client([f"127.0.0.1:{first_port}"], LINK_OPTIONS) as first_client:
+            alice, bob = await first_client.get_wallets(["alice", "bob"])
+
+        assert (alice.balance, alice.concurrency_limit, bob.balance) == (90, 2, 0)
+        assert (await client.execute(Audit())).payouts == 0
+        assert (await client.execute(Deposit("bob", "deposit", 5))).balance == 5
 
 
 @pytest.mark.parametrize("database", ["postgres"], indirect=True)

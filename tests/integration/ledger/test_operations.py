@@ -144,13 +144,16 @@ async def test_repeated_reservations_neither_follow_nor_undo_a_rebinding(ledger)
     assert await get_amounts(ledger) == (100, 20)
 
 
-async def test_idempotency_key_lives_for_an_hour_after_its_request(ledger):
-    await ledger.execute(build_reserve(idempotency_key="recent", age_seconds=3600))
-    await ledger.execute(build_reserve(idempotency_key="old", age_seconds=7200))
-    assert (await ledger.execute(build_reserve(idempotency_key="recent"))).status == "duplicate"
-    # A retry that was made in time, but that an outage kept from the ledger.
-    assert (await ledger.execute(build_reserve(idempotency_key="old", age_seconds=7000))).status == "duplicate"
-    assert (await ledger.execute(build_reserve(idempotency_key="old"))).status == "reserved"
+@pytest.mark.parametrize("clock_error_seconds", [0, 7200, -7200, 400 * 86400, -400 * 86400])
+async def test_idempotency_key_lives_for_an_hour_of_running_time(ledger, database, clock_error_seconds):
+    await ledger.execute(build_reserve(idempotency_key="k", age_seconds=clock_error_seconds))
+    await database.advance_running_time(3600)
+    for age_seconds in (-86400, 86400):
+        assert (await ledger.execute(build_reserve(idempotency_key="k", age_seconds=age_seconds))).status == "duplicate"
+    assert (await ledger.execute(FindIdempotencyKey("alice", "k", b"hash"))).status == "duplicate"
+
+    await database.advance_running_time(3700)
+    assert (await ledger.execute(build_reserve(idempotency_key="k"))).status == "reserved"
 
 
 async def test_concurrency_limit_counts_open_reservations(ledger):

@@ -6,10 +6,11 @@ import json
 import time
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
-from nobleflow.ledger import sqlite, storage
+from nobleflow.ledger import retention, sqlite, storage
 from nobleflow.ledger.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import LedgerState
@@ -89,7 +90,7 @@ def generate_operations(random, operation_count):
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(database, allocate_port, seed):
-    random, now, complete_state = Random(seed), time.time(), LedgerState()
+    random, complete_state = Random(seed), LedgerState()
     operations = generate_operations(random, 2000)
     adapter = database.create_storage()
     await adapter.open()
@@ -100,7 +101,7 @@ async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(dat
         def apply_batch(state, batch=batch):
             return [apply_operation(state, operation) for operation in batch]
 
-        assert await adapter.run_transaction(collect_keys(batch, now), apply_batch) == apply_batch(complete_state)
+        assert await adapter.run_transaction(collect_keys(batch), apply_batch) == apply_batch(complete_state)
     async with run_ledger(adapter, allocate_port()) as ledger:
         report = await ledger.execute(Audit())
     assert report.violations == []
@@ -155,12 +156,14 @@ def test_both_dialects_have_the_same_schema_versions():
     assert sqlite_versions == postgres_versions == list(range(1, len(sqlite_versions) + 1))
 
 
-async def settle_old_receipts(ledger, receipt_count):
+async def settle_old_receipts(ledger, database, receipt_count):
     await ledger.create_wallets(["bob"], 10**6)
     segment_id = create_segment_id(age_seconds=9 * DAY_SECONDS)
     reserves = [build_reserve(wallet_id="bob", segment_id=segment_id) for _ in range(receipt_count)]
-    await asyncio.gather(*map(ledger.execute, [*reserves, build_reserve()]))
+    await asyncio.gather(*map(ledger.execute, reserves))
     await asyncio.gather(*(ledger.execute(Settle(reserve.receipt, 5, "worker", 2)) for reserve in reserves))
+    await database.advance_running_time(8 * DAY_SECONDS)
+    await ledger.execute(build_reserve())
     return reserves
 
 
@@ -179,9 +182,9 @@ async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balanc
     ledger, database, allocate_port, tmp_path
 ):
     policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "exports")
-    old_reserves = await settle_old_receipts(ledger, 1200)
     still_open = build_reserve(age_seconds=10 * DAY_SECONDS)
     await ledger.execute(still_open)
+    old_reserves = await settle_old_receipts(ledger, database, 1200)
     before = await ledger.execute(Audit())
 
     async def is_deleted():
@@ -212,7 +215,7 @@ async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balanc
 
 
 async def test_nothing_is_deleted_if_the_export_fails(ledger, database, tmp_path):
-    await settle_old_receipts(ledger, 3)
+    await settle_old_receipts(ledger, database, 3)
     (tmp_path / "file").touch()
     policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "file/exports")
     adapter = await open_with_expired_receipts(database, policy)
@@ -222,15 +225,40 @@ async def test_nothing_is_deleted_if_the_export_fails(ledger, database, tmp_path
     assert len((await ledger.execute(ListReceipts(wallet_id="bob"))).receipts) == 3
 
 
-async def test_receipt_from_a_wrong_clock_expires_nothing(ledger, database, tmp_path):
+async def test_idle_receipt_from_a_clock_that_was_ahead_expires_nothing(ledger, database, tmp_path):
     await ledger.execute(build_reserve(age_seconds=-365 * DAY_SECONDS))
+    await database.advance_running_time(2 * DAY_SECONDS)
     (await open_with_expired_receipts(database, RetentionPolicy(DAY_SECONDS, tmp_path))).close()
     assert (await ledger.execute(build_reserve())).status == "reserved"
 
 
+async def test_clocks_that_are_all_ahead_expire_nothing(ledger, database, tmp_path, monkeypatch):
+    await ledger.execute(build_reserve())
+    await ledger.execute(build_reserve(age_seconds=-365 * DAY_SECONDS))
+    monkeypatch.setattr(retention, "time", SimpleNamespace(time=lambda: time.time() + 365 * DAY_SECONDS))
+    (await open_with_expired_receipts(database, RetentionPolicy(DAY_SECONDS, tmp_path))).close()
+    assert (await ledger.execute(build_reserve())).status == "reserved"
+
+
+async def test_two_services_count_the_running_time_once(database, allocate_port, monkeypatch):
+    async def get_running_seconds():
+        return (await database.run_sql("SELECT max(running_seconds) FROM totals"))[0][0]
+
+    async def has_run_for_three_seconds():
+        return await get_running_seconds() >= 3
+
+    monkeypatch.setattr(retention, "RUNNING_TIME_STEP_SECONDS", 1)
+    started_at = time.monotonic()
+    async with run_ledger(database.create_storage(), allocate_port()) as ledger:
+        await ledger.get_wallets(["alice"])
+        async with run_ledger(database.create_storage(), allocate_port()):
+            await wait_until(has_run_for_three_seconds)
+    assert await get_running_seconds() <= time.monotonic() - started_at
+
+
 @pytest.mark.parametrize("database", ["sqlite"], indirect=True)
 async def test_interrupted_deletion_balances_and_keeps_the_complete_export(ledger, database, tmp_path, monkeypatch):
-    await settle_old_receipts(ledger, 1200)
+    await settle_old_receipts(ledger, database, 1200)
     policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "exports")
     adapter = await open_with_expired_receipts(database, policy)
 

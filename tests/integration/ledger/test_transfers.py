@@ -60,7 +60,7 @@ async def test_each_transfer_applies_once_and_the_audit_accounts_for_it(ledger):
     assert (report.operator_revenue, report.refunds, report.payouts, report.violations) == (7 - 40, 25, 30, [])
 
 
-async def test_refused_transfer_changes_nothing_and_its_id_stays_free(ledger):
+async def test_refused_transfer_changes_nothing_and_a_debit_stays_refused(ledger):
     await ledger.create_wallets(["bob"], 1)
     await ledger.execute(reserve := build_reserve(60))
     refusals = [
@@ -76,8 +76,11 @@ async def test_refused_transfer_changes_nothing_and_its_id_stays_free(ledger):
         assert await get_error_code(ledger, operation) == expected_code, operation
 
     await ledger.execute(Settle(reserve.receipt, 10, "worker", 10))
-    assert (await ledger.execute(Refund("alice", "refund", 41))).balance == 49
-    assert (await ledger.execute(WithdrawEarnings("payout", "worker", "payout", 10))).accounts[0].balance == 0
+    for debit in (Refund("alice", "refund", 41), WithdrawEarnings("payout", "worker", "payout", 10)):
+        assert await get_error_code(ledger, debit) == "insufficient_balance"
+    assert (await ledger.execute(Refund("alice", "new-id", 41))).balance == 49
+    assert (await ledger.execute(WithdrawEarnings("payout", "worker", "payout", 9))).accounts[0].balance == 1
+    assert (await ledger.execute(RefundReceipt("alice", reserve.receipt))).balance == 59
 
 
 async def test_two_services_never_pay_out_more_than_was_earned(ledger, database, allocate_port):

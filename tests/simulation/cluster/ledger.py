@@ -1,11 +1,14 @@
 """The production ledger rules in memory, behind a link that delays, repeats and loses operations."""
 
+from nobleflow.ledger.expiry_rules import advance_expiry, compute_receipt_time, get_key_range
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
 from nobleflow.protocol.ledger import CreateWallets, Reserve, SettleResult
+from tests.simulation.cluster.events import START_UNIX_TIME
 
 RETRY_SECONDS = 0.3
+RETENTION_SECONDS = 86400
 
 
 class SimulatedLedger:
@@ -15,6 +18,7 @@ class SimulatedLedger:
         self.state = LedgerState()
         self.outage_started_at = None
         self.loss_probability = 0.0
+        self.unix_offset_seconds = 0.0
         self.key_ids = {}
         """By receipt, the API key of its reservation."""
         self.reservation_times = {}
@@ -26,6 +30,7 @@ class SimulatedLedger:
         if isinstance(operation, Reserve):
             self.key_ids[operation.receipt] = operation.key_id
             self.reservation_times.setdefault(operation.receipt, self.events.now)
+        self._expire_keys_and_receipts()
         result = apply_operation(self.state, operation)
         assert result != SettleResult("conflict"), f"{operation} contradicts an earlier settlement"
         wallets = self.state.wallets.values()
@@ -33,6 +38,9 @@ class SimulatedLedger:
         total = sum(wallet.balance for wallet in wallets) + sum(self.state.earnings.values())
         assert total + self.state.totals.operator_revenue == self.state.totals.deposits
         return result
+
+    def get_unix_time(self):
+        return START_UNIX_TIME + self.events.now + self.unix_offset_seconds
 
     def get_record(self, receipt):
         return self.state.receipts[decode_receipt(receipt)]
@@ -43,6 +51,14 @@ class SimulatedLedger:
     def count_open_reservations(self):
         return sum(wallet.open_count for wallet in self.state.wallets.values())
 
+    def _expire_keys_and_receipts(self):
+        """No run is long enough for that, so whatever expires here fails a check."""
+        state = self.state
+        state.totals.running_seconds = int(self.events.now)
+        advance_expiry(state.totals, state.partitions.items(), RETENTION_SECONDS, self.get_unix_time())
+        start, end = get_key_range(state.partitions)
+        state.key_bindings = {key: value for key, value in state.key_bindings.items() if start <= value[0] < end}
+
 
 class LedgerLink:
     """Implements LedgerPort for one boot of a router process. An operation in flight outlives that boot."""
@@ -50,23 +66,33 @@ class LedgerLink:
     def __init__(self, ledger, machine):
         self._ledger = ledger
         self._machine = machine
+        self._has_answer = False
 
     def get_outage_seconds(self):
         started_at = self._ledger.outage_started_at
         return 0.0 if started_at is None else self._ledger.events.now - started_at
 
+    def get_receipt_time(self):
+        ledger = self._ledger
+        if self._has_answer:
+            return compute_receipt_time(ledger.state.totals, ledger.get_unix_time())
+        return self._machine.time()
+
     def reserve(self, operation, callback):
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
-    settle = read_wallets = reserve
+    settle = read_wallets = release_segment = reserve
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger
         if ledger.outage_started_at is None:
             result = ledger.apply_operation(operation)
             if ledger.random.random() >= ledger.loss_probability:
+                self._has_answer = True
                 self._machine.call_later(self._draw_delay(), callback, result)
                 return
+            # A paused service applies its copy long after another has answered.
+            ledger.events.schedule(ledger.random.uniform(0, 8), ledger.apply_operation, operation)
         self._machine.call_later(RETRY_SECONDS, self.reserve, operation, callback)
 
     def _draw_delay(self):
