@@ -36,6 +36,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Transactions](ledger-transactions.md) | Rules in Python, optimistic commits and shards |
 | [Retention](ledger-retention.md) | Deleting old receipts without losing the audit or charging twice |
+| [Wrong clocks](ledger-clocks.md) | Expiry by running time, and receipts dated by the ledger |
+| [Final refusals](ledger-final-refusals.md) | Fencing the copies that a paused service holds |
 | [Schema 2](ledger-schema-2.md) | Refunds, payouts and reports without slowing settlements |
 | [Credential lifetimes](credential-lifetimes.md) | Ending what a revoked key or retired secret started, and the ledger's own secret |
 | [Failover time](ledger-failover-time.md) | Failing over sooner than Patroni's 20 s lease |

@@ -27,13 +27,14 @@ the two writes. In the simulator, a router was killed at 15 instants 1 ms apart 
 
 | The response is sent | Paid without an answer | Answer without a charge |
 |---|---|---|
-| When `END` has committed | 3 of 15, the duration of a commit | 0 |
-| **In the flush that sends `END` to the followers** | 0 | 0 |
+| **When `END` has committed** | 3 of 15, the duration of a commit | 0 |
+| In the flush that sends `END` to the followers | 0 | 0 |
 
-A killed process's last writes still leave its kernel, and one follower with the entry is enough. The window of the
-second order is the time between two socket writes, plus one tick if the leader is cut off at that moment. Its failure
-is the better one too: the caller has a free answer. This is the only place where a leader acts before a commit. The
-text itself is committed, so no token is sent that is not journaled. It costs a non-streaming answer one tick.
+The second order was chosen first, **and that was wrong**. The experiment only killed the router, whose last writes still
+leave its kernel. A leader that is cut off keeps acting until it notices, and its `END` is then lost. The caller had
+`completed`, later reads said `cancelled`, `previous_response_id` continued from an empty turn, and the worker was not paid.
+The simulator found this, and its check was given an exemption. Now the response waits for the commit. What remains is
+a charge for an answer that is stored and that a repeat with its key gets, in place of two answers for one receipt.
 
 A retry needs no special case. Its first attempt either is still open and shares the key, or is free.
 
@@ -46,8 +47,11 @@ Only the leader that holds a request's prompt can accept it, and only while its 
 withdraws the reservation, so a 503 leaves nothing behind, whoever leads afterwards.
 
 That leaves a crash between the commit of `ACCEPT` and the receipt's write. A foreground stream has no reader then and
-costs nothing. A background stream now runs only after `ACKNOWLEDGE`, which leaves in the same flush as the receipt. If it is
-lost, the first request that presents the receipt takes its place.
+costs nothing. A background stream now runs only after `ACKNOWLEDGE`, and its receipt is sent when that has committed. At first
+the two left in one flush, and a leader that was cut off then answered `queued` for a stream that never ran. If the caller
+has left when `ACKNOWLEDGE` commits, an `UNREAD` revokes it. Running from `ACCEPT` on would save the round. But `ACCEPT`
+can be proposed seconds after the last commit, behind a slow ledger, while `ACKNOWLEDGE` directly follows a commit, so far
+fewer faults can charge a caller that got 503.
 
 | Evidence that the receipt is out | Why not |
 |---|---|
@@ -70,3 +74,25 @@ per wallet and process. The cost is a slower 402 for a wallet whose credits are 
 
 The 2 s are not journaled. A takeover inside them leaves the stream to the resume window, which delays the release of
 credits and charges nothing more.
+
+## A paused router
+
+A new leader cancels a keyless non-streaming request whose caller does not attach in 3 s. If the caller's router was only
+paused, it then reported that end: 409, or 200 with no text. Such a caller has no receipt and so cannot have cancelled, and a
+repeat starts a new stream, so it now gets 503. Waiting for the whole resume window would deliver the answer, but after a
+real crash it locks the credits that the caller's repeat needs. A router also leaves its own pause out of a request's
+4 s, because the stream may have run meanwhile.
+
+## Commits that stall
+
+With one router down and another's writes failing, the leader kept proposing tokens that could not commit. They committed
+15 s later, and a client that had left with 10 tokens paid for 569. Two changes bound that. A leader that cannot commit
+steps down, which dismisses its readers. And once a commit is 0.15 s overdue, a segment keeps its records unproposed, so they
+end with the leadership. Closing the writers instead would make every stream ask its worker for a resend after each slow
+commit, which adds load to a process that is already late.
+
+## What the simulator lacked
+
+Its faults began at random times, and these windows are one commit long. `inject_fault_at_record` now cuts off, pauses or
+kills the next leader that proposes a chosen type of record, for longer than a takeover. On the earlier code, with the exemption
+removed, 8 of 1,500 seeds failed: six lost an `END`, one a background stream, and one reported the cancellation.

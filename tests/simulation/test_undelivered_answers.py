@@ -7,6 +7,8 @@ from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
 WHOLE_ANSWER = {"api": "chat", "is_streaming": False}
+MAX_COMMIT_MILLISECONDS = 4
+"""Two messages and a disk write."""
 
 
 def get_wallet_amounts(cluster):
@@ -110,33 +112,86 @@ def run_until_kill(fields, delay_seconds):
     return cluster, client
 
 
-@pytest.mark.parametrize("retries", [False, True])
-def test_whole_answer_is_charged_exactly_if_it_arrives_whenever_its_router_is_killed(retries):
-    fields = {"answer_length": 5, **WHOLE_ANSWER}
-    charges = set()
+def assert_charge_precedes_delivery_by_one_commit(outcomes):
+    """`outcomes` has, for kills 1 ms apart, whether the response arrived and the charge."""
+    assert outcomes == sorted(outcomes) and (outcomes[0], outcomes[-1]) == ((False, 0), (True, 5))
+    assert (True, 0) not in outcomes and outcomes.count((False, 5)) <= MAX_COMMIT_MILLISECONDS
+
+
+def test_whole_answer_is_charged_and_readable_if_it_arrives_whenever_its_router_is_killed():
+    fields, outcomes = {"answer_length": 5, **WHOLE_ANSWER}, []
     for delay_seconds in list_kill_delays(fields, lambda client: client.end):
         cluster, client = run_until_kill(fields, delay_seconds)
-        client.is_connected = retries
+        client.is_connected = False
 
         cluster.advance_time(5)
 
-        assert get_wallet_amounts(cluster) == (5 if client.end else 0, 0), f"{delay_seconds=}"
-        charges.add(get_wallet_amounts(cluster)[0])
-    assert charges == ({5} if retries else {0, 5})
+        outcomes.append((client.end is not None, get_wallet_amounts(cluster)[0]))
+        cluster.routers[0].start()
+        cluster.checker.check_final_state()
+    assert_charge_precedes_delivery_by_one_commit(outcomes)
 
 
-def test_background_stream_is_charged_only_if_its_receipt_arrives_whenever_its_router_is_killed():
-    fields = {"answer_length": 5, "is_background": True}
-    charges = set()
+@pytest.mark.parametrize("key_fields", [{"is_sdk": True}, {"idempotency_key": "key"}])
+def test_repeat_of_a_whole_answer_is_charged_once_whenever_its_router_is_killed(key_fields):
+    fields = {"answer_length": 5, **WHOLE_ANSWER, **key_fields}
+    for delay_seconds in list_kill_delays(fields, lambda client: client.end):
+        cluster, client = run_until_kill(fields, delay_seconds)
+
+        cluster.advance_time(5)
+
+        assert (client.end, get_wallet_amounts(cluster)) == (("stop", 5), (5, 0)), f"{delay_seconds=}"
+
+
+def test_background_stream_is_charged_if_its_receipt_arrives_whenever_its_router_is_killed():
+    fields, outcomes = {"answer_length": 5, "is_background": True}, []
     for delay_seconds in list_kill_delays(fields, lambda client: client.receipt):
         cluster, client = run_until_kill(fields, max(delay_seconds, 0))
         client.is_connected = False
 
         cluster.advance_time(5)
 
-        assert get_wallet_amounts(cluster)[0] == (5 if client.receipt else 0), f"{delay_seconds=}"
-        charges.add(get_wallet_amounts(cluster)[0])
-    assert charges == {0, 5}
+        outcomes.append((client.receipt is not None, get_wallet_amounts(cluster)[0]))
+    assert_charge_precedes_delivery_by_one_commit(outcomes)
+
+
+@pytest.mark.parametrize("fields", [WHOLE_ANSWER, {"is_background": True}])
+def test_caller_that_has_its_response_is_charged_whenever_its_router_is_cut_off(fields):
+    fields, response_count = {"answer_length": 5, **fields}, 0
+    for delay_seconds in list_kill_delays(fields, lambda client: client.receipt):
+        cluster = create_cluster()
+        client = cluster.open_stream(router=cluster.routers[0], **fields)
+        cluster.advance_time(max(delay_seconds, 0))
+        isolate_first_router(cluster)
+        cluster.advance_time(0.1)
+        client.disconnect()
+
+        cluster.advance_time(6)
+
+        if client.receipt:
+            response_count += 1
+            assert get_wallet_amounts(cluster) == (5, 0), f"{delay_seconds=}"
+    assert 0 < response_count < 15
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_background_stream_waits_for_a_caller_that_left_while_its_acknowledgement_committed(changes_leader):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5, is_background=True, idempotency_key="key")
+    metrics = cluster.routers[0].processes[0].core.metrics
+    cluster.run_until(lambda: metrics.accepted_stream_count, step_seconds=0.0001)
+    client.disconnect()
+    cluster.advance_time(0.1)
+    if changes_leader:
+        cluster.routers[0].kill()
+
+    cluster.advance_time(8)
+
+    assert (client.response.receipt, get_wallet_amounts(cluster)) == (None, (0, 200))
+    client.connect(cluster.routers[1])
+    cluster.run_until(lambda: client.receipt, step_seconds=0.001)
+    client.disconnect()
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
 
 
 def test_background_stream_continues_without_a_reader_after_a_takeover_before_its_first_token():

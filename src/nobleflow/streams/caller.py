@@ -21,6 +21,7 @@ class Caller:
         "_unread_since",
         "has_closed",
         "is_acknowledged",
+        "is_acknowledgement_committed",
         "is_consuming",
         "lends_slot",
     )
@@ -29,6 +30,7 @@ class Caller:
         request = self._request = state.opening.request
         self.is_acknowledged = not state.awaits_acknowledgement
         """Includes an ACKNOWLEDGE that is only proposed."""
+        self.is_acknowledgement_committed = self.is_acknowledged
         self._lacks_receipt = request.is_buffered and not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
@@ -50,8 +52,15 @@ class Caller:
         was_acknowledged, self.is_acknowledged = self.is_acknowledged, True
         return not was_acknowledged
 
-    def handle_missed_receipt(self) -> None:
-        self._lacks_receipt = True
+    def handle_committed_acknowledgement(self) -> None:
+        self.is_acknowledgement_committed = True
+
+    def handle_missed_receipt(self) -> bool:
+        """Return whether an UNREAD must revoke the ACKNOWLEDGE of a background stream."""
+        self._lacks_receipt, is_revoked = True, self.consumes_without_reader
+        if is_revoked:
+            self.is_acknowledged = self.is_acknowledgement_committed = False
+        return is_revoked
 
     def handle_reader(self, *, is_buffered: bool) -> None:
         self.has_closed = False
@@ -79,7 +88,8 @@ class Caller:
             can_return = not self._lacks_receipt or request.idempotency_key is not None
             if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:
                 return "cancelled"
-        has_own_key = request.idempotency_key is not None and not request.cancels_on_close
+        is_key_derived = request.cancels_on_close and request.transport_attempt is None
+        has_own_key = request.idempotency_key is not None and not is_key_derived
         if self._lacks_receipt and not has_own_key and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
         return "abandoned" if unread_seconds > resume_window_seconds else None

@@ -1,6 +1,6 @@
 """What a stream's leader needs from its process and from its segment."""
 
-from collections.abc import Callable, Container
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
@@ -26,8 +26,6 @@ class RecordSink(Protocol):
     """An operator closes the segment, whose journal may have lost committed entries."""
 
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
-
-    def call_when_proposed(self, callback: Callable[[], None]) -> None: ...
 
     def get_quorum_silence_seconds(self) -> float: ...
 

@@ -6,13 +6,12 @@ The whole object is discarded with the leadership, and a new leader builds its o
 """
 
 import logging
-from functools import partial
 from math import inf
 
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import SettleResult
-from nobleflow.protocol.streams import DoneReason, InterruptionReason, StreamEnd
+from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot
 from nobleflow.streams.caller import Caller
@@ -35,7 +34,6 @@ class StreamLeader:
 
     __slots__ = (
         "_caller",
-        "_cancel_queries",
         "_context",
         "_finish_reason",
         "_handoff",
@@ -46,6 +44,7 @@ class StreamLeader:
         "_started_at",
         "_stream_index",
         "_subscriptions",
+        "_waiting_queries",
         "_writer",
         "receipt",
         "request",
@@ -67,7 +66,8 @@ class StreamLeader:
         self._writer = StreamWriter(context, self, segment.number, max_tokens, now)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
-        self._cancel_queries: dict[int, ProcessId] = {}
+        self._waiting_queries: dict[int, tuple[ProcessId, Query]] = {}
+        """By request id, those that the proposed END will answer."""
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
@@ -137,16 +137,17 @@ class StreamLeader:
             case End():
                 metrics.record_end(record.reason, state, self._writer.row, self._started_at)
                 self._handoff.handle_committed_end()
-                self._subscriptions.publish_update(None, state.end)
-                for request_id, process_id in self._cancel_queries.items():
-                    self._context.outbox.send(process_id, QueryResult(request_id, state.build_summary()))
+                self._subscriptions.publish_update()
                 self._settle_credits(now)
+                for process_id, query in self._waiting_queries.values():
+                    self.receive_query(process_id, query, now)
             case Settled():
                 if self._paid_amount is not None and not record.is_refused:
                     self._handoff.report_payment(self._paid_amount)
                 self.release_stream()
-            case Acknowledge() if self.request.is_buffered:
-                self._publish_info()
+            case Acknowledge():
+                self._caller.handle_committed_acknowledgement()
+                self._send_receipt(now)
             case Unread():
                 self._review_consumers(now)
 
@@ -197,10 +198,9 @@ class StreamLeader:
             self._deliver_whole_answer(self._context.clock.monotonic())
 
     def _deliver_whole_answer(self, now: float, remote_offset: int | None = None) -> None:
-        """Charge a buffered answer only when a reader holds all of it, and send END and the response together.
+        """Charge a buffered answer only when a reader holds all of it. The response follows the commit of END.
 
-        Were the response to wait for the commit, a crash in between would charge for an answer that nobody got. A
-        remote reader's process may be dead, so it counts only as it renews its lease at `remote_offset`.
+        A remote reader's process may be dead, so it counts only as it renews its lease at `remote_offset`.
         """
         state = self.state
         if not self._finish_reason or state.token_count < self._writer.row.next_offset:
@@ -208,8 +208,6 @@ class StreamLeader:
         has_reader = remote_offset == state.token_count or self._subscriptions.has_live_local_reader
         if has_reader and self._apply_event(Event.END_PROPOSED, now):
             self._segment.append_record(End(self._stream_index, self._finish_reason))
-            end = StreamEnd(self._finish_reason, state.token_count, state.prompt_token_count)
-            self._segment.call_when_proposed(partial(self._subscriptions.publish_update, None, end))
 
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)
@@ -226,7 +224,9 @@ class StreamLeader:
     # Readers.
 
     def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
-        if self._subscriptions.answer_request(process_id, request, now):
+        # Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
+        is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
+        if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
             self._caller.handle_reader(is_buffered=request.is_buffered)
             if self.state.info and not request.is_buffered:
                 self._acknowledge_receipt(now)
@@ -248,28 +248,23 @@ class StreamLeader:
     def receive_query(self, process_id: ProcessId, query: Query, now: float) -> None:
         if self.state.info is None:
             return
-        if query.wallet_id is not None and self.request.is_background and not query.cancels:
-            self._acknowledge_receipt(now)
-            self._review_consumers(now)
-        if query.cancels and self.state.end is None:
-            self._cancel_queries[query.request_id] = process_id
+        if query.cancels:
             self.end_stream("cancelled", now)
+        if self._phase is Phase.ENDING:
+            self._waiting_queries[query.request_id] = process_id, query
         else:
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
     def _send_receipt(self, now: float) -> None:
-        """That of a background stream leaves together with its ACKNOWLEDGE, so that a crash loses both or neither."""
-        if not self._subscriptions.has_open_reader:
-            self._caller.handle_missed_receipt()
-        elif self.request.is_background and self._phase < Phase.ENDING:
+        """That of a background stream waits for ACKNOWLEDGE, without which a later leader would not run the stream."""
+        if not self._subscriptions.has_open_reader and not self._writer.row.next_offset:
+            if self._caller.handle_missed_receipt() and self._phase < Phase.ENDING:
+                self._segment.append_record(Unread(self._stream_index, is_closed_by_caller=False))
+        elif self.request.is_background and not self._caller.is_acknowledgement_committed:
             self._acknowledge_receipt(now)
-            self._segment.call_when_proposed(self._publish_info)
         else:
-            self._publish_info()
-
-    def _publish_info(self) -> None:
-        self._subscriptions.publish_update(self.state.info, None)
+            self._subscriptions.publish_update()
 
     def _acknowledge_receipt(self, now: float) -> None:
         if self._phase < Phase.ENDING and self._caller.acknowledge_receipt():

@@ -41,6 +41,7 @@ QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
 _QUERY_RETRY_SECONDS = 0.15
 _CLOSE_SEARCH_SECONDS = 10.0
+_PAUSE_SECONDS = 1.0
 
 
 @dataclass(slots=True)
@@ -74,6 +75,7 @@ class ReaderRegistry:
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
         self._request_ids = count(-1 - random.getrandbits(62), -1)
         self._next_silence_check_at = 0.0
+        self._checked_at = clock.monotonic()
 
     def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
         return Reader(self._context, wallet_id, next_offset, sink)
@@ -142,6 +144,9 @@ class ReaderRegistry:
             reader.subscribe(now)
 
     def check_timeouts(self, now: float) -> None:
+        if now - self._checked_at > _PAUSE_SECONDS:
+            self._extend_deadlines(now - self._checked_at, now)
+        self._checked_at = now
         if self._context.replay_queue.is_due(now):
             self._outbox.request_flush()
         for reader in self.leases.check_timeouts(now):
@@ -162,6 +167,14 @@ class ReaderRegistry:
             elif now >= query.retry_at:
                 self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
+
+    def _extend_deadlines(self, pause_seconds: float, now: float) -> None:
+        """A new leader may have charged a caller while this process was paused, so its reader needs more time."""
+        for reader in self._context.start_deadlines:
+            self._context.start_deadlines[reader] += pause_seconds
+        for lease in self.leases.ungrouped:
+            if lease.source_id is None:
+                lease.start_search(now)
 
     def _repeat_closes(self, now: float) -> None:
         for reader_id, (lease, message) in list(self._context.pending_closes.items()):

@@ -36,7 +36,10 @@ class Reject(StreamRecord, tag=3):
 
 
 class Acknowledge(StreamRecord, tag=10):
-    """The caller of a background or buffered request has the receipt, so it pays for what is journaled."""
+    """The caller of a background or buffered request is sent the receipt, so it pays for what is journaled.
+
+    If the caller of a background request has left by then, an UNREAD revokes it.
+    """
 
 
 class Assign(StreamRecord, tag=4):

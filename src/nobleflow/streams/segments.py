@@ -2,7 +2,9 @@
 
 import logging
 from collections.abc import Callable
+from functools import partial
 from itertools import count
+from math import inf
 from typing import Protocol
 
 import numpy as np
@@ -13,7 +15,7 @@ from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
-from nobleflow.protocol.ledger import ReserveResult, WithdrawReservation
+from nobleflow.protocol.ledger import ReleaseSegment, WithdrawReservation
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
@@ -23,6 +25,8 @@ from nobleflow.streams.state import StreamState, apply_entry
 logger = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 256 << 10
+_COMMIT_TIMEOUT_SECONDS = 0.15
+"""After this long without a commit, records wait unproposed, so they are dropped and not billed if the leader fails."""
 
 
 class SegmentEvents(Protocol):
@@ -57,7 +61,8 @@ class Segment:
         """Only the process that opened the segment places streams in it, so stream indexes are never reused."""
         self.allocated_receipt_count = 0
         """Receipts whose INTENT has not committed, and may still be proposed."""
-        self._proposal_callbacks: list[Callable[[], None]] = []
+        self._commit_deadline = inf
+        """Infinite unless an entry was proposed after the last commit."""
         self._records: list[Record] = []
         self._size_bytes = 0
         self._entries: list[bytes] = []
@@ -87,21 +92,24 @@ class Segment:
             record = Tokens(previous.runs + batch.runs, previous.token_ids + batch.token_ids)
         self.append_record(record, len(batch.runs) + len(batch.token_ids))
 
-    def call_when_proposed(self, callback: Callable[[], None]) -> None:
-        """Call back in the flush that sends the appended records to the followers, unless the leadership ends."""
-        self._proposal_callbacks.append(callback)
-
     def get_quorum_silence_seconds(self) -> float:
         return self._table.journal.get_quorum_silence_seconds(self.segment_id)
 
     def propose_entries(self) -> None:
+        now = self._table.context.clock.monotonic()
+        if now > self._commit_deadline:
+            return
         if self._records:
             self._cut_entry()
         for entry in self._entries:
+            self._commit_deadline = min(self._commit_deadline, now + _COMMIT_TIMEOUT_SECONDS)
             self._table.journal.propose_entry(self.segment_id, entry)
         self._entries.clear()
-        while self._proposal_callbacks:
-            self._proposal_callbacks.pop()()
+
+    def handle_commit(self) -> None:
+        self._commit_deadline = inf
+        if self._records or self._entries:
+            self._table.mark_dirty(self)
 
     def watch_tokens(self, leader: StreamLeader) -> None:
         self._token_listeners[leader] = None
@@ -115,19 +123,19 @@ class Segment:
 
     def withdraw_intent(self, intent: Intent) -> None:
         """Needs no record first: only the leader that proposed an INTENT has its request, so no other can accept it."""
-        lost_leadership_count = self._lost_leadership_count
-
-        def reject_intent(_: ReserveResult) -> None:
-            if self._lost_leadership_count == lost_leadership_count:
-                self.append_record(Reject(intent.stream_index))
-
+        reject_intent = self._bind_to_leadership(partial(self.append_record, Reject(intent.stream_index)))
         self._table.context.ledger.reserve(WithdrawReservation(intent.receipt, intent.wallet_id), reject_intent)
 
     def close_if_settled(self) -> None:
         is_settled = not (self.accepts_streams or self.streams or self.intents or self.allocated_receipt_count)
         if self.is_leading and is_settled and not self._is_closing:
             self._is_closing = True
-            self._table.journal.close_segment(self.segment_id)
+            close_segment = partial(self._table.journal.close_segment, self.segment_id)
+            if self.is_forced:  # The ledger may hold reservations of streams that this copy lacks.
+                ledger = self._table.context.ledger
+                ledger.release_segment(ReleaseSegment(self.segment_id), self._bind_to_leadership(close_segment))
+            else:
+                close_segment()
 
     def start_leading(self) -> None:
         self.is_leading, context = True, self._table.context
@@ -147,7 +155,8 @@ class Segment:
         for stream in self.streams.values():
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.release_stream()
-        self._records, self._entries, self._proposal_callbacks = [], [], []
+        self._records, self._entries = [], []
+        self._commit_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
 
@@ -191,6 +200,11 @@ class Segment:
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)
+
+    def _bind_to_leadership(self, action: Callable[[], None]) -> Callable[[object], None]:
+        """Return a callback for the ledger that does nothing once the present leadership has ended."""
+        lost_leadership_count = self._lost_leadership_count
+        return lambda _: action() if self._lost_leadership_count == lost_leadership_count else None
 
     def _cut_entry(self) -> None:
         self._entries.append(encode_records(self._records))
@@ -252,6 +266,7 @@ class SegmentTable:
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         segment = self.get_segment(segment_id)
+        segment.handle_commit()
         apply_entry(segment.streams, payload, segment)
 
     def start_leading(self, segment_id: SegmentId) -> None:

@@ -135,6 +135,7 @@ class StreamState:
                 )
             case Unread():
                 self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
+                self.is_acknowledged &= not self.opening.request.is_background
             case End():
                 if self.awaits_acknowledgement and record.reason not in ("stop", "length"):
                     self._discard_tokens()

@@ -98,11 +98,9 @@ class Subscriptions:
         if self._subscriptions:
             self._update_readers()
 
-    def answer_request(self, process_id: ProcessId, request: Subscribe, now: float) -> bool:
+    def answer_request(self, process_id: ProcessId, request: Subscribe, now: float, *, is_withheld: bool) -> bool:
         """Attach the reader or renew its lease. Return False if it was refused or sent to another source."""
         state, is_buffered = self._state, self._state.opening.request.is_buffered
-        # Until ACKNOWLEDGE commits, an END may discard the tokens of a buffered request, so no client may see them.
-        is_withheld = is_buffered and not (request.is_buffered or state.is_acknowledged or state.end)
         update: ReaderUpdate | Refusal | ReleaseReader
         if state.info is None or is_withheld:
             update = ReaderUpdate(request.reader_id, None, None, 0, None)
@@ -151,11 +149,12 @@ class Subscriptions:
             elif subscription.token_count != self._state.token_count:
                 subscription.revoke_grant()
 
-    def publish_update(self, info: StreamInfo | None, end: StreamEnd | None) -> None:
-        token_count = end.token_count if end else self._state.token_count
+    def publish_update(self) -> None:
+        state = self._state
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()
-            self._outbox.send(subscription.process_id, ReaderUpdate(reader_id, info, None, token_count, end))
+            update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
+            self._outbox.send(subscription.process_id, update)
 
     def release_readers(self) -> None:
         for reader_id, subscription in self._subscriptions.items():

@@ -1,5 +1,8 @@
 """Random faults. Each one schedules its own repair."""
 
+from functools import partial
+
+from nobleflow.streams.records import Accept, Acknowledge, End, Intent, Settled, decode_records
 from tests.simulation.cluster.behaviors import CorruptRuns, OverlapRuns
 from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.memory_storage import MemoryDisk
@@ -36,13 +39,7 @@ class FaultInjector:
         self._snapshots = [disk.copy() for disk in self._lossy_router.disks]
 
     def inject_router_pause(self):
-        def resume_router():
-            self._cluster.checker.resumed_at[router.router_id] = self._cluster.events.now
-            router.resume()
-
-        if router := self._take_node(self._cluster.routers):
-            router.pause()
-            self._repair_later(resume_router, router)
+        self._pause_router(self._random.choice(self._cluster.routers))
 
     def inject_drain(self):
         def restart_router():
@@ -60,9 +57,7 @@ class FaultInjector:
         outbound = [(first, second) for first in side for second in router_ids if second not in side]
         inbound = [(second, first) for first, second in outbound]
         links = self._random.choice([outbound, inbound, outbound + inbound, outbound[:1], outbound[:1] + inbound[:1]])
-        blocked_links = self._cluster.network.blocked_links
-        blocked_links += links
-        self._repair_later(lambda: [blocked_links.remove(link) for link in links])
+        self._block_links(links)
 
     def inject_unreliable_network(self):
         name = self._random.choice(["loss_probability", "duplicate_probability", "delay_probability"])
@@ -89,7 +84,31 @@ class FaultInjector:
         self._repair_later(disk.resume_writes)
 
     def inject_clock_step(self):
-        self._random.choice(self._cluster.list_processes()).machine.unix_offset_seconds += self._random.uniform(-20, 20)
+        """The clocks of some routers and the ledger are wrong by the same amount, and half are corrected later."""
+        random, cluster = self._random, self._cluster
+        error_seconds = random.choice([-1, 1]) * random.choice([random.uniform(0, 20), 7200, 30 * 86400, 400 * 86400])
+        for node in random.sample([cluster.ledger, *cluster.routers], random.randint(1, 3)):
+            _step_clock(node, error_seconds)
+            if random.random() < 0.5:
+                self._schedule(self._draw_duration(), _step_clock, node, -error_seconds)
+
+    def inject_fault_at_record(self):
+        """Cut off, pause or crash the next leader that proposes one type of record. Random times rarely hit that."""
+        record_type = self._random.choice([Intent, Accept, Acknowledge, End, End, Settled])
+        events = self._cluster.events
+        deadline = events.now + 5
+
+        def propose_entry(process, propose_unchanged, segment_id, payload):
+            nonlocal deadline
+            if events.now < deadline and any(isinstance(record, record_type) for record in decode_records(payload)):
+                deadline = 0
+                self._strike_router(process.router)
+            propose_unchanged(segment_id, payload)
+
+        for process in self._cluster.list_processes():
+            journal = process.core.journal
+            journal.propose_entry = partial(propose_entry, process, journal.propose_entry)
+        self._repair_later(lambda: None, seconds=deadline - events.now, scope=None)
 
     def inject_ledger_outage(self):
         self._set_temporarily(self._cluster.ledger, "outage_started_at", self._cluster.events.now, None, LEDGER)
@@ -141,6 +160,31 @@ class FaultInjector:
         trait = self._random.choice([CorruptRuns(0.3), OverlapRuns()])
         self._set_temporarily(worker, "behavior", [trait], [], worker)
 
+    def _strike_router(self, router):
+        """The fault outlasts a takeover. Only a partition can begin inside the router's own event."""
+        seconds, kind = self._random.uniform(2, 7), self._random.choice(["partition", "partition", "pause", "crash"])
+        if kind == "partition":
+            links = [(router.router_id, other.router_id) for other in self._cluster.routers if other is not router]
+            self._block_links(links + [link[::-1] for link in links], seconds)
+        elif kind == "pause":
+            self._schedule(0, self._pause_router, router, seconds)
+        else:
+            self._schedule(0, self._crash_router, router)
+
+    def _block_links(self, links, seconds=None):
+        blocked_links = self._cluster.network.blocked_links
+        blocked_links += links
+        self._repair_later(lambda: [blocked_links.remove(link) for link in links], seconds=seconds)
+
+    def _pause_router(self, router, seconds=None):
+        def resume_router():
+            self._cluster.checker.resumed_at[router.router_id] = self._cluster.events.now
+            router.resume()
+
+        if self._take_node([router]):
+            router.pause()
+            self._repair_later(resume_router, router, seconds)
+
     def _crash_router(self, router, *, loses_disk=False):
         if not self._take_node([router]):
             return
@@ -184,3 +228,8 @@ class FaultInjector:
 
     def _draw_duration(self):
         return min(self._random.lognormvariate(0, 1.2), 8)
+
+
+def _step_clock(node, seconds):
+    for clock in (node, *(process.machine for process in getattr(node, "processes", ()))):
+        clock.unix_offset_seconds += seconds

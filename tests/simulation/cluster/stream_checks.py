@@ -8,7 +8,6 @@ from itertools import accumulate, groupby, pairwise
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import StreamSummary
 from tests.simulation.cluster.clients import Client
-from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.responses import End, NativeResponse, ResponsesApiResponse
 
@@ -131,7 +130,10 @@ def _check_end(cluster, stream):
         is_requested = any(client.has_cancelled for client in stream.clients)
         assert is_requested or not request.idempotency_key, f"{stream.receipt} was cancelled without a request"
     elif reason == "abandoned":
-        assert not (request.is_background and token_count), f"{stream.receipt} was abandoned in the background"
+        has_receipt = any(not response.end for response in stream.list_responses())
+        assert not (request.is_background and (token_count or has_receipt)), (
+            f"{stream.receipt} was abandoned in the background"
+        )
     elif reason == "invalid_prompt":
         liar_count = sum(worker.has_misbehaved for worker in cluster.workers)
         assert liar_count >= 2 and not token_count, f"{stream.receipt} has {reason=}, {liar_count=}, {token_count=}"
@@ -154,8 +156,6 @@ def _check_responses(cluster, stream):
     deltas = {}
     for response in stream.list_responses():
         text = "".join(response.texts)
-        if _is_free_answer(cluster, stream, response):
-            continue
         if isinstance(response, NativeResponse):
             assert response.texts == stream.texts[response.start_cursor + 1 : response.cursor + 1], stream.receipt
         elif isinstance(response, ResponsesApiResponse) and response.is_event_stream:
@@ -168,17 +168,18 @@ def _check_responses(cluster, stream):
         else:
             _check_text(stream, text, expected_text, is_complete=response.end is not None and response.status == 200)
         if end := response.end:
+            _check_cancellation_is_expected(stream, response)
             # The Responses API has one status for both.
             reasons = ("cancelled", "abandoned") if isinstance(response, ResponsesApiResponse) else ()
             assert end.reason == stream.end.reason or {end.reason, stream.end.reason} <= {*reasons}, (end, stream.end)
             assert end.token_count in (None, stream.end.token_count), (end, stream.end)
 
 
-def _is_free_answer(cluster, stream, response):
-    """A whole answer is sent as its END is proposed. If that END is then lost, the stream's tokens are discarded."""
-    is_lost = not response.is_event_stream and response.status == 200 and stream.end.reason not in ("stop", "length")
-    has_fault = cluster.fault_log.has_fault([ROUTERS], response.started_at - 1, response.started_at + 1)
-    return is_lost and not stream.token_ids and has_fault
+def _check_cancellation_is_expected(stream, response):
+    """A caller that waits for a whole answer, and can start another, gets the answer or a retryable error."""
+    is_waiting = not response.is_event_stream and response.closed_at >= response.started_at
+    if is_waiting and response.end.reason in ("cancelled", "abandoned") and not stream.request.idempotency_key:
+        assert any(client.has_cancelled for client in stream.clients), f"{stream.receipt}: a caller got {response.end}"
 
 
 def _check_text(stream, text, expected_text, *, is_complete):

@@ -99,7 +99,7 @@ def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
     subscriptions.set_vocabulary(get_simulated_vocabulary())
     for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
         message = Subscribe("receipt", reader_id, None, 0, needs_info=True, is_paused=False)
-        subscriptions.answer_request(PROCESSES[1 + reader_id % 2].process_id, message, 0.0)
+        subscriptions.answer_request(PROCESSES[1 + reader_id % 2].process_id, message, 0.0, is_withheld=False)
     [refusal] = [item for batch in outbox.take_batches().values() for item in batch if type(item) is not ReaderUpdate]
     assert (refusal.request_id, refusal.code) == (MAX_READERS_PER_RECEIPT, "concurrency_limit")
     assert len(store) == 1 + MAX_READERS_PER_RECEIPT  # The log, and one subscription for each reader.

@@ -3,10 +3,11 @@
 from nobleflow.api.openai.errors import OpenAiError, convert_refusal
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
 from nobleflow.api.routing import Request
-from nobleflow.api.sinks import RequestSink, build_reader_opener
+from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
 from nobleflow.api.validation import ContextLengthError, get_model
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
-from nobleflow.protocol.streams import StreamEnd, StreamInfo
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
 
 # With no blank line, which the Python SDK would dispatch as an event without data if an earlier one had an id.
 KEEPALIVE = b": keepalive\n"
@@ -30,6 +31,17 @@ class AnswerSink(RequestSink):
 
     def get_text(self) -> str:
         return self._text
+
+
+async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> AnswerSink:
+    """Return the sink of a non-streaming request once its stream has ended."""
+    answer = AnswerSink(request)
+    await answer.run_reader(open_reader)
+    end = answer.stream_end
+    # The caller has no receipt with which to cancel. Its stream's leader took it for gone, and a repeat starts anew.
+    if new_stream.cancels_on_close and end.reason in ("cancelled", "abandoned") and not end.token_count:
+        raise RequestError("unavailable", "this router lost contact with the stream, which is not charged")
+    return answer
 
 
 async def read_answer(request: Request, info: StreamInfo) -> str:

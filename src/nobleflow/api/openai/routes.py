@@ -4,7 +4,7 @@ import msgspec
 
 from nobleflow.api.authentication import authorize_api_key, authorize_receipt
 from nobleflow.api.http.messages import Response
-from nobleflow.api.openai.answers import AnswerSink, build_early_end_error, read_answer
+from nobleflow.api.openai.answers import build_early_end_error, read_answer, wait_for_answer
 from nobleflow.api.openai.attributes import StreamAttributes
 from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
 from nobleflow.api.openai.conversations import build_messages
@@ -55,8 +55,7 @@ async def create_chat_completion(request: Request) -> Response | None:
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
         EventStreamSink(request, encoder).attach_reader(open_reader)
         return None
-    answer = AnswerSink(request)
-    await answer.run_reader(open_reader)
+    answer = await wait_for_answer(request, new_stream, open_reader)
     if not has_finish_reason(answer.stream_end):
         raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
@@ -104,8 +103,7 @@ async def create_response(request: Request) -> Response | None:
         acceptance = AcceptanceSink(request)
         await acceptance.run_reader(open_reader)
         return build_json_response(build_response(acceptance.info, "queued"))
-    answer = AnswerSink(request)
-    await answer.run_reader(open_reader)
+    answer = await wait_for_answer(request, new_stream, open_reader)
     if answer.stream_end.is_failed:
         raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))

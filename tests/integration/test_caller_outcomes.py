@@ -1,0 +1,110 @@
+"""What a caller was told agrees with the journal and the ledger, whatever fails at that moment."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+import pytest
+
+from tests.integration.commands import run_json_command
+from tests.integration.probe import Response
+from tests.support import wait_until
+
+BODIES = {
+    "/v1/chat/completions": {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 20},
+    "/v1/responses": {"input": "Hi", "max_output_tokens": 20},
+}
+
+
+async def post_request(probe, router, path, **fields):
+    """Make one attempt, without an idempotency key."""
+    async with probe.session.post(
+        router.url + path,
+        json={"model": probe.cluster.model, **BODIES[path], **fields},
+        headers={"Authorization": f"Bearer {probe.wallet.api_key}"},
+        timeout=aiohttp.ClientTimeout(total=60),
+    ) as response:
+        return Response(response.status, await response.json())
+
+
+async def start_whole_answer(probe, worker, path):
+    """Return the pending request to the first router, and its receipt, once 10 tokens have committed."""
+
+    async def has_committed_tokens():
+        return (await probe.inspect_stream(receipt))["token_count"] == 10
+
+    worker.offset_limit = 10
+    request = asyncio.create_task(post_request(probe, probe.cluster.routers[0], path))
+    [receipt] = await wait_until(lambda: worker.jobs)
+    await wait_until(has_committed_tokens)
+    return request, receipt
+
+
+async def test_whole_answer_is_not_sent_by_a_leader_that_cannot_commit_its_end(start_probe):
+    probe = await start_probe(network_faults=True)
+    worker = await probe.add_scripted_worker()
+    request, receipt = await start_whole_answer(probe, worker, "/v1/responses")
+    last_run = worker.build_run(receipt, epoch=1, offset=10, token_count=0)
+    last_run.finish_reason = "stop"
+
+    partition = await probe.cluster.partition(probe.cluster.routers[:1], "peers")
+    await worker.send_runs(last_run)
+
+    assert (await request).get_error() == (503, "unavailable")
+    await partition.heal()
+    await probe.verify_balance(charged_count=0)
+
+
+async def test_background_receipt_is_not_sent_by_a_leader_that_is_cut_off_after_the_acceptance(start_probe):
+    probe = await start_probe(network_faults=True, router_options={"resume_window_seconds": 2})
+    (leader, *followers), [ledger] = probe.cluster.routers, probe.cluster.ledger_nodes
+    worker = await probe.add_scripted_worker()
+    ledger.pause()
+    request = asyncio.create_task(post_request(probe, leader, "/v1/responses", background=True))
+    await asyncio.sleep(0.3)
+
+    # ACCEPT waits in the followers' sockets. Their replies arrive, but no later record reaches them.
+    for follower in followers:
+        follower.pause()
+    ledger.resume()
+    await wait_until(lambda: worker.jobs or request.done(), interval_seconds=0.005)
+    partition = await probe.cluster.partition([leader], "peers_outbound")
+    for follower in followers:
+        follower.resume()
+
+    assert (await request).get_error() == (503, "unavailable")
+    await partition.heal()
+    await probe.verify_balance(charged_count=0)
+
+
+@pytest.mark.parametrize("path", BODIES)
+async def test_whole_answer_that_was_cancelled_during_a_pause_of_its_router_is_retryable(probe, path):
+    router = probe.cluster.routers[0]
+    worker = await probe.add_scripted_worker()
+    request, receipt = await start_whole_answer(probe, worker, path)
+
+    router.pause()
+    await probe.wait_for_settlement(receipt)
+    router.resume()
+
+    assert (await request).get_error() == (503, "unavailable")
+    await probe.verify_balance(charged_count=0)
+
+
+async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(probe):
+    cluster, survivor = probe.cluster, probe.cluster.routers[2]
+    await probe.add_scripted_worker()
+    known_stream = await probe.start_stream(1000)
+    await cluster.save_snapshot(survivor)
+    unknown_stream = await probe.start_stream(1000)
+    await cluster.kill(cluster.routers)
+    await cluster.restart(survivor, disk="snapshot")
+
+    async def force_close():
+        with contextlib.suppress(AssertionError):
+            return await run_json_command(cluster, "segment", "force-close", unknown_stream.receipt, "--force")
+
+    assert (await wait_until(force_close))["outcome"] == "closing"
+
+    assert (await probe.wait_for_settlement(unknown_stream.receipt))["charged"] == 0
+    await probe.verify_balance((await probe.wait_for_settlement(known_stream.receipt))["charged"])
