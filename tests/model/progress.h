@@ -1,0 +1,90 @@
+// The progress property: whichever processes are cut off in a state, the others commit again if they are a quorum.
+#pragma once
+
+#include "segment.h"
+
+// Two members that can write and have recovered from any restart, or all members, of which two can write.
+inline bool has_quorum(const State& state, ProcessSet connected, int generation, Entry configuration) {
+  ProcessSet running = 0, recovered = 0;
+  for (int index = 0; index < process_count; index++) {
+    const Process& process = state.processes[index];
+    if (!contains(connected & configuration.members, index) || process.has_resigned) continue;
+    bool is_named = contains(process.naming_terms[generation], configuration.term % TERMS_PER_GENERATION);
+    running |= 1 << index;
+    recovered |= (process.has_copy && process.generation == generation ? !process.is_recovering : is_named) << index;
+  }
+  for (int index = 0; index < process_count; index++) {
+    // After one member's graceful stop, its leader needs only one other member, in any state.
+    const Process& leader = state.processes[index];
+    bool is_settled = leader.generation == generation && leader.find_pending_configuration() < 0;
+    bool has_latest_term = std::ranges::all_of(state.processes, [&](auto& peer) { return peer.term <= leader.term; });
+    if (contains(running, index) && leader.resigned_followers && is_settled && has_latest_term) recovered = running;
+  }
+  return std::popcount(u8((running == configuration.members ? running : recovered) & ~state.failing)) >= 2;
+}
+
+inline int get_latest_generation(const State& state, ProcessSet connected) {
+  int generation = 0;
+  for (int index = 0; index < process_count; index++)
+    if (contains(connected, index)) generation = std::max<int>(generation, state.processes[index].generation);
+  return generation;
+}
+
+// As in joint consensus, a change that has been proposed needs a quorum of both configurations.
+inline bool must_advance(const State& state, ProcessSet connected) {
+  int generation = get_latest_generation(state, connected);
+  for (int index = 0; index < process_count; index++) {
+    const Process& process = state.processes[index];
+    if (!contains(connected, index) || process.generation != generation) continue;
+    int pending_index = process.find_pending_configuration();
+    if (pending_index >= 0 && !has_quorum(state, connected, generation + 1, process.log.entries[pending_index]))
+      return false;
+  }
+  return has_quorum(state, connected, generation, state.configurations[generation]);
+}
+
+inline bool can_advance(State state, ProcessSet connected);
+
+inline bool can_commit(State state, ProcessSet connected, int index) {
+  Process& leader = state.processes[index];
+  if (!propose_entry(state, index, 0)) return false;
+  for (int peer = 0; peer < process_count; peer++) {
+    if (!contains(connected, peer)) continue;
+    receive_latest_term(state, peer, index);
+    catch_up(state, peer, index);
+    receive_present_log(state, peer, index, leader.log.length);
+  }
+  bool is_changing = leader.find_pending_configuration() >= 0;
+  return commit_entries(state, index, leader.log.length) && (!is_changing || can_advance(state, connected));
+}
+
+inline bool can_win_and_commit(State state, ProcessSet connected, int index) {
+  for (int peer = 0; peer < process_count; peer++)
+    if (contains(connected, peer) && state.are_peers(index, peer))
+      raise_term(state.processes[index], state.processes[peer].term);
+  if (!start_campaign(state, index)) return false;
+  for (int peer = 0; peer < process_count; peer++)
+    if (contains(connected, peer)) receive_vote_request(state, peer, index);
+  return win_election(state, index) && can_commit(state, connected, index);
+}
+
+// Return whether `connected` alone can commit a new entry, with at most one election in each generation.
+inline bool can_advance(State state, ProcessSet connected) {
+  int generation = get_latest_generation(state, connected);
+  for (int index = 0; index < process_count; index++)
+    if (contains(connected, index)) learn_configuration(state, index, generation);
+  for (int index = 0; index < process_count; index++)
+    for (int peer = 0; peer < process_count; peer++)
+      if (contains(connected, index) && contains(connected, peer)) receive_term_report(state, index, peer);
+  for (auto attempt : {can_commit, can_win_and_commit})
+    for (int index = 0; index < process_count; index++)
+      if (contains(connected, index) && attempt(state, connected, index)) return true;
+  return false;
+}
+
+// Return a set of processes that is a quorum and cannot commit, or 0.
+inline ProcessSet find_stuck_quorum(const State& state) {
+  for (ProcessSet connected = 1; connected < 1 << process_count; connected++)
+    if (must_advance(state, connected) && !can_advance(state, connected)) return connected;
+  return 0;
+}

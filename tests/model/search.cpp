@@ -1,0 +1,195 @@
+// Exhaustive search of segment.h for safety and progress. It exits with 1 after printing a shortest counterexample.
+#include <cstdio>
+#include <cstdlib>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "progress.h"
+
+constexpr const char* USAGE = "usage: search PROCESSES(3-4) TERMS(1-3) LOG_LENGTH(0-4) CHANGES(0-2) FAULTS(0-9) [WEAKENING]";
+#define AS_STRING(name) #name,
+constexpr std::string_view WEAKENING_NAMES[] = {FOR_EACH_WEAKENING(AS_STRING)};
+constexpr const char* VIOLATION_NAMES[] = {
+    "", "two leaders in one term", "a leader lacks a committed entry", "conflicting commits",
+    "two configurations in one generation", "a quorum cannot commit",
+};
+
+// Terms are counted in each generation. The faults are restarts, resignations and disk failures; disk losses are unbounded.
+int max_term_count, max_log_length, max_generation, max_fault_count;
+
+struct Action {
+  std::string description;
+  std::function<bool(State&)> apply;  // Returns false, with the state unchanged, unless the action is enabled.
+};
+
+std::string format_set(ProcessSet set) {
+  std::string text;
+  for (int index = 0; index < PROCESS_CAPACITY; index++)
+    if (contains(set, index)) text += char('A' + index);
+  return text;
+}
+
+void add_actions(std::vector<Action>& actions, int index) {
+  auto add_action = [&](std::string description, auto apply) {
+    actions.push_back({format_set(1 << index) + " " + description, apply});
+  };
+  auto add_fault = [&](std::string description, bool (*apply)(State&, int)) {
+    add_action(description, [=](State& state) {
+      return state.fault_count < max_fault_count && apply(state, index) && ++state.fault_count;
+    });
+  };
+  for (ProcessSet members = 0; members < 1 << process_count; members++)
+    add_action("proposes " + (members ? "the configuration " + format_set(members) : "data"), [=](State& state) {
+      const Process& leader = state.processes[index];
+      return leader.log.length < max_log_length && (!members || leader.generation < max_generation) &&
+             propose_entry(state, index, members);
+    });
+  for (int generation = 0; generation <= max_generation; generation++) {
+    add_action("learns generation " + std::to_string(generation),
+               [=](State& state) { return learn_configuration(state, index, generation); });
+    for (int term = get_first_term(generation); term < get_first_term(generation) + max_term_count; term++)
+      for (int length = 0; length <= max_log_length; length++)
+        add_action("receives " + std::to_string(length) + " entries of term " + std::to_string(term),
+                   [=](State& state) { return receive_append(state, index, term, *find_appends(state, term), length); });
+  }
+  for (int length = 1; length <= max_log_length; length++)
+    add_action("commits " + std::to_string(length) + " entries",
+               [=](State& state) { return commit_entries(state, index, length); });
+  for (int peer = 0; peer < process_count; peer++) {
+    if (peer == index) continue;
+    auto add_exchange = [&](std::string description, bool (*apply)(State&, int, int)) {
+      add_action(description + format_set(1 << peer), [=](State& state) { return apply(state, index, peer); });
+    };
+    add_exchange("receives the vote request of ", receive_vote_request);
+    add_exchange("learns the term of ", receive_term_report);
+    add_exchange("learns that no term is later than that of ", receive_latest_term);
+    add_exchange("catches up with ", catch_up);
+  }
+  add_action("campaigns", [=](State& state) {
+    return state.processes[index].term % TERMS_PER_GENERATION + 1 < max_term_count && start_campaign(state, index);
+  });
+  add_action("wins", [=](State& state) { return win_election(state, index); });
+  add_action("loses its disk", [=](State& state) { return lose_disk(state, index); });
+  add_action("can write again", [=](State& state) { return repair_disk(state, index); });
+  add_fault("can no longer write", fail_disk);
+  add_fault("resigns", resign);
+  add_fault("restarts", [](State& state, int index) { return restart_process(state, index), true; });
+}
+
+State build_initial_state() {
+  State state{};
+  state.configurations[0].members = 0b111;
+  for (int index = 0; index < 3; index++) {
+    state.processes[index].naming_terms[0] = 1;
+    adopt_configuration(state, index, 0);
+  }
+  start_term(state, 0);
+  state.processes[0].is_announced = 1;
+  return state;
+}
+
+// Drop what cannot influence any later step, so that equivalent states are stored once.
+void normalize_state(State& state) {
+  for (int index = 0; index < process_count; index++) {
+    Process& process = state.processes[index];
+    if (process.has_copy && !state.has_adopted_term(index)) process.has_voted = 1;
+    if (process.lost_generation <= process.generation && !contains(state.failing, index)) process.lost_generation = 0;
+    for (int generation = 0; generation <= max_generation; generation++) {
+      if (generation < process.generation + process.has_copy && weakening != Weakening::forget_departure)
+        process.naming_terms[generation] = 0;
+      else if (Entry decided = state.configurations[generation]; decided.members)
+        process.naming_terms[generation] &= 1 << decided.term % TERMS_PER_GENERATION;
+    }
+    if (process.generation == max_generation) process.is_announced = process.commit_length = 0;
+    for (int peer = 0; peer < process_count; peer++)
+      if (!contains(state.get_members(index), peer)) process.acknowledged_lengths[peer] = 0;
+  }
+}
+
+// An open-addressing set of 64-bit fingerprints.
+class VisitedSet {
+ public:
+  bool insert(const State& state) {
+    if (++size_ > slots_.size() * 3 / 4) {
+      std::vector<uint64_t> old(slots_.size() * 2);
+      old.swap(slots_);
+      for (uint64_t fingerprint : old)
+        if (fingerprint) insert(fingerprint);
+    }
+    bool is_new =
+        insert(std::hash<std::string_view>{}({reinterpret_cast<const char*>(&state), sizeof state}) | 1ull << 63);
+    size_ -= !is_new;
+    return is_new;
+  }
+
+ private:
+  bool insert(uint64_t fingerprint) {
+    size_t index = fingerprint & (slots_.size() - 1);
+    while (slots_[index] && slots_[index] != fingerprint) index = (index + 1) & (slots_.size() - 1);
+    return std::exchange(slots_[index], fingerprint) == 0;
+  }
+  std::vector<uint64_t> slots_ = std::vector<uint64_t>(1 << 16);
+  size_t size_ = 0;
+};
+
+struct Step {
+  uint32_t parent_index, action_index;
+};
+
+void print_counterexample(const State& state, const std::vector<Step>& steps, const std::vector<Action>& actions) {
+  std::vector<std::string> lines;
+  for (size_t index = steps.size() - 1; index; index = steps[index].parent_index)
+    lines.push_back(actions[steps[index].action_index].description);
+  printf("%s after %zu steps\n", VIOLATION_NAMES[state.violation], lines.size());
+  for (; !lines.empty(); lines.pop_back()) printf("  %s\n", lines.back().c_str());
+  if (state.violation == NO_PROGRESS) printf("  only %s remain\n", format_set(find_stuck_quorum(state)).c_str());
+}
+
+int search_states() {
+  std::vector<Action> actions;
+  for (int index = 0; index < process_count; index++) add_actions(actions, index);
+  std::vector<Step> steps{{}};
+  std::vector<State> frontier{build_initial_state()}, next_frontier;
+  VisitedSet visited;
+  visited.insert(frontier[0]);
+  for (uint32_t state_index = 0; !frontier.empty(); frontier.swap(next_frontier), next_frontier.clear()) {
+    for (const State& state : frontier) {
+      State next = state;
+      for (uint32_t action_index = 0; action_index < actions.size(); action_index++) {
+        if (!actions[action_index].apply(next)) continue;
+        normalize_state(next);
+        if (memcmp(&next, &state, sizeof state) && visited.insert(next)) {
+          steps.push_back({state_index, action_index});
+          next_frontier.push_back(next);
+          if (!next.violation && checks_progress() && find_stuck_quorum(next)) next.violation = NO_PROGRESS;
+          if (next.violation) return print_counterexample(next, steps, actions), 1;
+        }
+        next = state;
+      }
+      state_index++;
+    }
+  }
+  printf("no violation in %zu states\n", steps.size());
+  return 0;
+}
+
+int main(int argument_count, char** arguments) {
+  int* bounds[] = {&process_count, &max_term_count, &max_log_length, &max_generation, &max_fault_count};
+  // The progress check appends one entry in each generation.
+  int limits[] = {PROCESS_CAPACITY, TERM_CAPACITY, LOG_CAPACITY - GENERATION_CAPACITY, GENERATION_CAPACITY - 1, 9};
+  bool is_valid = argument_count == 6 || argument_count == 7;
+  for (int index = 0; is_valid && index < 5; index++) {
+    *bounds[index] = atoi(arguments[index + 1]);
+    is_valid = 0 <= *bounds[index] && *bounds[index] <= limits[index];
+  }
+  auto name = std::ranges::find(WEAKENING_NAMES, argument_count == 7 ? arguments[6] : "none");
+  if (!is_valid || process_count < 3 || !max_term_count || name == std::end(WEAKENING_NAMES)) {
+    fprintf(stderr, "%s\n", USAGE);
+    return 2;
+  }
+  weakening = Weakening(name - WEAKENING_NAMES);
+  return search_states();
+}

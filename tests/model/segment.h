@@ -1,0 +1,418 @@
+// One segment's replication rules as a transition system. journal/segment-progress.md has the abstractions.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+using u8 = uint8_t;
+using ProcessSet = u8;
+constexpr int PROCESS_CAPACITY = 4, TERM_CAPACITY = 3, LOG_CAPACITY = 7, GENERATION_CAPACITY = 3;
+constexpr int TERMS_PER_GENERATION = 16;
+
+// Each weakening changes one rule. The first ones must violate safety, and the others progress.
+#define FOR_EACH_WEAKENING(X)            \
+  X(none)                                \
+  X(propose_with_lagging_voter)          \
+  X(commit_while_pending)                \
+  X(adopt_before_commit)                 \
+  X(any_leader_continues)                \
+  X(any_boot_is_named)                   \
+  X(forget_departure)                    \
+  X(former_members_may_forget)           \
+  X(volatile_vote_is_durable)            \
+  X(resigned_member_votes)               \
+  X(resignation_covers_later_boots)      \
+  X(pending_change_needs_both_retained)  \
+  X(added_member_needs_term_reports)     \
+  X(failed_disk_prevents_voting)         \
+  X(failed_disk_prevents_campaigning)    \
+  X(voter_compares_unsynced_entries)     \
+  X(leader_ignores_resignation)
+#define AS_ENUMERATOR(name) name,
+enum class Weakening { FOR_EACH_WEAKENING(AS_ENUMERATOR) };
+
+inline Weakening weakening;
+inline int process_count;
+
+inline bool checks_progress() {
+  return weakening == Weakening::none || weakening >= Weakening::pending_change_needs_both_retained;
+}
+inline bool contains(ProcessSet set, int index) { return set >> index & 1; }
+inline int get_first_term(int generation) { return generation * TERMS_PER_GENERATION; }
+
+struct Entry {
+  u8 term;
+  ProcessSet members;  // Of the next configuration, or 0 for data.
+};
+
+struct Log {
+  u8 length;
+  Entry entries[LOG_CAPACITY];
+  int get_rank(int prefix_length) const {
+    return prefix_length ? entries[prefix_length - 1].term * (LOG_CAPACITY + 1) + prefix_length : 0;
+  }
+  void truncate(int new_length) {
+    while (length > new_length) entries[--length] = {};
+  }
+  int count_common_entries(const Log& other) const {
+    int count = 0;
+    while (count < std::min(length, other.length) && entries[count].term == other.entries[count].term) count++;
+    return count;
+  }
+};
+
+enum Role : u8 { FOLLOWER, CANDIDATE, LEADER };
+
+// A process without a copy keeps `generation`, the one at which it left.
+struct Disk {
+  u8 has_copy, generation, term;
+  Log log;
+  // Return the index of the entry that proposes the next generation, or -1.
+  int find_pending_configuration() const {
+    for (int index = 0; index < log.length; index++)
+      if (log.entries[index].members && log.entries[index].term >= get_first_term(generation)) return index;
+    return -1;
+  }
+};
+
+struct Leadership {
+  u8 role, is_announced, commit_length, acknowledged_lengths[PROCESS_CAPACITY];
+  ProcessSet voters, durable_voters, recovering_voters, resigned_followers;
+};
+
+struct Process : Disk, Leadership {
+  u8 has_voted, is_recovering, has_resigned;
+  ProcessSet reporters;
+  // For each generation, one bit for each term in which a proposal of it named the present boot.
+  u8 naming_terms[GENERATION_CAPACITY];
+  // For the assumption: the process has lost synced state, which included this generation.
+  u8 is_lossy, lost_generation;
+};
+
+// What one leader sent in one term. Every prefix stays deliverable forever.
+struct SentAppends {
+  u8 exists, sender;
+  Log log;
+};
+
+enum Violation : u8 { NO_VIOLATION, TWO_LEADERS, LEADER_LACKS_ENTRY, COMMIT_CONFLICT, TWO_CONFIGURATIONS, NO_PROGRESS };
+
+struct State {
+  Process processes[PROCESS_CAPACITY];
+  SentAppends appends[GENERATION_CAPACITY][TERM_CAPACITY];
+  Entry configurations[GENERATION_CAPACITY];
+  // The processes whose copy of a configuration entry has decided a change.
+  ProcessSet deciders;
+  // At most one process cannot write. Its Disk fields are then only in memory, and `failed_disk` is what is durable.
+  ProcessSet failing;
+  Disk failed_disk;
+  Log committed;
+  u8 commit_term, fault_count, violation;
+
+  ProcessSet get_members(int index) const { return configurations[processes[index].generation].members; }
+  int get_durable_length(int index) const {
+    const Log& log = processes[index].log;
+    return contains(failing, index) ? log.count_common_entries(failed_disk.log) : log.length;
+  }
+  bool has_adopted_term(int index) const {
+    return !processes[index].is_recovering || (processes[index].reporters | 1 << index) == get_members(index);
+  }
+  bool is_named(int index, int generation) const {
+    return contains(processes[index].naming_terms[generation], configurations[generation].term % TERMS_PER_GENERATION);
+  }
+  bool are_peers(int index, int peer_index) const {
+    const Process &process = processes[index], &peer = processes[peer_index];
+    return index != peer_index && process.has_copy && peer.has_copy && process.generation == peer.generation;
+  }
+};
+
+inline void step_down(Process& process) { static_cast<Leadership&>(process) = {}; }
+
+inline void raise_term(Process& process, int term) {
+  if (term <= process.term) return;
+  process.term = term;
+  process.has_voted = 0;
+  step_down(process);
+}
+
+inline void finish_recovery(State& state, int index) {
+  Process& process = state.processes[index];
+  process.is_recovering = process.reporters = 0;
+  if (!contains(state.failing, index) && process.generation >= process.lost_generation)
+    process.is_lossy = process.lost_generation = 0;
+}
+
+inline SentAppends* find_appends(State& state, int term) {
+  int term_index = term % TERMS_PER_GENERATION;
+  return term_index < TERM_CAPACITY ? &state.appends[term / TERMS_PER_GENERATION][term_index] : nullptr;
+}
+
+inline void send_appends(State& state, int index) {
+  const Process& leader = state.processes[index];
+  if (SentAppends* sent = find_appends(state, leader.term)) *sent = {1, u8(index), leader.log};
+}
+
+inline void start_term(State& state, int index) {
+  Process& leader = state.processes[index];
+  leader.role = LEADER;
+  if (SentAppends* sent = find_appends(state, leader.term); sent && sent->exists) state.violation = TWO_LEADERS;
+  if (leader.term > state.commit_term && leader.log.count_common_entries(state.committed) < state.committed.length)
+    state.violation = LEADER_LACKS_ENTRY;
+  send_appends(state, index);
+}
+
+inline void adopt_configuration(State& state, int index, int generation) {
+  Process& process = state.processes[index];
+  Entry configuration = state.configurations[generation];
+  bool is_proposer = process.term == configuration.term || weakening == Weakening::any_leader_continues;
+  bool keeps_leading = process.role == LEADER && is_proposer && contains(configuration.members, index);
+  if (!keeps_leading) step_down(process);
+  process.generation = generation;
+  process.is_recovering = process.reporters = process.resigned_followers = 0;
+  process.has_copy = process.has_voted = contains(configuration.members, index);
+  process.term = get_first_term(generation);
+  if (!process.has_copy) process.log = {};
+  bool is_added = generation && !contains(state.configurations[generation - 1].members, index);
+  bool is_named = state.is_named(index, generation) || (generation && weakening == Weakening::any_boot_is_named);
+  if (process.has_copy && (!is_named || (is_added && weakening == Weakening::added_member_needs_term_reports)))
+    process.is_recovering = 1;
+  else
+    finish_recovery(state, index);
+  if (!process.has_copy && weakening == Weakening::forget_departure) process.generation = 0;
+  if (keeps_leading) start_term(state, index);
+}
+
+inline bool learn_configuration(State& state, int index, int generation) {
+  const Process& process = state.processes[index];
+  ProcessSet members = state.configurations[generation].members;
+  bool is_joining = !process.has_copy && contains(members, index);
+  if (!members || generation < process.generation + !is_joining) return false;
+  adopt_configuration(state, index, generation);
+  return true;
+}
+
+inline void decide_configuration(State& state, int index, ProcessSet holders) {
+  const Process& leader = state.processes[index];
+  Entry entry = leader.log.entries[leader.find_pending_configuration()];
+  Entry& decided = state.configurations[leader.generation + 1];
+  if (!decided.members) {
+    decided = entry;
+    state.deciders |= holders;
+  } else if (decided.term != entry.term) {
+    state.violation = TWO_CONFIGURATIONS;
+  }
+  adopt_configuration(state, index, leader.generation + 1);
+}
+
+// Return the members that the leader knows to hold `length` entries durably.
+inline ProcessSet list_holders(const State& state, int index, int length) {
+  ProcessSet holders = 0;
+  for (int peer = 0; peer < process_count; peer++) {
+    int held = peer == index ? state.get_durable_length(index) : state.processes[index].acknowledged_lengths[peer];
+    holders |= (held >= length) << peer;
+  }
+  return holders & state.get_members(index);
+}
+
+inline bool propose_entry(State& state, int index, ProcessSet members) {
+  Process& leader = state.processes[index];
+  if (leader.role != LEADER) return false;
+  if (members) {
+    ProcessSet retained = members & state.get_members(index);
+    bool is_single_change = std::popcount(retained) == 2 && std::popcount(members) <= 3 && contains(members, index);
+    if (!is_single_change || members == state.get_members(index)) return false;
+    if (!leader.is_announced || leader.find_pending_configuration() >= 0) return false;
+    bool has_lagging_voter = retained & ~list_holders(state, index, leader.commit_length);
+    if (has_lagging_voter && weakening != Weakening::propose_with_lagging_voter) return false;
+    for (int peer = 0; peer < process_count; peer++) {
+      // The leader knows a retained voter's boot from a reply in its term. An earlier boot's reply names no live boot.
+      Process& member = state.processes[peer];
+      bool has_replied = member.has_copy && member.term >= leader.term && !member.is_recovering;
+      if (contains(members, peer) && (has_replied || !contains(retained, peer)))
+        member.naming_terms[leader.generation + 1] |= 1 << leader.term % TERMS_PER_GENERATION;
+    }
+  }
+  leader.log.entries[leader.log.length++] = {leader.term, members};
+  send_appends(state, index);
+  if (members && weakening == Weakening::adopt_before_commit) decide_configuration(state, index, members);
+  return true;
+}
+
+inline bool receive_append(State& state, int index, int term, const SentAppends& sent, int length) {
+  Process& follower = state.processes[index];
+  if (!sent.exists || sent.sender == index || length > sent.log.length) return false;
+  if (!follower.has_copy || follower.generation != term / TERMS_PER_GENERATION || term < follower.term) return false;
+  raise_term(follower, term);
+  step_down(follower);
+  if (follower.log.count_common_entries(sent.log) < length) {
+    follower.log = sent.log;
+    follower.log.truncate(length);
+  }
+  Process& leader = state.processes[sent.sender];
+  if (leader.role != LEADER || leader.term != term || follower.is_recovering) return true;
+  u8& acknowledged_length = leader.acknowledged_lengths[index];
+  acknowledged_length = std::max<int>(acknowledged_length, std::min(length, state.get_durable_length(index)));
+  leader.resigned_followers |= follower.has_resigned << index;
+  return true;
+}
+
+inline bool receive_present_log(State& state, int index, int leader_index, int length) {
+  const Process& leader = state.processes[leader_index];
+  return leader.role == LEADER && receive_append(state, index, leader.term, {1, u8(leader_index), leader.log}, length);
+}
+
+inline bool commit_entries(State& state, int index, int length) {
+  Process& leader = state.processes[index];
+  if (leader.role != LEADER || length > leader.log.length || leader.log.entries[length - 1].term != leader.term)
+    return false;
+  ProcessSet holders = list_holders(state, index, length);
+  if (std::popcount(holders) < 2) return false;
+  if (int pending_index = leader.find_pending_configuration(); pending_index >= 0) {
+    ProcessSet retained = leader.log.entries[pending_index].members & state.get_members(index);
+    if (retained & ~holders && weakening == Weakening::pending_change_needs_both_retained) return false;
+    if (pending_index < length) return decide_configuration(state, index, holders), true;
+    if (weakening != Weakening::commit_while_pending) return false;
+  }
+  if (leader.log.count_common_entries(state.committed) < std::min<int>(length, state.committed.length)) {
+    state.violation = COMMIT_CONFLICT;
+  } else if (length > state.committed.length) {
+    state.committed = leader.log;
+    state.committed.truncate(length);
+    state.commit_term = std::max(state.commit_term, leader.term);
+  }
+  leader.is_announced = 1;
+  leader.commit_length = std::max<int>(leader.commit_length, length);
+  return true;
+}
+
+inline bool can_vote(const State& state, int index) {
+  const Process& process = state.processes[index];
+  if (process.has_resigned && weakening != Weakening::resigned_member_votes) return false;
+  if (contains(state.failing, index) && weakening == Weakening::failed_disk_prevents_voting) return false;
+  return process.has_copy && state.has_adopted_term(index);
+}
+
+inline void record_vote(State& state, int index, Process& candidate) {
+  state.processes[index].has_voted = 1;
+  candidate.voters |= 1 << index;
+  candidate.recovering_voters |= state.processes[index].is_recovering << index;
+  candidate.durable_voters |= (!contains(state.failing, index) || weakening == Weakening::volatile_vote_is_durable) << index;
+}
+
+inline bool start_campaign(State& state, int index) {
+  Process& process = state.processes[index];
+  if (!can_vote(state, index)) return false;
+  if (contains(state.failing, index) && weakening == Weakening::failed_disk_prevents_campaigning) return false;
+  raise_term(process, process.term + 1);
+  process.role = CANDIDATE;
+  record_vote(state, index, process);
+  return true;
+}
+
+inline bool receive_vote_request(State& state, int index, int candidate_index) {
+  Process &voter = state.processes[index], &candidate = state.processes[candidate_index];
+  if (candidate.role != CANDIDATE || !state.are_peers(index, candidate_index)) return false;
+  raise_term(voter, candidate.term);
+  int length = weakening == Weakening::voter_compares_unsynced_entries ? voter.log.length : state.get_durable_length(index);
+  bool is_up_to_date = candidate.log.get_rank(candidate.log.length) >= voter.log.get_rank(length);
+  if (voter.term == candidate.term && !voter.has_voted && can_vote(state, index) && is_up_to_date)
+    record_vote(state, index, candidate);
+  return true;
+}
+
+inline bool win_election(State& state, int index) {
+  Process& candidate = state.processes[index];
+  if (candidate.role != CANDIDATE) return false;
+  bool is_unanimous = candidate.voters == state.get_members(index);
+  if (std::popcount(u8(candidate.durable_voters & ~(is_unanimous ? 0 : candidate.recovering_voters))) < 2) return false;
+  step_down(candidate);
+  finish_recovery(state, index);
+  start_term(state, index);
+  return true;
+}
+
+inline bool receive_term_report(State& state, int index, int peer_index) {
+  Process& process = state.processes[index];
+  if (!state.are_peers(index, peer_index) || state.has_adopted_term(index)) return false;
+  raise_term(process, state.processes[peer_index].term);
+  process.reporters |= 1 << peer_index;
+  process.has_voted |= state.has_adopted_term(index);
+  return true;
+}
+
+inline void forget_resignation(Process& leader, int index) {
+  if (weakening != Weakening::resignation_covers_later_boots) leader.resigned_followers &= ~(1 << index);
+}
+
+// A leader that holds a resignation knows that no later term has been won, so its term stands for both reports.
+inline bool receive_latest_term(State& state, int index, int leader_index) {
+  Process &process = state.processes[index], &leader = state.processes[leader_index];
+  if (!leader.resigned_followers || weakening == Weakening::leader_ignores_resignation) return false;
+  if (state.has_adopted_term(index) || !receive_present_log(state, index, leader_index, 0)) return false;
+  process.reporters = state.get_members(index) & ~(1 << index);
+  process.has_voted = 1;
+  forget_resignation(leader, index);
+  return true;
+}
+
+inline bool catch_up(State& state, int index, int leader_index) {
+  Process& leader = state.processes[leader_index];
+  if (!state.processes[index].is_recovering || !state.has_adopted_term(index)) return false;
+  if (!receive_present_log(state, index, leader_index, leader.log.length)) return false;
+  forget_resignation(leader, index);
+  if (!contains(state.failing, index)) finish_recovery(state, index);
+  return true;
+}
+
+inline bool resign(State& state, int index) {
+  Process& process = state.processes[index];
+  if (!process.has_copy || process.has_resigned) return false;
+  step_down(process);
+  process.has_resigned = 1;
+  return true;
+}
+
+inline bool fail_disk(State& state, int index) {
+  if (state.failing) return false;
+  state.failing = 1 << index;
+  state.failed_disk = state.processes[index];
+  return true;
+}
+
+inline bool repair_disk(State& state, int index) {
+  if (!contains(state.failing, index)) return false;
+  state.failing = 0;
+  state.failed_disk = {};
+  const Process& process = state.processes[index];
+  if (!process.is_recovering && (process.has_copy || process.generation)) finish_recovery(state, index);
+  return true;
+}
+
+inline void restart_process(State& state, int index) {
+  Process& process = state.processes[index];
+  Process restarted{};
+  static_cast<Disk&>(restarted) = contains(state.failing, index) ? state.failed_disk : process;
+  restarted.is_recovering = restarted.has_voted = restarted.has_copy;
+  restarted.is_lossy = process.is_lossy;
+  restarted.lost_generation = process.lost_generation;
+  process = restarted;
+}
+
+// The assumption: among the present members and the deciders, at most one has lost synced state and not recovered.
+inline bool lose_disk(State& state, int index) {
+  Process& process = state.processes[index];
+  if ((!process.has_copy && !process.generation) || contains(state.failing, index)) return false;
+  int generation = 0;
+  while (generation + 1 < GENERATION_CAPACITY && state.configurations[generation + 1].members) generation++;
+  ProcessSet counted = state.configurations[generation].members;
+  if (weakening != Weakening::former_members_may_forget) counted |= state.deciders;
+  for (int peer = 0; peer < process_count; peer++)
+    if (peer != index && contains(counted, index) && contains(counted, peer) && state.processes[peer].is_lossy)
+      return false;
+  u8 lost_generation = std::max(process.generation, process.lost_generation);
+  process = {};
+  if (contains(counted, index)) process.is_lossy = 1, process.lost_generation = lost_generation;
+  return true;
+}
