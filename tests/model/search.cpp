@@ -9,15 +9,21 @@
 
 #include "progress.h"
 
-constexpr const char* USAGE = "usage: search PROCESSES(3-4) TERMS(1-3) LOG_LENGTH(0-4) CHANGES(0-2) FAULTS(0-9) [WEAKENING]";
+constexpr const char* USAGE =
+    "usage: search PROCESSES(3-4) TERMS(1-3) LOG_LENGTH(0-4) CHANGES(0-2) FAULTS(0-9) [WEAKENING]";
 #define AS_STRING(name) #name,
 constexpr std::string_view WEAKENING_NAMES[] = {FOR_EACH_WEAKENING(AS_STRING)};
 constexpr const char* VIOLATION_NAMES[] = {
-    "", "two leaders in one term", "a leader lacks a committed entry", "conflicting commits",
-    "two configurations in one generation", "a quorum cannot commit",
+    "",
+    "two leaders in one term",
+    "a leader lacks a committed entry",
+    "conflicting commits",
+    "two configurations in one generation",
+    "a quorum cannot commit",
 };
 
-// Terms are counted in each generation. The faults are restarts, resignations and disk failures; disk losses are unbounded.
+// Terms are counted in each generation. The faults are restarts, resignations and disk failures; disk losses are
+// unbounded.
 int max_term_count, max_log_length, max_generation, max_fault_count;
 
 struct Action {
@@ -52,8 +58,9 @@ void add_actions(std::vector<Action>& actions, int index) {
                [=](State& state) { return learn_configuration(state, index, generation); });
     for (int term = get_first_term(generation); term < get_first_term(generation) + max_term_count; term++)
       for (int length = 0; length <= max_log_length; length++)
-        add_action("receives " + std::to_string(length) + " entries of term " + std::to_string(term),
-                   [=](State& state) { return receive_append(state, index, term, *find_appends(state, term), length); });
+        add_action(
+            "receives " + std::to_string(length) + " entries of term " + std::to_string(term),
+            [=](State& state) { return receive_append(state, index, term, *find_appends(state, term), length); });
   }
   for (int length = 1; length <= max_log_length; length++)
     add_action("commits " + std::to_string(length) + " entries",

@@ -12,23 +12,23 @@ constexpr int PROCESS_CAPACITY = 4, TERM_CAPACITY = 3, LOG_CAPACITY = 7, GENERAT
 constexpr int TERMS_PER_GENERATION = 16;
 
 // Each weakening changes one rule. The first ones must violate safety, and the others progress.
-#define FOR_EACH_WEAKENING(X)            \
-  X(none)                                \
-  X(propose_with_lagging_voter)          \
-  X(commit_while_pending)                \
-  X(adopt_before_commit)                 \
-  X(any_leader_continues)                \
-  X(any_boot_is_named)                   \
-  X(forget_departure)                    \
-  X(former_members_may_forget)           \
-  X(volatile_vote_is_durable)            \
-  X(resigned_member_votes)               \
-  X(resignation_covers_later_boots)      \
-  X(pending_change_needs_both_retained)  \
-  X(added_member_needs_term_reports)     \
-  X(failed_disk_prevents_voting)         \
-  X(failed_disk_prevents_campaigning)    \
-  X(voter_compares_unsynced_entries)     \
+#define FOR_EACH_WEAKENING(X)           \
+  X(none)                               \
+  X(propose_with_lagging_voter)         \
+  X(commit_while_pending)               \
+  X(adopt_before_commit)                \
+  X(any_leader_continues)               \
+  X(any_boot_is_named)                  \
+  X(forget_departure)                   \
+  X(former_members_may_forget)          \
+  X(volatile_vote_is_durable)           \
+  X(resigned_member_votes)              \
+  X(resignation_covers_later_boots)     \
+  X(pending_change_needs_both_retained) \
+  X(added_member_needs_term_reports)    \
+  X(failed_disk_prevents_voting)        \
+  X(failed_disk_prevents_campaigning)   \
+  X(voter_compares_unsynced_entries)    \
   X(leader_ignores_resignation)
 #define AS_ENUMERATOR(name) name,
 enum class Weakening { FOR_EACH_WEAKENING(AS_ENUMERATOR) };
@@ -298,7 +298,8 @@ inline void record_vote(State& state, int index, Process& candidate) {
   state.processes[index].has_voted = 1;
   candidate.voters |= 1 << index;
   candidate.recovering_voters |= state.processes[index].is_recovering << index;
-  candidate.durable_voters |= (!contains(state.failing, index) || weakening == Weakening::volatile_vote_is_durable) << index;
+  candidate.durable_voters |= (!contains(state.failing, index) || weakening == Weakening::volatile_vote_is_durable)
+                              << index;
 }
 
 inline bool start_campaign(State& state, int index) {
@@ -315,7 +316,8 @@ inline bool receive_vote_request(State& state, int index, int candidate_index) {
   Process &voter = state.processes[index], &candidate = state.processes[candidate_index];
   if (candidate.role != CANDIDATE || !state.are_peers(index, candidate_index)) return false;
   raise_term(voter, candidate.term);
-  int length = weakening == Weakening::voter_compares_unsynced_entries ? voter.log.length : state.get_durable_length(index);
+  int length =
+      weakening == Weakening::voter_compares_unsynced_entries ? voter.log.length : state.get_durable_length(index);
   bool is_up_to_date = candidate.log.get_rank(candidate.log.length) >= voter.log.get_rank(length);
   if (voter.term == candidate.term && !voter.has_voted && can_vote(state, index) && is_up_to_date)
     record_vote(state, index, candidate);

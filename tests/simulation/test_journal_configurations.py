@@ -1,11 +1,14 @@
 """Replacing a member. The tests that name a weakening script its counterexample from the model in tests/model."""
 
+from itertools import count
+
 import pytest
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.locator import BROADCAST_BURST_SECONDS, BROADCASTS_PER_SECOND
 from nobleflow.journal.messages import Append, SegmentQuery, TermQuery, VoteRequest
 from nobleflow.journal.replica import Replica
+from nobleflow.journal.terms import get_first_term
 from nobleflow.protocol.identifiers import build_segment_id
 from tests.simulation.journal_cluster import JournalCluster, Node, Packet
 from tests.simulation.journal_faults import FaultRun
@@ -201,74 +204,94 @@ def test_leader_that_commits_its_own_removal_hands_the_segment_on(cluster: Confi
     cluster.assert_progress(a, b, d)
 
 
-def test_configuration_does_not_commit_with_the_member_that_it_removes(cluster: ConfigurationCluster) -> None:
-    """commit_with_any_two"""
-    a, b, c, *_ = cluster.nodes
+@pytest.mark.parametrize("lagging_index", [0, 1], ids=["leader", "follower"])
+def test_voter_that_lacks_a_committed_entry_is_not_retained(cluster: ConfigurationCluster, lagging_index: int) -> None:
+    """propose_with_lagging_voter"""
+    a, b, *_ = cluster.nodes
+    cluster.nodes[lagging_index].stalled_queues.add("log")
+    cluster.commit_entry(cluster.segment_id, b"on two disks")
+    assert b.process_id not in a.journal.list_retainable_voters(cluster.segment_id)
+    cluster.heal()
+    cluster.settle()
+    assert b.process_id in a.journal.list_retainable_voters(cluster.segment_id)
+
+
+def test_no_entry_commits_while_a_configuration_is_pending(cluster: ConfigurationCluster) -> None:
+    """commit_while_pending, adopt_before_commit"""
+    a, b, c, d, *_ = cluster.nodes
     cluster.connect_only(a, c)
-    a.journal.propose_configuration(cluster.segment_id, b.process_id, None)
-    a.journal.propose_entry(cluster.segment_id, b"after the configuration")
-    cluster.advance_time(0.4)
-    assert cluster.get_replica(c).log.last_index == cluster.get_replica(a).log.last_index
+    cluster.is_held = lambda packet: packet.receiver is a
+    a.journal.propose_entry(cluster.segment_id, b"unknown to b")
+    cluster.settle()
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, d.member)
+    cluster.is_held = lambda packet: packet.receiver is c
+    cluster.advance_time(0.3)
     assert cluster.get_generation(a) == 0 and cluster.committed[cluster.segment_id] == PAYLOADS
 
 
-def test_pending_configuration_changes_no_member_and_needs_both_retained_voters(
-    cluster: ConfigurationCluster,
-) -> None:
-    """adopt_before_commit, elect_with_any_two"""
-    a, b, c, *_ = cluster.nodes
-    cluster.is_dropped = lambda packet: packet.receiver is a
-    a.journal.propose_configuration(cluster.segment_id, b.process_id, None)
+def test_leader_that_completes_the_change_of_another_needs_a_new_election(cluster: ConfigurationCluster) -> None:
+    """any_leader_continues"""
+    a, b, c, d, *_ = cluster.nodes
+    cluster.is_dropped = lambda packet: packet.receiver is c or cluster.get_generation(a) == 1
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, d.member)
     cluster.settle()
     cluster.connect_only(b, c)
-    cluster.advance_time(5)
-    assert [cluster.get_generation(node) for node in (a, b, c)] == [0, 0, 0]
-    assert [cluster.get_replica(node).log.term for node in (b, c)] == [1, 1]
-    cluster.get_replica(b).election.start_campaign()
+    cluster.run_until(lambda: cluster.get_generation(b) == 1)
+    assert cluster.get_replica(b).leadership is None
+
+
+@pytest.mark.parametrize("message_count", range(14))
+@pytest.mark.parametrize("lost_index", range(4), ids=["leader", "retained", "removed", "added"])
+def test_segment_advances_after_a_loss_at_any_step_of_a_change(
+    cluster: ConfigurationCluster, lost_index: int, message_count: int
+) -> None:
+    """pending_change_needs_both_retained, added_member_needs_term_reports"""
+    a, b, _, d, *_ = cluster.nodes
+    message_numbers = count()
+    cluster.is_dropped = lambda packet: next(message_numbers) >= message_count
+    a.journal.propose_configuration(cluster.segment_id, b.process_id, d.member)
     cluster.settle()
-    assert cluster.get_replica(c).election.voted_for == b.process_id and cluster.get_replica(b).leadership is None
-    cluster.heal()
-    cluster.assert_progress(a, b)
+    cluster.nodes[lost_index].crash()
+    cluster.is_dropped = lambda packet: False
+    cluster.advance_time(2)
+    leader = cluster.get_leader(cluster.segment_id)
+    member_ids = leader.journal.get_configuration(cluster.segment_id).member_ids
+    cluster.assert_progress(*(node for node in cluster.nodes if node.is_up and node.process_id in member_ids))
 
 
 def test_removed_member_gets_no_vote_and_cannot_raise_the_term(cluster: ConfigurationCluster) -> None:
-    """accept_older_generation"""
     a, b, c, *_ = cluster.nodes
     cluster.isolate(c)
     cluster.change_configuration((a, b))
     cluster.heal()
     cluster.get_replica(c).election.start_campaign()
     cluster.advance_time(3)
-    assert [cluster.get_replica(node).log.term for node in (a, b)] == [1, 1] and not c.led_segment_ids
+    assert [cluster.get_replica(node).log.term for node in (a, b)] == [get_first_term(1)] * 2
+    assert not c.led_segment_ids
 
 
 def test_message_that_a_member_sent_in_an_older_generation_is_refused(cluster: ConfigurationCluster) -> None:
-    """accept_older_generation"""
     a, b, c, *_ = cluster.nodes
     segment_id, header_boot_ids, configuration, boot_id, _ = cluster.get_replica(b).get_envelope()
     c.crash()
     cluster.change_configuration((a, b))
     a.journal.receive_message(b.process_id, TermQuery(segment_id, header_boot_ids, configuration, boot_id, 9))
-    assert cluster.get_replica(a).log.term == 1 and cluster.get_generation(a) == 1
+    assert cluster.get_replica(a).log.term == get_first_term(1) and cluster.get_generation(a) == 1
 
 
-@pytest.mark.parametrize("is_returning", [False, True])
-def test_new_member_is_recovering_until_both_retained_voters_know_its_generation(
-    cluster: ConfigurationCluster, is_returning: bool
-) -> None:
-    """added_member_is_normal, returning_member_is_normal"""
-    a, b, c, d, *_ = cluster.nodes
-    added = c if is_returning else d
-    cluster.isolate(c)
-    cluster.change_configuration((a, b))
-    cluster.is_dropped = lambda packet: packet.receiver is b and cluster.get_generation(a) == 2
-    cluster.propose_configuration(a, b, added)
-    cluster.advance_time(0.4)
-    assert [cluster.get_generation(node) for node in (a, b, added)] == [2, 1, 2]
-
-    a.journal.propose_entry(cluster.segment_id, b"unknown to b")
+def test_retained_voter_that_lost_its_disk_must_recover_in_the_new_generation(cluster: ConfigurationCluster) -> None:
+    """any_boot_is_named"""
+    a, b, _, d, *_ = cluster.nodes
+    cluster.is_dropped = lambda packet: packet.receiver is d and bool(getattr(packet.message, "entries", []))
+    cluster.propose_configuration(a, b, d)
+    cluster.advance_time(0.3)
+    b.restart(MemoryDisk())
+    cluster.connect_only(b, d)
     cluster.advance_time(3)
-    assert cluster.get_replica(added).is_recovering() and cluster.committed[cluster.segment_id] == PAYLOADS
+    assert cluster.get_generation(b) == 1 and cluster.get_replica(b).is_recovering()
+    assert [cluster.get_replica(node).leadership for node in (b, d)] == [None, None]
+    cluster.heal()
+    cluster.assert_progress(a, b, d)
 
 
 @pytest.mark.parametrize("loss", ["none", "restart", "empty disk"])

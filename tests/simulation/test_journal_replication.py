@@ -55,7 +55,8 @@ def test_one_failing_disk_delays_no_commit_and_is_reported(node_index: int, faul
         node.stalled_queues |= {"log", "archive"}
     else:
         node.disk.free_bytes = 0
-    for index in range(30):
+    for index in range(50):
+        leader = cluster.get_leader(segment_id)
         leader.journal.propose_entry(segment_id, b"%d" % index)
         cluster.settle()
         assert leader.list_applied(segment_id)[-1] == b"%d" % index
@@ -64,12 +65,12 @@ def test_one_failing_disk_delays_no_commit_and_is_reported(node_index: int, faul
     assert [other.journal.is_storage_healthy() for other in cluster.nodes] == [
         other is not node for other in cluster.nodes
     ]
-    assert leader.journal.is_peer_failing(node.process_id) == (node is not leader)
+    assert leader.journal.is_peer_failing(node.process_id) and node is not leader
     assert node.read_archive(segment_id) == cluster.committed[segment_id]
     node.disk.free_bytes = 1 << 40
     cluster.assert_convergence(segment_id)
     cluster.run_until(lambda: node.journal.is_storage_healthy() and not leader.journal.is_peer_failing(node.process_id))
-    assert cluster.takeover_count == 0
+    assert cluster.takeover_count == (node_index == 0)
 
 
 @pytest.mark.parametrize("seed", range(8))

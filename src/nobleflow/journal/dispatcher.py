@@ -19,8 +19,9 @@ from nobleflow.journal.messages import (
     TermQuery,
     TombstoneRanges,
 )
-from nobleflow.journal.replica import FORCED_TERM_STEP, Replica
+from nobleflow.journal.replica import Replica
 from nobleflow.journal.replica_set import ReplicaSet
+from nobleflow.journal.terms import is_forced_term
 from nobleflow.journal.tombstones import build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
@@ -167,7 +168,7 @@ class MessageDispatcher:
             replica.commit_index = max(replica.commit_index, notice.close_index)
             self._replicas.apply_eagerly(replica)
         else:
-            is_forced = replica.is_forced() or notice.close_term >= FORCED_TERM_STEP
+            is_forced = replica.is_forced() or is_forced_term(notice.close_term)
             self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
             self._replicas.remove_replica(replica)
 

@@ -5,7 +5,7 @@ from zlib import crc32
 
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import VoteReply, VoteRequest
-from nobleflow.journal.recovery import Votes, has_election_quorum
+from nobleflow.journal.recovery import Vote, Votes, has_election_quorum
 from nobleflow.protocol.identifiers import ProcessId, get_segment_members
 
 if TYPE_CHECKING:
@@ -35,7 +35,7 @@ class Election:
 
     def check_timeout(self) -> None:
         replica = self._replica
-        if not replica.log.is_term_durable():
+        if not replica.can_send_messages():
             # This member's messages are still waiting for its disk, so the silence is its own.
             self._deadline = self._clock.now + self._timeout_seconds
         if self._clock.now < self._deadline:
@@ -44,27 +44,28 @@ class Election:
             replica.context.peers.record_failure(replica.leader_id)
         self.start_pre_vote()
 
-    def start_pre_vote(self) -> None:
+    def start_pre_vote(self, *, has_best_log: bool = False) -> None:
+        """A member that cannot write is a candidate only if another one lacks entries of its disk."""
         replica = self._replica
         replica.leader_id = None
         self._deadline = self._clock.now + self._timeout_seconds * replica.context.random.uniform(0.3, 0.7)
-        if not replica.has_adopted_term():
+        if not replica.can_vote() or not (has_best_log or replica.context.storage.can_write_log()):
             return
         if self._ranking_deadline is None:
             self._ranking_deadline = self._clock.now + self._timeout_seconds
-        self._pre_votes = {replica.process_id: replica.is_recovering()}
+        self._pre_votes = {}
         for peer_id in replica.peer_ids:
             self._request_vote(peer_id, is_pre_vote=True)
 
     def start_campaign(self) -> None:
         """Raise the term, which replaces this object, and ask for votes."""
         replica = self._replica
-        if not replica.has_adopted_term():
+        if not replica.can_vote():
             return
         replica.raise_term(replica.log.term + 1)
         election = replica.election
         election.voted_for = replica.process_id
-        election._votes = {replica.process_id: replica.is_recovering()}
+        election._votes = {}
         election.repeat_vote_requests()
 
     def repeat_vote_requests(self) -> None:
@@ -84,7 +85,7 @@ class Election:
         can_vote = (
             request.term == replica.log.term
             and replica.leader_id is None
-            and replica.has_adopted_term()
+            and replica.can_vote()
             and not replica.is_forced()
         )
         is_better_candidate = can_vote and self._is_better_candidate(sender, request)
@@ -94,15 +95,14 @@ class Election:
             self.reset_timer()
         elif is_granted and self._is_ranking():
             self._pre_votes = None
-        reply = VoteReply(
-            *replica.get_envelope(), request.is_pre_vote, request.boot_id, is_granted, replica.is_recovering()
-        )
+        status = replica.is_recovering(), replica.context.storage.can_write_log()
+        reply = VoteReply(*replica.get_envelope(), request.is_pre_vote, request.boot_id, is_granted, *status)
         replica.send_message(sender, reply)
         # The sender has no leader now, so it may grant a pre-vote that it refused a moment ago.
         if is_better_candidate and self._pre_votes is not None:
             self._request_vote(sender, is_pre_vote=True)
         elif is_better_candidate and self._votes is None:
-            self.start_pre_vote()
+            self.start_pre_vote(has_best_log=True)
 
     def receive_reply(self, sender: ProcessId, reply: VoteReply) -> None:
         replica = self._replica
@@ -110,11 +110,10 @@ class Election:
         is_current = reply.term == replica.log.term and reply.candidate_boot_id == replica.boot_id
         if votes is None or not is_current or not reply.is_granted:
             return
-        votes[sender] = reply.is_recovering
+        votes[sender] = Vote(reply.is_recovering, reply.is_durable)
+        is_durable = replica.context.storage.can_write_log() and replica.log.is_term_durable()
+        votes[replica.process_id] = Vote(replica.is_recovering(), is_durable)
         if not has_election_quorum(votes, len(replica.log.configuration.member_ids)):
-            return
-        # The next generation may consist of these two alone, so both must know every term that was won.
-        if not replica.log.get_retained_ids().issubset(votes):
             return
         if reply.is_pre_vote:
             self.start_campaign()
@@ -123,7 +122,8 @@ class Election:
             replica.become_leader()
 
     def _is_better_candidate(self, sender: ProcessId, request: VoteRequest) -> bool:
-        own_position = self._replica.log.get_position()
+        log, can_write = self._replica.log, self._replica.context.storage.can_write_log()
+        own_position = log.get_position() if can_write else log.get_durable_position()
         position = LogPosition(request.last_term, request.last_index)
         if position != own_position:
             return own_position > position

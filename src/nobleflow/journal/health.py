@@ -14,6 +14,7 @@ PEER_FAILURE_SECONDS = 3.0
 STORAGE_FAILURE_SECONDS = 2.0
 STORAGE_RETRY_SECONDS = 0.5
 FREE_SPACE_INTERVAL_SECONDS = 1.0
+HUNG_WRITE_SECONDS = 3.0
 
 
 class RunningClock:
@@ -60,10 +61,19 @@ class MonitoredStorage:
         self._healthy_time = 0.0
         self._free_space_time = 0.0
         self._has_free_space = True
+        self._last_healthy_time = 0.0
         self.check_health()
 
     def is_healthy(self) -> bool:
         return self._has_free_space and not self._retry_times and not self.is_slow()
+
+    def get_unhealthy_seconds(self) -> float:
+        return 0.0 if self.is_healthy() else self._clock.now - self._last_healthy_time
+
+    def can_write_log(self) -> bool:
+        """Return False while the last log write has failed, or the present one hangs."""
+        now = self._clock.now
+        return "log" not in self._retry_times and now - self._submit_times.get("log", now) < HUNG_WRITE_SECONDS
 
     def is_slow(self) -> bool:
         return self._clock.now < self._healthy_time
@@ -96,3 +106,5 @@ class MonitoredStorage:
         if now >= self._free_space_time:
             self._free_space_time = now + FREE_SPACE_INTERVAL_SECONDS
             self._has_free_space = self._storage.get_free_bytes() >= self._config.journal_min_free_bytes
+        if self.is_healthy():
+            self._last_healthy_time = now

@@ -29,7 +29,7 @@ class JournalObserver(Protocol):
         """Receive each committed entry once per boot, in order, on every member."""
 
     def start_leading(self, segment_id: SegmentId) -> None:
-        """This process took the segment over, and every entry of earlier terms has been applied.
+        """This process took the segment over, or can commit again, and every earlier entry has been applied.
 
         Not called for the term that `open_segment` starts.
         """

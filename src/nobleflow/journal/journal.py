@@ -102,6 +102,12 @@ class Journal:
         self._get_leadership(segment_id).is_transfer_requested = True
         self._context.request_flush()
 
+    def resign(self) -> None:
+        """Call this just before a graceful exit. A leader can then recover the next boot without the third member."""
+        self._context.clock.advance_time()
+        for replica in self._replicas.values():
+            replica.resign()
+
     def list_retainable_voters(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the followers that `propose_configuration` accepts now, which are none unless this process leads."""
         leadership = self._replicas[segment_id].leadership
@@ -161,6 +167,14 @@ class Journal:
         if replica is None or (replica.leadership is not None and not replica.leadership.is_announced):
             return None
         return replica.leader_id
+
+    def can_commit(self, segment_id: SegmentId) -> bool:
+        """Return whether this process leads the segment, and its entries have not been waiting for seconds."""
+        replica = self._replicas.get(segment_id)
+        return replica is not None and replica.leadership is not None and not replica.leadership.is_stalled()
+
+    def can_write_log(self) -> bool:
+        return self._context.storage.can_write_log()
 
     def prioritize_replay(self, segment_id: SegmentId) -> None:
         if replica := self._replicas.get(segment_id):
@@ -262,7 +276,7 @@ class Journal:
         for replica in self._replicas.values():
             if replica.is_force_requested:
                 replica.force_leadership()
-            if replica.leadership is not None and replica.log.is_term_durable():
+            if replica.leadership is not None and replica.can_send_messages():
                 replica.leadership.send_entries(unacknowledged_bytes)
 
     def check_timeouts(self) -> None:

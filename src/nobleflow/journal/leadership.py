@@ -1,7 +1,7 @@
 """A leader's state for one term: replication, the commit rule, CheckQuorum and leadership transfer."""
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -14,7 +14,7 @@ from nobleflow.journal.messages import (
     EntryKind,
     TransferLeadership,
 )
-from nobleflow.journal.voter_configuration import encode_configuration
+from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration, encode_configuration
 from nobleflow.protocol.identifiers import ProcessId
 
 if TYPE_CHECKING:
@@ -24,6 +24,10 @@ MAX_APPEND_BYTES = 256 << 10
 
 CATCH_UP_WINDOW_BYTES = 1 << 20
 """Entries are read from disk only while fewer bytes are unacknowledged by that peer, in this and newer segments."""
+COMMIT_TIMEOUT_SECONDS = 3.0
+"""A leader whose entries wait this long, for any reason, stops serving until it commits again."""
+UNHEALTHY_LEADER_SECONDS = 3.0
+"""A leader whose disk has been unhealthy this long hands the segment on. One slow write is not worth a takeover."""
 
 
 @dataclass(slots=True)
@@ -34,21 +38,31 @@ class Progress:
     acknowledged_index: int
     """The start of the send window. It moves backward when the follower loses its disk."""
     reply_time: float
+    quorum_time: float
+    """Of the last reply since it adopted the term, after which it can finish its recovery with this leader alone."""
+    boot_id: int = 0
     entries_sent_time: float = -inf
     counted_index: int = 0
     """The highest index that the follower acknowledged while it was not recovering (restart rule 2)."""
     is_probing: bool = False
     """While set, the follower gets only empty appends, until it confirms `next_index - 1`."""
     is_serving: bool = False
+    has_resigned: bool = False
+    """No boot of the follower can vote against this leader: one has resigned, and no later one has been recovered."""
     catch_up_boot_id: int | None = None
     catch_up_index: int = 0
+    is_latest_term: bool = False
+    """As in `Append`."""
+    recovering_boot_ids: list[int] = field(default_factory=list)
+    """In the order in which they first replied."""
 
 
 class Leadership:
     def __init__(self, replica: "Replica") -> None:
         self.first_index = replica.log.last_index + 1
-        self.is_announced = False
-        """Whether the observer knows that this process leads."""
+        self.announcement_index: int | None = self.first_index
+        """The observer learns that this process leads when this entry is applied. None while it knows."""
+        self.proposed_configuration: VoterConfiguration | None = None
         self.is_closing = False
         self.is_transfer_requested = False
         self.preferred_leader_id: ProcessId | None = None
@@ -56,31 +70,47 @@ class Leadership:
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
-        self._quorum_time = replica.context.clock.now
+        self._commit_time = replica.context.clock.now
+        """When an entry last committed, or none was waiting."""
         self._proposal_times: deque[tuple[int, float]] = deque()
         self._followers: dict[ProcessId, Progress] = {}
-        self.update_followers()
+        self._update_followers()
 
-    def update_followers(self) -> None:
-        last_index, now = self._log.last_index, self._context.clock.now
-        self._followers = {
-            peer_id: self._followers.get(peer_id) or Progress(last_index + 1, last_index, now)
-            for peer_id in self._replica.peer_ids
-        }
+    @property
+    def is_announced(self) -> bool:
+        return self.announcement_index is None
+
+    def continue_in_new_generation(self) -> None:
+        """Lead the generation's first term. The observer notices nothing."""
+        self._update_followers()
+        self.first_index = self._log.last_index + 1
+        self.append_entry(EntryKind.NO_OP)
 
     def list_retainable_voters(self) -> list[ProcessId]:
-        """Return the followers with which this leader could commit a new configuration now."""
+        """Return the followers that the next configuration may keep, together with this leader.
+
+        Both must hold every committed entry, because the added member votes with an empty log.
+        """
+        commit_index = self._replica.commit_index
         is_free = self.is_announced and not (self.is_closing or self._replica.is_forced())
-        if not is_free or self._log.get_pending_configuration() or not self._context.storage.is_healthy():
+        has_log = self._context.storage.can_write_log() and self._log.get_durable_index() >= commit_index
+        if not (is_free and has_log) or self._log.get_pending_configuration():
             return []
-        return [peer_id for peer_id, progress in self._followers.items() if progress.is_serving]
+        return [
+            peer_id
+            for peer_id, progress in self._followers.items()
+            if progress.is_serving and progress.counted_index >= commit_index
+        ]
 
     def propose_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
-        assert retained_id in self.list_retainable_voters(), f"{retained_id=} cannot commit a configuration now"
-        configuration = self._log.configuration.build_successor(
-            self._replica.segment_id, (self._replica.process_id, retained_id), added
+        assert retained_id in self.list_retainable_voters(), f"{retained_id=} cannot be retained now"
+        replica = self._replica
+        retained = (
+            Member(replica.process_id, replica.boot_id),
+            Member(retained_id, self._followers[retained_id].boot_id),
         )
-        self.append_entry(EntryKind.CONFIGURATION, encode_configuration(configuration))
+        self.proposed_configuration = self._log.configuration.build_successor(replica.segment_id, retained, added)
+        self.append_entry(EntryKind.CONFIGURATION, encode_configuration(self.proposed_configuration))
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
         self._log.append_entry(Entry(self._log.term, kind, payload))
@@ -90,41 +120,39 @@ class Leadership:
 
     def advance_commit(self) -> None:
         """Commit what any two members hold durably. The leader need not be one of them."""
-        durable_index = self._log.get_durable_index()
-        indexes = {peer_id: progress.counted_index for peer_id, progress in self._followers.items()}
-        indexes[self._replica.process_id] = durable_index
-        commit_index = sorted(indexes.values())[-2]
-        pending = self._log.get_pending_configuration()
-        if self._replica.is_forced():
-            commit_index, pending = durable_index, None
-        elif pending:
-            # From a configuration entry on, nothing may depend on the member that it removes.
-            retained_index = min(indexes[retained_id] for retained_id in self._log.get_retained_ids())
-            commit_index = min(commit_index, max(retained_index, pending[0] - 1))
+        indexes = sorted([self._log.get_durable_index(), *(item.counted_index for item in self._followers.values())])
+        is_forced = self._replica.is_forced()
+        commit_index = indexes[-1] if is_forced else indexes[-2]
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
-        self._replica.commit_index = commit_index
+        if not is_forced and (pending := self._log.get_pending_configuration()):
+            # Nothing else commits in this generation, so the two retained voters hold all that did.
+            if commit_index >= pending[0]:
+                self._replica.adopt_configuration(pending[1])
+            return
+        self._replica.commit_index, self._commit_time = commit_index, self._context.clock.now
         while self._proposal_times and self._proposal_times[0][0] <= commit_index:
             self._context.commit_durations.record_duration(self._context.clock.now - self._proposal_times.popleft()[1])
-        if pending and commit_index >= pending[0]:
-            self._replica.adopt_configuration(pending[1])
 
     def get_quorum_silence_seconds(self) -> float:
-        return self._context.clock.now - self._quorum_time
+        """A leader that cannot write needs both followers."""
+        select_time = max if self._context.storage.can_write_log() else min
+        return self._context.clock.now - select_time(progress.quorum_time for progress in self._followers.values())
+
+    def is_stalled(self) -> bool:
+        return self._context.clock.now - self._commit_time >= COMMIT_TIMEOUT_SECONDS
 
     def receive_reply(self, sender: ProcessId, reply: AppendAccepted | AppendRejected) -> None:
         progress = self._followers[sender]
         progress.reply_time = self._context.clock.now
         if reply.has_adopted_term:
-            # A follower that has adopted the term can finish its recovery with this leader alone.
-            self._quorum_time = progress.reply_time
+            progress.quorum_time = progress.reply_time
         if reply.is_storage_healthy:
             self._context.peers.record_success(sender)
         else:
             self._context.peers.record_failure(sender)
         if reply.is_recovering and reply.boot_id != progress.catch_up_boot_id:
-            self.append_entry(EntryKind.NO_OP)
-            progress.catch_up_boot_id, progress.catch_up_index = reply.boot_id, self._log.last_index
+            self._start_catch_up(progress, reply.boot_id)
         if isinstance(reply, AppendAccepted):
             self._receive_acceptance(progress, reply)
             has_restarted = progress.catch_up_boot_id is not None
@@ -172,8 +200,17 @@ class Leadership:
         for peer_id, progress in self._followers.items():
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)
-        if self.get_quorum_silence_seconds() >= 1.5 * timeout_seconds and not self._replica.is_forced():
+        if self._replica.commit_index == self._log.last_index:
+            self._commit_time = now
+        has_quorum = self.get_quorum_silence_seconds() < 1.5 * timeout_seconds or self._replica.is_forced()
+        if not has_quorum and not self._holds_resignation():
             self._replica.step_down("no quorum")
+        elif self.is_announced and (self.is_stalled() or not has_quorum):
+            self._suspend_service()
+        elif self._context.storage.get_unhealthy_seconds() >= UNHEALTHY_LEADER_SECONDS:
+            # This member's vote may not become durable, so the election needs both followers.
+            self.is_transfer_requested |= self.count_serving_members() == REPLICA_COUNT
+            self._context.request_flush()
 
     def count_serving_members(self) -> int:
         return 1 + sum(progress.is_serving for progress in self._followers.values())
@@ -184,6 +221,31 @@ class Leadership:
         progress.is_serving = False
         self._context.peers.record_failure(peer_id)
 
+    def _update_followers(self) -> None:
+        last_index, now = self._log.last_index, self._context.clock.now
+        self._followers = {
+            peer_id: self._followers.get(peer_id) or Progress(last_index + 1, last_index, now, now)
+            for peer_id in self._replica.peer_ids
+        }
+
+    def _holds_resignation(self) -> bool:
+        """While this holds, no election can be won without this member, so no later term exists."""
+        return any(progress.has_resigned for progress in self._followers.values())
+
+    def _suspend_service(self) -> None:
+        """Release the streams but keep the term, because a recovering follower could not elect a leader again."""
+        self.append_entry(EntryKind.NO_OP)
+        self.announcement_index = self._log.last_index
+        self._replica.log_event("segment cannot commit")
+        self._context.observer.stop_leading(self._replica.segment_id)
+
+    def _start_catch_up(self, progress: Progress, boot_id: int) -> None:
+        self.append_entry(EntryKind.NO_OP)
+        progress.catch_up_boot_id, progress.catch_up_index = boot_id, self._log.last_index
+        progress.is_latest_term, progress.has_resigned = self._holds_resignation(), False
+        if boot_id not in progress.recovering_boot_ids:
+            progress.recovering_boot_ids.append(boot_id)
+
     def _receive_acceptance(self, progress: Progress, reply: AppendAccepted) -> None:
         if not reply.durable_index <= reply.matched_index <= self._log.last_index:
             return
@@ -191,8 +253,16 @@ class Leadership:
             progress.next_index = reply.matched_index + 1
             progress.is_probing = reply.is_congested
         progress.acknowledged_index = reply.durable_index
-        progress.is_serving = reply.is_serving and reply.is_storage_healthy
-        if not reply.is_recovering and reply.durable_index > progress.counted_index:
+        progress.boot_id = reply.boot_id
+        # A delayed resignation must not outlast the recovery of a later boot.
+        if (
+            reply.has_resigned
+            and not reply.is_recovering
+            and progress.recovering_boot_ids[-1:] in ([], [reply.boot_id])
+        ):
+            progress.has_resigned = True
+        progress.is_serving = reply.is_serving and reply.is_storage_healthy and not reply.has_resigned
+        if reply.durable_index > progress.counted_index and (not reply.is_recovering or self._replica.is_forced()):
             progress.counted_index = reply.durable_index
             self.advance_commit()
         if progress.next_index <= self._log.last_index and not progress.is_probing:
@@ -221,6 +291,7 @@ class Leadership:
             progress.catch_up_boot_id,
             progress.catch_up_index,
             self.count_serving_members(),
+            progress.is_latest_term,
         )
         self._replica.send_message(peer_id, message)
 

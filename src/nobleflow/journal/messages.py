@@ -57,6 +57,8 @@ class Append(ReplicaMessage, tag="ja"):
     """An entry that the leader appended after it heard from `catch_up_boot_id` (restart rule 4)."""
     serving_count: int = 0
     """How many members, the leader included, are caught up and healthy."""
+    is_latest_term: bool = False
+    """No later term had been won when the leader heard from `catch_up_boot_id`, which then needs no term reports."""
 
 
 class AppendReply(ReplicaMessage):
@@ -71,6 +73,8 @@ class AppendAccepted(AppendReply, tag="jk"):
     is_serving: bool
     is_congested: bool
     """The follower's disk is too far behind to take entries."""
+    has_resigned: bool = False
+    """This boot is about to exit, and will never vote again."""
 
 
 class AppendRejected(AppendReply, tag="jn"):
@@ -91,6 +95,7 @@ class VoteReply(ReplicaMessage, tag="jw"):
     candidate_boot_id: int
     is_granted: bool
     is_recovering: bool
+    is_durable: bool
 
 
 class TransferLeadership(ReplicaMessage, tag="jt"):

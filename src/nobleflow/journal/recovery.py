@@ -4,13 +4,21 @@ from dataclasses import dataclass
 
 from nobleflow.protocol.identifiers import ProcessId
 
-Votes = dict[ProcessId, bool]
-"""For each member that granted its vote, whether it was recovering when it did."""
+
+@dataclass(frozen=True, slots=True)
+class Vote:
+    is_recovering: bool
+    is_durable: bool
+    """False if the voter cannot write, so that a restart would make it forget the term."""
+
+
+Votes = dict[ProcessId, Vote]
 
 
 def has_election_quorum(votes: Votes, member_count: int) -> bool:
-    """Two members that are not recovering, or all members. The candidate is one of `votes`."""
-    return len(votes) == member_count or sum(not is_recovering for is_recovering in votes.values()) >= 2
+    """Two durable votes, of members that are not recovering unless all have voted. The candidate is one of `votes`."""
+    is_unanimous = len(votes) == member_count
+    return sum(vote.is_durable and (is_unanimous or not vote.is_recovering) for vote in votes.values()) >= 2
 
 
 @dataclass(slots=True)

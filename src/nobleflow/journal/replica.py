@@ -25,13 +25,12 @@ from nobleflow.journal.messages import (
 )
 from nobleflow.journal.recovery import Recovery
 from nobleflow.journal.segment_log import SegmentLog
+from nobleflow.journal.terms import get_next_forced_term, is_forced_term
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 logger = logging.getLogger(__name__)
 
-FORCED_TERM_STEP = 1 << 32
-"""Elections never reach this term. Each `force_leadership` moves to the next multiple, plus the member's index."""
 _HEARTBEAT_SILENCE_SHARE = 0.1
 """Of the election timeout. Entries that were sent more recently stand in for a periodic heartbeat."""
 
@@ -61,13 +60,11 @@ class Replica:
         """Whether readers may be waiting for a leader."""
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
-        is_named_boot = (
-            log.configuration.generation == 0 and log.header_boot_ids[self._get_member_index()] == self.boot_id
-        )
-        self._recovery = None if is_named_boot else Recovery(set(self.peer_ids))
+        self.has_resigned = False
+        self._recovery = None if self._is_named_boot() else Recovery(set(self.peer_ids))
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
-        self._serving_index: float = 0
+        self._serving_index: float = inf if log.configuration.generation else 0
         """After a recovery, reads wait until this entry has been applied. Infinite until a leader has named one."""
         self._serving_count = 0
         """What the leader last reported."""
@@ -78,6 +75,13 @@ class Replica:
 
     def has_adopted_term(self) -> bool:
         return self._recovery is None or self._recovery.has_adopted_term()
+
+    def can_vote(self) -> bool:
+        return self.has_adopted_term() and not self.has_resigned
+
+    def can_send_messages(self) -> bool:
+        """Messages wait until their term is durable, unless the disk fails. A vote then says that it is not durable."""
+        return self.log.is_term_durable() or not self.context.storage.can_write_log()
 
     def is_serving(self) -> bool:
         return self._recovery is None and self.applied_index >= self._serving_index and not self.is_diverged
@@ -92,15 +96,15 @@ class Replica:
         return self.leadership is not None and not self.leadership.is_announced and self.is_awaited
 
     def is_forced(self) -> bool:
-        return self.log.term >= FORCED_TERM_STEP
+        return is_forced_term(self.log.term)
 
     def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, VoterConfiguration, int, int]:
         """Return the fields of `ReplicaMessage`."""
         return self.segment_id, self.log.header_boot_ids, self.log.configuration, self.boot_id, self.log.term
 
     def send_message(self, peer_id: ProcessId, message: JournalMessage) -> None:
-        """No message leaves before its term is durable. Until then, the newest of each type waits."""
-        if self.log.is_term_durable():
+        """Until `can_send_messages`, the newest message of each type waits."""
+        if self.can_send_messages():
             self.context.send_message(peer_id, message)
         else:
             is_pre_vote = isinstance(message, VoteRequest | VoteReply) and message.is_pre_vote
@@ -164,6 +168,9 @@ class Replica:
     def raise_term(self, term: int) -> None:
         self.step_down("higher term")
         self.log.write_term(term)
+        self._enter_term()
+
+    def _enter_term(self) -> None:
         self.election = Election(self)
         self._matched_index = 0
         if self._recovery is not None:
@@ -175,31 +182,42 @@ class Replica:
         if self.process_id not in configuration.member_ids:
             self.excluding_configuration = configuration
             return
-        # A member that stays sees every generation, so one that skips any was removed in between.
-        must_recover = self._recovery is not None or configuration.generation > self.log.configuration.generation + 1
+        leadership = self.leadership
+        if leadership is None or not (leadership.proposed_configuration == configuration or self.is_forced()):
+            self.step_down("new generation")
+        has_log = self.is_serving() and configuration.generation == self.log.configuration.generation + 1
         self.log.write_configuration(configuration)
         self._update_peers()
         self._deferred_messages.clear()
-        self.election.abandon_campaign()
-        if must_recover:
-            self.step_down("removed")
+        self._enter_term()
+        if self.leadership is not None:
+            self.leadership.continue_in_new_generation()
+        elif self._is_named_boot():
+            if not has_log:
+                # It votes before it has the log, so that the segment survives the loss of its leader meanwhile.
+                self._finish_recovery(inf)
+            if leadership is not None:
+                self.election.start_pre_vote()
+        else:
             self._recovery = Recovery(set(self.peer_ids))
             self.query_terms()
-        elif self.leadership is not None:
-            self.leadership.update_followers()
-            self.leadership.send_heartbeats()
-        elif self.leader_id not in self.peer_ids:
-            self.leader_id = None
-        self.context.request_flush()
+
+    def resign(self) -> None:
+        """Promise the leader that this boot will never vote again, so that no election can be won without it."""
+        self.has_resigned = True
+        if self.leadership is not None:
+            self.step_down("exit")
+        elif self.leader_id is not None:
+            self._acknowledge_entries(self.leader_id)
 
     def lead_first_term(self) -> None:
         self.leader_id = self.process_id
         self.leadership = Leadership(self)
-        self.leadership.is_announced = True
+        self.leadership.announcement_index = None
 
     def become_leader(self) -> None:
         # Vote requests wait for the term record, which follows every entry in the write-ahead log.
-        assert self.is_forced() or self.log.get_durable_index() == self.log.last_index, (
+        assert not self.log.is_term_durable() or self.log.get_durable_index() == self.log.last_index, (
             f"segment_id={self.segment_id.hex()}: the winner of term={self.log.term} has unsynced entries"
         )
         self.leader_id = self.process_id
@@ -211,11 +229,11 @@ class Replica:
             if not self.is_forced():
                 self.leadership.preferred_leader_id = get_segment_members(self.segment_id)[0]
         self._serving_index = min(self._serving_index, self.leadership.first_index)
-        self._log_event("segment leadership acquired")
+        self.log_event("segment leadership acquired")
 
     def force_leadership(self) -> None:
         self.is_force_requested = False
-        self.raise_term((self.log.term // FORCED_TERM_STEP + 1) * FORCED_TERM_STEP + self._get_member_index())
+        self.raise_term(get_next_forced_term(self.log.term, self._get_member_index()))
         self.become_leader()
 
     def step_down(self, reason: str) -> None:
@@ -223,7 +241,7 @@ class Replica:
         if leadership is None:
             return
         self.election.reset_timer()
-        self._log_event("segment leadership ended", reason=reason)
+        self.log_event("segment leadership ended", reason=reason)
         if leadership.is_announced:
             self.context.observer.stop_leading(self.segment_id)
 
@@ -259,13 +277,18 @@ class Replica:
             self.context.observer.apply_entry(self.segment_id, entry.payload)
         elif entry.kind is EntryKind.CLOSE:
             self.close_position = LogPosition(entry.term, self.applied_index)
-        elif (leadership := self.leadership) and not leadership.is_announced and entry.term == self.log.term:
-            leadership.is_announced = True
+        elif (leadership := self.leadership) and leadership.announcement_index == self.applied_index:
+            leadership.announcement_index = None
             self.context.observer.start_leading(self.segment_id)
 
     def _update_peers(self) -> None:
         self.peer_ids = [member_id for member_id in self.log.configuration.member_ids if member_id != self.process_id]
         self.context.add_holders(self.segment_id, self.log.configuration.added_ids)
+
+    def _is_named_boot(self) -> bool:
+        if self.log.configuration.generation == 0:
+            return self.log.header_boot_ids[self._get_member_index()] == self.boot_id
+        return self.log.configuration.names_boot(Member(self.process_id, self.boot_id))
 
     def _get_member_index(self) -> int:
         return self.log.configuration.member_ids.index(self.process_id)
@@ -294,6 +317,9 @@ class Replica:
         self.commit_index = max(self.commit_index, min(message.commit_index, self._matched_index))
         if self._recovery is not None and message.catch_up_boot_id == self.boot_id:
             self._recovery.catch_up_index = message.catch_up_index
+            if message.is_latest_term:
+                self._recovery.awaited_ids.clear()
+                self.election.voted_for = self.process_id
         if message.entries and log.get_durable_index() < self._matched_index:
             self.context.request_flush()
         else:
@@ -322,6 +348,7 @@ class Replica:
             durable_index=durable_index,
             is_serving=self.is_serving(),
             is_congested=self._is_congested(),
+            has_resigned=self.has_resigned,
         )
         self.send_message(leader_id, reply)
 
@@ -341,9 +368,6 @@ class Replica:
             return
         # An earlier boot may have voted in this term, and in none above it.
         self.election.voted_for = self.process_id
-        if self.log.configuration.has_added(Member(self.process_id, self.boot_id)):
-            # It votes before it has the log, so that the segment survives the loss of its leader during the transfer.
-            self._finish_recovery(inf)
         if self.leader_id is None:
             self.election.start_pre_vote()
         else:
@@ -352,7 +376,7 @@ class Replica:
     def _finish_recovery(self, serving_index: float) -> None:
         self._recovery = None
         self._serving_index = serving_index
-        self._log_event("segment recovered")
+        self.log_event("segment recovered")
 
-    def _log_event(self, message: str, **fields: str) -> None:
+    def log_event(self, message: str, **fields: str) -> None:
         logger.info(message, extra={"segment_id": self.segment_id.hex(), "term": self.log.term, **fields})

@@ -8,11 +8,11 @@ import msgspec
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds
 from nobleflow.journal.records import RECORD_HEADER_BYTES, STATE_RECORD_KIND, Record
+from nobleflow.journal.terms import convert_term, get_first_term
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, decode_configuration
 from nobleflow.journal.write_ahead_log import Position, WriteAheadLog
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import SegmentId
 
-FIRST_TERM = 1
 MAX_CACHED_DURABLE_ENTRIES = 128
 
 UNKNOWN_BOOT_IDS: HeaderBootIds = (-1, -1, -1)
@@ -34,7 +34,7 @@ class SegmentLog:
         self.segment_id = segment_id
         self.header_boot_ids = header_boot_ids
         self.configuration = build_first_configuration(segment_id)
-        self.term = FIRST_TERM
+        self.term = get_first_term(0)
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -72,7 +72,7 @@ class SegmentLog:
 
     def write_configuration(self, configuration: VoterConfiguration) -> None:
         self.configuration = configuration
-        self.write_term(self.term)
+        self.write_term(convert_term(self.term, configuration.generation))
 
     def get_pending_configuration(self) -> tuple[int, VoterConfiguration] | None:
         """Return the entry that proposes the next generation, with its index."""
@@ -82,11 +82,6 @@ class SegmentLog:
         ):
             return self._configuration_entries[-1]
         return None
-
-    def get_retained_ids(self) -> set[ProcessId]:
-        """Return the two members that the pending configuration keeps, or none without one."""
-        pending = self.get_pending_configuration()
-        return set(pending[1].member_ids).intersection(self.configuration.member_ids) if pending else set()
 
     def is_term_durable(self) -> bool:
         """The configuration shares the term's record."""
@@ -101,6 +96,10 @@ class SegmentLog:
 
     def get_position(self) -> LogPosition:
         return LogPosition(self._terms[-1], self.last_index)
+
+    def get_durable_position(self) -> LogPosition:
+        durable_index = self.get_durable_index()
+        return LogPosition(self.get_entry_term(durable_index), durable_index)
 
     def get_entry_term(self, index: int) -> int:
         return self._terms[index]

@@ -2,6 +2,7 @@
 
 from nobleflow.journal.catalog import Catalog
 from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.terms import get_first_term
 from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
@@ -27,6 +28,8 @@ def restore_logs(write_ahead_log: WriteAheadLog, catalog: Catalog, process_id: P
         has_left = departure is not None and departure.generation > log.configuration.generation
         if has_left or segment_id in catalog.markers or segment_id in catalog.tombstones:
             write_ahead_log.release_segment(segment_id)
+        elif log.term >= get_first_term(log.configuration.generation + 1):
+            write_ahead_log.release_segment(segment_id)  # Corruption has taken the configuration of its last entries.
         elif process_id in log.configuration.member_ids:
             catalog.departures.pop(segment_id, None)
             open_logs.append(log)

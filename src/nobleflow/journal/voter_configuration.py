@@ -20,13 +20,17 @@ class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False)
     added_ids: tuple[ProcessIdField, ...] = ()
     """The present and former members that the segment id does not name."""
     added_boot_id: int | None = None
-    """If this generation adds a member, which is the last: its boot at that time, which has nothing to lose yet."""
+    """If this generation adds a member, which is the last: its boot at the time of the proposal."""
+    retained_boot_ids: tuple[int, ...] = ()
+    """The same for the two members that it keeps, of which the first is the proposer."""
 
     def has_vacancy(self) -> bool:
         return len(self.member_ids) < REPLICA_COUNT
 
-    def has_added(self, member: Member) -> bool:
-        return (self.member_ids[-1], self.added_boot_id) == (member.process_id, member.boot_id)
+    def names_boot(self, member: Member) -> bool:
+        """Such a boot is older than the generation, so it has lost nothing of it and need not recover."""
+        boot_ids = *self.retained_boot_ids, self.added_boot_id
+        return (member.process_id, member.boot_id) in zip(self.member_ids, boot_ids, strict=False)
 
     def is_valid(self, segment_id: SegmentId) -> bool:
         if self.generation == 0 and self != build_first_configuration(segment_id):
@@ -34,13 +38,16 @@ class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False)
         return len(set(self.member_ids).intersection(list_holders(segment_id, self.added_ids))) == len(self.member_ids)
 
     def build_successor(
-        self, segment_id: SegmentId, retained_ids: tuple[ProcessId, ProcessId], added: Member | None
+        self, segment_id: SegmentId, retained: tuple[Member, Member], added: Member | None
     ) -> "VoterConfiguration":
-        member_ids = (*retained_ids, added.process_id) if added else retained_ids
-        assert set(member_ids) & set(self.member_ids) == set(retained_ids), f"{member_ids=} must keep two of {self}"
-        holder_ids = list_holders(segment_id, self.added_ids + member_ids)
+        member_ids = tuple(member.process_id for member in (*retained, added) if member)
+        assert set(member_ids) & set(self.member_ids) == set(member_ids[:2]), f"{member_ids=} must keep two of {self}"
         return VoterConfiguration(
-            self.generation + 1, member_ids, holder_ids[REPLICA_COUNT:], added.boot_id if added else None
+            self.generation + 1,
+            member_ids,
+            list_holders(segment_id, self.added_ids + member_ids)[REPLICA_COUNT:],
+            added.boot_id if added else None,
+            tuple(member.boot_id for member in retained),
         )
 
 

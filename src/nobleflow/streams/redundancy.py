@@ -59,7 +59,7 @@ class RedundancyController:
 
     def _review_open_segment(self, segment_id: SegmentId, retained_ids: list[ProcessId], is_draining: bool) -> None:
         retained_voter = self._membership.get_peer(retained_ids[0])
-        if len(retained_ids) == REPLICA_COUNT - 1 or retained_voter is None:
+        if self._journal.count_serving_members(segment_id) == REPLICA_COUNT or retained_voter is None:
             return
         kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)

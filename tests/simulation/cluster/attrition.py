@@ -47,6 +47,8 @@ def drain_router(cluster, router):
     for process in router.processes:
         process.core.start_drain()
     cluster.run_until(lambda: all(process.core.is_drained() for process in router.processes), DRAIN_TIMEOUT_SECONDS)
+    for process in router.processes:
+        process.core.journal.resign()
     cluster.advance_time(0.1)
     fault.ended_at = cluster.events.now
 
