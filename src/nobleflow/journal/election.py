@@ -1,5 +1,6 @@
 """Raft elections with PreVote, under restart rule 3."""
 
+import weakref
 from typing import TYPE_CHECKING
 from zlib import crc32
 
@@ -22,7 +23,7 @@ class Election:
 
     def __init__(self, replica: "Replica") -> None:
         self.voted_for: ProcessId | None = None
-        self._replica = replica
+        self._replica: Replica = weakref.proxy(replica)  # A cycle would keep a closed segment's log.
         self._clock = replica.context.clock
         self._timeout_seconds = replica.context.config.election_timeout_seconds
         self._votes: Votes | None = None

@@ -42,6 +42,10 @@ class PeerHealth:
     def record_success(self, process_id: ProcessId) -> None:
         self._expiry_times.pop(process_id, None)
 
+    def list_failing_peers(self) -> list[ProcessId]:
+        self._expiry_times = {key: time for key, time in self._expiry_times.items() if self._clock.now < time}
+        return list(self._expiry_times)
+
     def is_failing(self, process_id: ProcessId) -> bool:
         return self._clock.now < self._expiry_times.get(process_id, 0.0)
 

@@ -196,6 +196,9 @@ class Journal:
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         return self._context.peers.is_failing(process_id)
 
+    def list_failing_peers(self) -> list[ProcessId]:
+        return self._context.peers.list_failing_peers()
+
     def is_storage_healthy(self) -> bool:
         return self._context.storage.is_healthy()
 
