@@ -24,11 +24,11 @@ constexpr int TERMS_PER_GENERATION = 16;
   X(volatile_vote_is_durable)           \
   X(resigned_member_votes)              \
   X(resignation_covers_later_boots)     \
+  X(resignation_survives_term_report)   \
   X(pending_change_needs_both_retained) \
   X(added_member_needs_term_reports)    \
   X(failed_disk_prevents_voting)        \
   X(failed_disk_prevents_campaigning)   \
-  X(voter_compares_unsynced_entries)    \
   X(leader_ignores_resignation)
 #define AS_ENUMERATOR(name) name,
 enum class Weakening { FOR_EACH_WEAKENING(AS_ENUMERATOR) };
@@ -316,8 +316,7 @@ inline bool receive_vote_request(State& state, int index, int candidate_index) {
   Process &voter = state.processes[index], &candidate = state.processes[candidate_index];
   if (candidate.role != CANDIDATE || !state.are_peers(index, candidate_index)) return false;
   raise_term(voter, candidate.term);
-  int length =
-      weakening == Weakening::voter_compares_unsynced_entries ? voter.log.length : state.get_durable_length(index);
+  int length = state.get_durable_length(index);
   bool is_up_to_date = candidate.log.get_rank(candidate.log.length) >= voter.log.get_rank(length);
   if (voter.term == candidate.term && !voter.has_voted && can_vote(state, index) && is_up_to_date)
     record_vote(state, index, candidate);
@@ -335,17 +334,18 @@ inline bool win_election(State& state, int index) {
   return true;
 }
 
+inline void forget_resignation(Process& leader, int index) {
+  if (weakening != Weakening::resignation_covers_later_boots) leader.resigned_followers &= ~(1 << index);
+}
+
 inline bool receive_term_report(State& state, int index, int peer_index) {
   Process& process = state.processes[index];
   if (!state.are_peers(index, peer_index) || state.has_adopted_term(index)) return false;
   raise_term(process, state.processes[peer_index].term);
   process.reporters |= 1 << peer_index;
+  if (weakening != Weakening::resignation_survives_term_report) forget_resignation(state.processes[peer_index], index);
   process.has_voted |= state.has_adopted_term(index);
   return true;
-}
-
-inline void forget_resignation(Process& leader, int index) {
-  if (weakening != Weakening::resignation_covers_later_boots) leader.resigned_followers &= ~(1 << index);
 }
 
 // A leader that holds a resignation knows that no later term has been won, so its term stands for both reports.

@@ -4,7 +4,7 @@ import pytest
 
 from nobleflow.journal.health import HUNG_WRITE_SECONDS
 from nobleflow.journal.leadership import COMMIT_TIMEOUT_SECONDS
-from nobleflow.journal.messages import AppendAccepted
+from nobleflow.journal.messages import Append, AppendAccepted
 from tests.simulation.journal_cluster import Node
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_configurations import ConfigurationCluster
@@ -160,6 +160,20 @@ def test_resignation_covers_only_the_next_boot(cluster: ConfigurationCluster, is
     cluster.run_until(lambda: cluster.get_phase(c) == "active")
     cluster.heal()
     cluster.settle()
+
+    cluster.isolate(b)
+    c.restart(MemoryDisk())
+    cluster.advance_time(3)
+    assert not cluster.get_replica(c).has_adopted_term()
+
+
+def test_resignation_ends_with_a_term_report_to_the_next_boot(cluster: ConfigurationCluster) -> None:
+    """resignation_survives_term_report"""
+    _, b, c, *_ = cluster.nodes
+    stop_gracefully(cluster, c)
+    cluster.is_dropped = lambda packet: isinstance(packet.message, Append)
+    c.start()
+    cluster.run_until(cluster.get_replica(c).can_vote)
 
     cluster.isolate(b)
     c.restart(MemoryDisk())

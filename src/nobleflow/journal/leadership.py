@@ -48,13 +48,13 @@ class Progress:
     """While set, the follower gets only empty appends, until it confirms `next_index - 1`."""
     is_serving: bool = False
     has_resigned: bool = False
-    """No boot of the follower can vote against this leader: one has resigned, and no later one has been recovered."""
+    """No boot of the follower can vote against this leader: one has resigned, and no later one has been answered."""
     catch_up_boot_id: int | None = None
     catch_up_index: int = 0
     is_latest_term: bool = False
-    """As in `Append`."""
+    """As in `Append`, until the follower has recovered."""
     recovering_boot_ids: list[int] = field(default_factory=list)
-    """In the order in which they first replied."""
+    """In the order in which they were first heard."""
 
 
 class Leadership:
@@ -151,8 +151,8 @@ class Leadership:
             self._context.peers.record_success(sender)
         else:
             self._context.peers.record_failure(sender)
-        if reply.is_recovering and reply.boot_id != progress.catch_up_boot_id:
-            self._start_catch_up(progress, reply.boot_id)
+        if reply.is_recovering:
+            self.start_catch_up(sender, reply.boot_id)
         if isinstance(reply, AppendAccepted):
             self._receive_acceptance(progress, reply)
             has_restarted = progress.catch_up_boot_id is not None
@@ -161,6 +161,19 @@ class Leadership:
                 self._yield_to_follower(sender)
         else:
             self._receive_rejection(sender, progress, reply)
+
+    def start_catch_up(self, peer_id: ProcessId, boot_id: int) -> None:
+        """Call this before any answer to a recovering boot, which may vote once it has the answer."""
+        progress = self._followers[peer_id]
+        if boot_id == progress.catch_up_boot_id:
+            return
+        self.append_entry(EntryKind.NO_OP)
+        progress.catch_up_boot_id, progress.catch_up_index = boot_id, self._log.last_index
+        # While a follower cannot vote, no election is won without this member, so no later term has a leader.
+        progress.is_latest_term = any(follower.has_resigned for follower in self._followers.values())
+        progress.has_resigned = False
+        if boot_id not in progress.recovering_boot_ids:
+            progress.recovering_boot_ids.append(boot_id)
 
     def send_entries(self, unacknowledged_bytes: dict[ProcessId, int]) -> None:
         """Fill the send windows. `unacknowledged_bytes` accumulates over the segments of one flush."""
@@ -203,7 +216,9 @@ class Leadership:
         if self._replica.commit_index == self._log.last_index:
             self._commit_time = now
         has_quorum = self.get_quorum_silence_seconds() < 1.5 * timeout_seconds or self._replica.is_forced()
-        if not has_quorum and not self._holds_resignation():
+        # A restarted follower may have no other way to recover than this leader's word that its term is the latest.
+        is_needed = any(progress.has_resigned or progress.is_latest_term for progress in self._followers.values())
+        if not (has_quorum or is_needed):
             self._replica.step_down("no quorum")
         elif self.is_announced and (self.is_stalled() or not has_quorum):
             self._suspend_service()
@@ -228,23 +243,12 @@ class Leadership:
             for peer_id in self._replica.peer_ids
         }
 
-    def _holds_resignation(self) -> bool:
-        """While this holds, no election can be won without this member, so no later term exists."""
-        return any(progress.has_resigned for progress in self._followers.values())
-
     def _suspend_service(self) -> None:
         """Release the streams but keep the term, because a recovering follower could not elect a leader again."""
         self.append_entry(EntryKind.NO_OP)
         self.announcement_index = self._log.last_index
         self._replica.log_event("segment cannot commit")
         self._context.observer.stop_leading(self._replica.segment_id)
-
-    def _start_catch_up(self, progress: Progress, boot_id: int) -> None:
-        self.append_entry(EntryKind.NO_OP)
-        progress.catch_up_boot_id, progress.catch_up_index = boot_id, self._log.last_index
-        progress.is_latest_term, progress.has_resigned = self._holds_resignation(), False
-        if boot_id not in progress.recovering_boot_ids:
-            progress.recovering_boot_ids.append(boot_id)
 
     def _receive_acceptance(self, progress: Progress, reply: AppendAccepted) -> None:
         if not reply.durable_index <= reply.matched_index <= self._log.last_index:
@@ -254,6 +258,8 @@ class Leadership:
             progress.is_probing = reply.is_congested
         progress.acknowledged_index = reply.durable_index
         progress.boot_id = reply.boot_id
+        if reply.boot_id == progress.catch_up_boot_id and not reply.is_recovering:
+            progress.is_latest_term = False
         # A delayed resignation must not outlast the recovery of a later boot.
         if (
             reply.has_resigned

@@ -127,6 +127,8 @@ class Replica:
                 if message.term == self.log.term and not self.is_forced():
                     self.election.start_campaign()
             case TermQuery():
+                if self.leadership is not None:
+                    self.leadership.start_catch_up(sender, message.boot_id)
                 self.send_message(sender, TermReport(*self.get_envelope(), message.boot_id))
                 if sender == self.leader_id and message.term == self.log.term:
                     self.election.start_pre_vote()  # The leader has restarted.
