@@ -2,7 +2,7 @@
 
 from itertools import cycle
 
-CONTINUATION, TEXT, BINARY, PING = 0, 1, 2, 9
+CONTINUATION, TEXT, BINARY, CLOSE, PING, PONG = 0, 1, 2, 8, 9, 10
 
 _MASK = b"\x11\x22\x44\x88"
 

@@ -20,17 +20,20 @@ def authorize_api_key(request: Request) -> ApiKey:
         raise RequestError("unauthorized", "the API key is not valid")
     if context.revocations.is_key_revoked(api_key.wallet_id, api_key.key_id):
         raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
+    request.connection.set_credential(f"wallet {api_key.wallet_id}")
     return api_key
 
 
 def authorize_admin(request: Request) -> None:
     if not verify_admin_token(request.context.secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the admin token is not valid")
+    request.connection.set_credential("admin")
 
 
 def authorize_management(request: Request) -> None:
     if not verify_management_token(request.context.secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the token must be that of `nobleflow secrets management-token`")
+    request.connection.set_credential("management")
 
 
 def authorize_metrics(request: Request) -> None:
@@ -39,6 +42,7 @@ def authorize_metrics(request: Request) -> None:
         raise RequestError(
             "unauthorized", "the token must be an admin token or that of `nobleflow secrets metrics-token`"
         )
+    request.connection.set_credential("metrics")
 
 
 def authorize_receipt(request: Request) -> tuple[str, str]:
@@ -61,6 +65,7 @@ def authorize_stream(request: Request) -> tuple[str, str | None]:
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
     if context.revocations.is_grant_revoked(grant):
         raise RequestError("unauthorized", "the API key that resume_token came from is revoked")
+    request.connection.set_credential(f"key {grant.key_digest}")
     return receipt, None
 
 

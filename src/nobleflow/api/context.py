@@ -27,7 +27,6 @@ class ApiContext:
     """The time for a new connection to send its request head, and for any request to send its body."""
     idle_timeout_seconds: float = 75.0
     """The time for which a connection is kept between requests."""
-    max_connections: int = 20_000
     body_limiter: BodyLimiter = field(init=False)
     revocations: RevocationList = field(init=False)
     """To be updated from the ledger."""

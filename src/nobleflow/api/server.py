@@ -2,8 +2,8 @@
 
 import asyncio
 import socket
-import ssl
 from collections.abc import Iterable
+from functools import partial
 from itertools import chain
 
 from nobleflow.api import accounts, native, openapi, service_status, web_page
@@ -16,8 +16,7 @@ from nobleflow.api.management import routes as management_routes
 from nobleflow.api.openai import routes as openai_routes
 from nobleflow.api.replies import build_path_error, convert_exception, send_response
 from nobleflow.api.routing import Handler, Request, Route, RouteTable
-from nobleflow.network.reader_batch import ReaderBatch
-from nobleflow.network.tls import build_public_server_options
+from nobleflow.connections.table import ConnectionTable
 
 ROUTES = [
     route
@@ -31,10 +30,7 @@ _LISTEN_BACKLOG = 4096
 class ApiServer:
     """Implements ConnectionOwner."""
 
-    def __init__(
-        self, context: ApiContext, extra_routes: Iterable[Route] = (), reader_batch: ReaderBatch | None = None
-    ) -> None:
-        self._reader_batch = reader_batch
+    def __init__(self, context: ApiContext, extra_routes: Iterable[Route] = ()) -> None:
         self._context = context
         self._routes = RouteTable(chain(ROUTES, extra_routes))
         self.connections: dict[ClientConnection, None] = {}
@@ -48,33 +44,29 @@ class ApiServer:
     def has_unfinished_response(self) -> bool:
         return any(connection.has_unfinished_response for connection in self.connections)
 
-    async def start(self, listener: socket.socket, ssl_context: ssl.SSLContext | None = None) -> None:
+    def start(self, table: ConnectionTable, listener: socket.socket, max_connections: int) -> None:
         """Serve on `listener`, a bound TCP socket."""
         configure_listener(listener)
-        self._listener = await asyncio.get_running_loop().create_server(
-            self._create_connection,
-            sock=listener,
-            backlog=_LISTEN_BACKLOG,
-            **build_public_server_options(ssl_context, self.request_timeout_seconds),
-        )
+        self._table = table
+        table.listen(listener, partial(ClientConnection, self), max_connections)
         self._check_connections()
 
     def stop_accepting(self) -> None:
         """Close the listener and the idle connections. The others close after their current response."""
-        self._listener.close()
-        for connection in list(self.connections):
+        self._table.stop_accepting()
+        for connection in self.connections:
             connection.start_drain()
 
     async def stop(self) -> None:
         """Close all connections. Those with a response in progress are reset, so that no client takes it for whole."""
-        self._listener.close()
         self._check_timer.cancel()
-        for connection in list(self.connections):
+        for connection in self.connections:
             if connection.has_unfinished_response:
                 connection.reset()
             else:
                 connection.transport.close()
-        await asyncio.sleep(0)  # Transports close their sockets in the next pass of the event loop.
+        await asyncio.sleep(0)  # The table sends the last bytes in the next pass of the event loop.
+        self._table.close()
 
     async def serve_request(self, connection: ClientConnection, head: RequestHead) -> None:
         handlers, path_parameters = self._routes.find_handlers(head.path)
@@ -94,24 +86,12 @@ class ApiServer:
     def build_error_response(self, error: HttpError) -> Response:
         return convert_exception("", error)
 
-    def _create_connection(self) -> asyncio.Protocol:
-        if len(self.connections) >= self._context.max_connections:
-            return _RefusedConnection()
-        return ClientConnection(self, self._reader_batch)
-
     def _check_connections(self) -> None:
         loop = asyncio.get_running_loop()
         self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_connections)
         now = loop.time()
         for connection in [connection for connection in self.connections if connection.next_check_at <= now]:
             connection.check_timeout(now)
-
-
-class _RefusedConnection(asyncio.Protocol):
-    """A connection beyond `max_connections`. Waiting for its request would hold the descriptor that is scarce."""
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        transport.close()
 
 
 def _answer_without_handler(request: Request, handlers: dict[str, Handler]) -> Response:

@@ -156,11 +156,12 @@ class EventStreamSink(_ConnectionSink):
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._row = output.row
-        encoder, write = self._encoder, self._request.connection.transport.write
+        encoder, transport = self._encoder, self._request.connection.transport
         events = encoder.encode_start(info) or encoder.keepalive
-        output.connect(write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
+        output.connect(transport.write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
+        output.queue_token_events(transport.write_queue, transport.handle)
         # A bound method would make a reference cycle with the encoder.
-        encoder.configure_output(output, partial(_write_events, write, self._is_chunked))
+        encoder.configure_output(output, partial(_write_events, transport.write, self._is_chunked))
         headers = {**_EVENT_STREAM_HEADERS, "X-Request-Id": info.receipt}
         self._start_response(Response(200, headers, _frame_events(events, self._is_chunked)))
 

@@ -1,12 +1,11 @@
 """Writes committed tokens to this process's clients: each offset once, in the encoding of each response."""
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
-from operator import call
 from random import Random
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
@@ -50,6 +49,11 @@ class TokenFormat:
     """It receives the token's offset and visible text, and may write and set another format."""
 
 
+class MessageQueue(Protocol):
+    def add_messages(self, handles: Integers, sizes: Integers, data: Bytes) -> None:
+        """Write consecutive parts of `data` to the connections with `handles`. Skip those of a stale or zero handle."""
+
+
 class _ReaderEvent(IntEnum):
     """Every event but GAP stops its reader within the batch."""
 
@@ -79,6 +83,7 @@ class ReaderRow(TableRow):
     template_start: int
     text_start: int
     stop_patterns: int
+    connection_handle: int
 
 
 class ReaderTable:
@@ -87,6 +92,7 @@ class ReaderTable:
         self.arena = Arena(np.uint8)
         self.patterns = Arena(np.uint32)
         self.write_functions: dict[int, Callable[[bytes], object]] = {}
+        self.message_queue: MessageQueue | None = None
         self._template_starts: dict[bytes, int] = {}
         self._template_counts: Counter[bytes] = Counter()
 
@@ -111,11 +117,14 @@ class ReaderTable:
         runs, token_ids = batch.view_arrays()
         text_ends, text = np.frombuffer(batch.text_ends, np.uint32), np.frombuffer(batch.text, np.uint8)
         while True:
-            messages, handles, events = _render_runs(
+            data, messages, unqueued_messages, events = _render_runs(
                 runs, token_ids, text_ends, text, self.table.rows, self.arena.items, self.patterns.items
             )
-            write_functions = list(map(self.write_functions.__getitem__, handles.tolist()))
-            deque(map(call, write_functions, messages.tobytes().split(b"\0")), 0)
+            if self.message_queue is not None and len(data):
+                self.message_queue.add_messages(messages[0], messages[1], data)
+            for handle, start, end in unqueued_messages.tolist():
+                if write := self.write_functions.get(handle):
+                    write(data[start:end].tobytes())
             is_complete = True
             for kind, handle, value in list_events(events):
                 if output := self.table.find_owner(handle):
@@ -154,9 +163,12 @@ class TokenOutput:
         self.row.next_offset = next_offset
 
     def connect(self, write: Callable[[bytes], object], keepalive: bytes, *, is_chunked: bool) -> None:
-        """`write` may disable or release this output, but no other."""
         self._readers.write_functions[self.row.handle] = write
         self._keepalive, self.row.is_chunked = keepalive, is_chunked
+
+    def queue_token_events(self, message_queue: MessageQueue, connection_handle: int) -> None:
+        """Bypass `write` for tokens. All outputs of a process must name the same queue."""
+        self._readers.message_queue, self.row.connection_handle = message_queue, connection_handle
 
     def hide_stop_strings(self, strings: Sequence[str]) -> None:
         if strings:
@@ -296,15 +308,19 @@ def _render_runs(
     readers: Sequence[ReaderRow],
     arena: Bytes,
     patterns: Words,
-) -> tuple[Bytes, Integers, Any]:
-    """Return the messages, each ended by a zero byte, the handle of each one's reader, and the events."""
+) -> tuple[Bytes, Integers, Integers, Any]:
+    """Return the messages' bytes, and a row with their connection handles above one with their sizes.
+
+    Then return the reader's handle, the start and the end of each message that has no connection, and the events.
+    """
     max_size = MAX_ESCAPED_BYTES_PER_BYTE * len(text)
     for run in runs:
         reader = find_row(readers, run.target)
         max_size += (run.token_count + 1) * (reader.template_size + _MAX_FILLED_BYTES_PER_TOKEN)
         max_size += MAX_ESCAPED_BYTES_PER_BYTE * (reader.text_size - reader.sent_size)
-    output, handles, events = np.empty(max_size, np.uint8), np.empty(len(runs), np.int64), create_events(len(runs))
-    size = message_count = event_count = end = 0
+    output, events = np.empty(max_size, np.uint8), create_events(len(runs))
+    messages, unqueued = np.empty((2, len(runs)), np.int64), np.empty((len(runs), 3), np.int64)
+    size = message_count = unqueued_count = event_count = end = 0
     for run in runs:
         reader = find_row(readers, run.target)
         start, end = end + int(reader.next_offset - run.offset), end + int(run.token_count)
@@ -322,9 +338,13 @@ def _render_runs(
         tokens = token_ids, text_ends, text
         events_end = _render_tokens(output, events_start, reader, tokens, start, end, arena, patterns)
         if events_end > events_start:
-            size = _frame_chunk(output, size, events_end) if reader.is_chunked else events_end
-            output[size], handles[message_count], reader.has_written = 0, reader.handle, True
-            size, message_count = size + 1, message_count + 1
+            message_end = _frame_chunk(output, size, events_end) if reader.is_chunked else events_end
+            messages[0, message_count], messages[1, message_count] = reader.connection_handle, message_end - size
+            if not reader.connection_handle:
+                unqueued[unqueued_count, 0] = reader.handle
+                unqueued[unqueued_count, 1], unqueued[unqueued_count, 2] = size, message_end
+                unqueued_count += 1
+            size, message_count, reader.has_written = message_end, message_count + 1, True
         if not reader.is_receiving:
             event_count = append_event(events, event_count, _ReaderEvent.INTERCEPTED.value, reader.handle, 0)
-    return output[:size], handles[:message_count], events[:event_count]
+    return output[:size], messages[:, :message_count], unqueued[:unqueued_count], events[:event_count]

@@ -14,7 +14,6 @@ import uvloop
 from aiofastnet.selector_transport import SelectorSocketTransport  # type: ignore[import-not-found]
 
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.reader_batch import BatchedProtocol, ReaderBatch
 
 Result = TypeVar("Result")
 
@@ -31,18 +30,11 @@ class _EventLoop(uvloop.Loop):
     def __init__(self) -> None:
         super().__init__()
         self._readers: dict[int, weakref.ref[Callable[[], object]]] = {}
-        self._batches: dict[int, ReaderBatch] = {}
 
     def add_reader(self, fd: Any, callback: Callable[..., Any], *args: Any) -> None:  # type: ignore[override]
         # aiofastnet registers a plaintext reader even if `connection_made` closed the transport.
         transport = getattr(callback, "__self__", None)
         if isinstance(transport, SelectorSocketTransport) and transport.is_closing():
-            return
-        protocol = transport.get_protocol() if isinstance(transport, aiofastnet.Transport) else None
-        if isinstance(protocol, BatchedProtocol) and protocol.reader_batch is not None:
-            protocol.reader_batch.add_reader(fd, callback)
-            self._batches[fd] = protocol.reader_batch
-            self.call_soon(callback)  # The first bytes have usually arrived with the connection.
             return
 
         # On a socket error, uvloop calls the reader once and silently drops it. If data came before the reset, that
@@ -60,40 +52,7 @@ class _EventLoop(uvloop.Loop):
 
     def remove_reader(self, fd: Any) -> bool:  # type: ignore[override]
         self._readers.pop(fd, None)
-        if batch := self._batches.pop(fd, None):
-            batch.remove_reader(fd)
-            return True
         return bool(super().remove_reader(fd))
-
-    def run_reader(self, fd: int) -> None:
-        if batch := self._batches.get(fd):
-            batch.run_reader(fd)
-        elif (reference := self._readers.get(fd)) and (reader := reference()):
-            reader()
-
-    def move_reader(self, fd: int, batch: ReaderBatch) -> None:
-        if (reference := self._readers.get(fd)) and (reader := reference()):
-            self.remove_reader(fd)
-            batch.add_reader(fd, reader)
-            self._batches[fd] = batch
-
-
-def move_reader(transport: asyncio.BaseTransport, batch: ReaderBatch) -> None:
-    """Leave the reads of `transport` to `batch`, until it closes or pauses. Requires `run_event_loop`."""
-    move_descriptor_reader(transport.get_extra_info("socket").fileno(), batch)
-
-
-def move_descriptor_reader(fd: int, batch: ReaderBatch) -> None:
-    loop = asyncio.get_running_loop()
-    assert isinstance(loop, _EventLoop)
-    loop.move_reader(fd, batch)
-
-
-def run_descriptor_reader(fd: int) -> None:
-    """Call the reader of `fd` now, if it has one, and not only after the next poll."""
-    loop = asyncio.get_running_loop()
-    assert isinstance(loop, _EventLoop)
-    loop.run_reader(fd)
 
 
 def run_event_loop(main: Coroutine[Any, Any, Result]) -> Result:

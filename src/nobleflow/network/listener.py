@@ -13,6 +13,9 @@ LINK_RESERVED_DESCRIPTORS = 128
 MAX_ACCEPTS_PER_POLL = 64
 """The requests of a larger batch would delay tokens and heartbeats. The others wait in the kernel's backlog."""
 
+_CONNECTION_SHARE = 0.8
+"""Of the descriptors below a listener's limit. Files and links have some of those too."""
+
 
 class _Listener(socket.socket):
     descriptor_limit: int
@@ -42,6 +45,16 @@ def create_listener(host: str, port: int, reserved_descriptors: int, *, is_share
         listener = _Listener(fileno=socket.create_server((host, port), family=family, reuse_port=is_shared).detach())
     except OSError as error:
         raise ConfigError(f"cannot listen on {format_address(host, port)}: {error}") from error
-    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    listener.descriptor_limit = max(soft_limit - reserved_descriptors, soft_limit // 2)
+    listener.descriptor_limit = _get_descriptor_limit(reserved_descriptors)
     return listener
+
+
+def fit_connection_limits(*limits: int) -> list[int]:
+    """Lower the public ports' limits in proportion, so that a full port evicts before the descriptors run out."""
+    share = min(_CONNECTION_SHARE * _get_descriptor_limit(PUBLIC_RESERVED_DESCRIPTORS) / sum(limits), 1.0)
+    return [max(int(share * limit), 1) for limit in limits]
+
+
+def _get_descriptor_limit(reserved_descriptors: int) -> int:
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return max(soft_limit - reserved_descriptors, soft_limit // 2)

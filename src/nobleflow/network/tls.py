@@ -3,13 +3,9 @@
 import contextlib
 import ssl
 from pathlib import Path
-from typing import Any
 
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
-
-_RECORD_BUFFER_BYTES = (16 << 10) + 64
-"""One record. The default of 16 records would be resident on huge pages, and exceed a slow reader's buffer limit."""
 
 
 def create_server_context(cert_file: str | Path | None, key_file: str | Path | None) -> ssl.SSLContext | None:
@@ -26,18 +22,6 @@ def create_server_context(cert_file: str | Path | None, key_file: str | Path | N
     except OSError as error:
         raise ConfigError(f"cannot load tls_cert_file={cert_file} with tls_key_file={key_file}: {error}") from error
     return context
-
-
-def build_public_server_options(context: ssl.SSLContext | None, handshake_timeout_seconds: float) -> dict[str, Any]:
-    """Return the arguments of aiofastnet's `create_server` for a port with many connections."""
-    if context is None:
-        return {}
-    return {
-        "ssl": context,
-        "ssl_handshake_timeout": handshake_timeout_seconds,
-        "ssl_incoming_bio_size": _RECORD_BUFFER_BYTES,
-        "ssl_outgoing_bio_size": _RECORD_BUFFER_BYTES,
-    }
 
 
 def create_client_context(ca_file: str | Path | None) -> ssl.SSLContext:

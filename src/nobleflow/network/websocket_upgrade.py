@@ -1,16 +1,15 @@
-"""The opening handshake of RFC 6455, section 4, where picows differs from it or from what proxies send.
+"""The client's opening handshake of RFC 6455, section 4, where picows differs from it or from what proxies send.
 
-picows compares `Connection` and `Upgrade` with one word, although both are lists. So each side checks the lists here
-and passes on the word.
+picows compares `Connection` and `Upgrade` with one word, although both are lists. So this module checks the lists and
+passes on the word.
 """
 
 import asyncio
 import logging
 import ssl
 from collections.abc import Callable
-from http import HTTPStatus
 
-from picows import WSAutoPingStrategy, WSListener, WSUpgradeRequest, WSUpgradeResponse
+from picows import WSAutoPingStrategy, WSListener
 from picows.picows import WSProtocol  # type: ignore[attr-defined]
 from picows.url import parse_url
 
@@ -19,24 +18,9 @@ from nobleflow.network.dialing import connect_socket
 AUTHENTICATION_CHALLENGE = 'Bearer realm="nobleflow"'
 """Tells a router's 401 from that of a proxy or a captive portal."""
 
-_UPGRADE_TOKENS = {"connection": "upgrade", "upgrade": "websocket"}
-_VERSION = "13"
+UPGRADE_TOKENS = {"connection": "upgrade", "upgrade": "websocket"}
 _MAX_HEAD_BYTES = 16 << 10
 _HANDSHAKE_TIMEOUT_SECONDS = 5.0
-
-
-def check_upgrade_request(request: WSUpgradeRequest) -> WSUpgradeResponse | None:
-    """Return the refusal of a request that is no upgrade to this version of WebSocket. Normalize any other."""
-    is_upgrade = all(_has_token(request.headers.getall(name, []), token) for name, token in _UPGRADE_TOKENS.items())
-    if not is_upgrade or request.headers.get("Sec-WebSocket-Version") != _VERSION:
-        refusal: WSUpgradeResponse = WSUpgradeResponse.create_error_response(
-            HTTPStatus.UPGRADE_REQUIRED,
-            b"a proxy must pass on Connection: Upgrade, Upgrade: websocket and Sec-WebSocket-Version: 13",
-            {"Upgrade": "websocket", "Sec-WebSocket-Version": _VERSION},
-        )
-        return refusal
-    request.headers.update(_UPGRADE_TOKENS)
-    return None
 
 
 async def connect_websocket(
@@ -114,12 +98,12 @@ def _normalize_response_head(head: bytes) -> bytes:
     lines = [f"{status_line} "]
     for line in header_lines:
         name, _, value = line.lower().partition(":")
-        if name in _UPGRADE_TOKENS:
-            lines += [f"{name}: {_UPGRADE_TOKENS[name]}"] if _has_token([value], _UPGRADE_TOKENS[name]) else []
+        if name in UPGRADE_TOKENS:
+            lines += [f"{name}: {UPGRADE_TOKENS[name]}"] if has_token(value, UPGRADE_TOKENS[name]) else []
         elif name not in ("content-length", "transfer-encoding"):
             lines.append(line)
     return "\r\n".join(lines).encode("latin-1")
 
 
-def _has_token(header_values: list[str], token: str) -> bool:
-    return any(element.strip().lower() == token for value in header_values for element in value.split(","))
+def has_token(header_value: str, token: str) -> bool:
+    return any(element.strip().lower() == token for element in header_value.split(","))

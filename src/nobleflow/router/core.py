@@ -1,6 +1,7 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections.abc import Callable, Mapping, Sequence
+from io import BytesIO
 from random import Random
 from typing import Protocol, cast
 
@@ -13,6 +14,7 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
+from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.interface import Member
@@ -177,12 +179,15 @@ class RouterCore:
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
         return self._registry.attach_worker(worker_id, connection)
 
-    def receive_reports(self, worker_handles: list[int], reports: list[bytes]) -> None:
+    def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None:
         """Queue the reports of many workers, as `WorkerListener.receive_report` does for one."""
         ingress = self._sessions.ingress
-        ingress.queued_handles += worker_handles
-        ingress.queued_reports += reports
+        ingress.queued_handles += worker_handles.tolist()
+        ingress.queued_reports += map(BytesIO(data.data).read, sizes.tolist())
         self._ticks.request_flush()
+
+    def parse_reports(self) -> None:
+        self._registry.parse_reports()
 
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = self._clock.monotonic()

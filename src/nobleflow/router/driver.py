@@ -9,14 +9,13 @@ from random import Random
 
 import msgspec
 
-from nobleflow.api.report_reader import ReportReader
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
+from nobleflow.connections.table import ConnectionTable
 from nobleflow.journal.storage import Storage
 from nobleflow.network.link import LinkOptions
-from nobleflow.network.request_batch import RequestBatch
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
@@ -30,6 +29,8 @@ from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
+MIN_DEFERRED_CLIENT_COUNT = 256
+"""With fewer connections, a tick would rarely have a second request to share warm caches (journal/http-server.md)."""
 
 
 class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
@@ -60,11 +61,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self.request_batch = RequestBatch()
-        self.worker_sockets = ReportReader(lambda *reports: self.core.receive_reports(*reports))
-        self.read_worker_sockets = self.worker_sockets.read_sockets
-        self.defer_worker_reads = self.worker_sockets.set_deferred
-        self._utilization_sample = (time.monotonic(), time.thread_time())
+        self._utilization_sample = (time.monotonic(), time.thread_time(), 0.0)
         random = Random()
         self.membership = Membership(
             info=info,
@@ -95,22 +92,33 @@ class Driver:
             host=self,
         )
         self.core = guard_methods(core)
+        self.client_connections, self.worker_connections = ConnectionTable(), ConnectionTable(self.core)
+        self.read_worker_sockets = self.worker_connections.poll
+        self.defer_worker_reads = self.worker_connections.set_deferred
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
         interval_seconds = self.core.get_timer_interval()
         delay_seconds = compute_tick_delay(time.time() + interval_seconds / 2, interval_seconds)
         self._loop.call_later(delay_seconds, self.check_timeouts)
-        now = time.monotonic()
-        sample_time, sample_cpu_seconds = self._utilization_sample
-        if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
-            cpu_seconds = time.thread_time()
-            self._utilization_sample = (now, cpu_seconds)
-            self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
-            self.core.report_cpu_utilization(self.cpu_utilization)
+        self._measure_utilization()
         self.core.check_timeouts()
         self.membership.check_timeouts()
-        self.request_batch.read_requests(is_busy=self.worker_sockets.is_deferred)
+        clients = self.client_connections
+        clients.set_deferred(self.worker_connections.is_deferred and len(clients) >= MIN_DEFERRED_CLIENT_COUNT)
+        if clients.is_deferred:
+            clients.poll()
+
+    def _measure_utilization(self) -> None:
+        """The work of a cause beyond its share yields to streams, so it is no reason to refuse them."""
+        now, (sample_time, sample_cpu_seconds, sample_excess_seconds) = time.monotonic(), self._utilization_sample
+        if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
+            cpu_seconds = time.thread_time()
+            excess_seconds = self.client_connections.excess_seconds + self.worker_connections.excess_seconds
+            self._utilization_sample = (now, cpu_seconds, excess_seconds)
+            self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
+            excess_utilization = (excess_seconds - sample_excess_seconds) / (now - sample_time)
+            self.core.report_cpu_utilization(self.cpu_utilization - excess_utilization)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)

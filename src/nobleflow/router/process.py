@@ -12,17 +12,17 @@ from pathlib import Path
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
 from nobleflow.api.server import ApiServer
-from nobleflow.api.worker_endpoint import HANDSHAKE_TIMEOUT_SECONDS, WorkerEndpoint
+from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.connections.table import ConnectionTable
 from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.records import FormatVersionError
 from nobleflow.journal.startup import ForeignDataError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.handshake_queue import HandshakeQueue
 from nobleflow.network.link import LinkOptions
-from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener
+from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.protocol.identifiers import build_process_id
@@ -123,14 +123,11 @@ class RouterProcess:
             max_request_bytes=config.max_request_bytes,
             request_timeout_seconds=config.request_timeout_seconds,
             idle_timeout_seconds=config.idle_timeout_seconds,
-            max_connections=config.max_connections,
         )
         self._worker_endpoint = WorkerEndpoint(
             secrets=security.secrets,
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
-            batch_reads=self._driver.worker_sockets.add_socket,
-            max_connections=config.max_worker_connections,
         )
         admin_api = AdminApi(
             self._api_context,
@@ -139,7 +136,7 @@ class RouterProcess:
             self._core.penalties,
             self._list_process_indexes,
         )
-        self._api_server = ApiServer(self._api_context, admin_api.list_routes(), self._driver.request_batch.sockets)
+        self._api_server = ApiServer(self._api_context, admin_api.list_routes())
 
     async def serve(self) -> int:
         config, loop = self._config, asyncio.get_running_loop()
@@ -168,31 +165,24 @@ class RouterProcess:
         return exit_code
 
     async def _serve_clients(self) -> int:
-        tls_context = self._security.public_server_context
-        client_socket, worker_socket = (
-            create_listener(self._config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
-            for port in (self._config.port, self._config.worker_port)
-        )
-        client_listener = client_socket
-        if tls_context:
+        config, journal = self._config, self._core.journal
+        clients, workers = self._driver.client_connections, self._driver.worker_connections
+        clients.tls_context = workers.tls_context = self._security.public_server_context
+        if clients.tls_context:
             # An election needs many short passes of the loop, and a client's first token needs a leader and a worker.
-            journal = self._core.journal
-            worker_socket = worker_queue = HandshakeQueue(
-                worker_socket, HANDSHAKE_TIMEOUT_SECONDS, journal.awaits_election, admits_newest_first=True
-            )
-            client_socket = HandshakeQueue(
-                client_socket,
-                self._config.request_timeout_seconds,
-                is_deferred=lambda: worker_queue.queued_count > 0 or journal.awaits_takeover(),
-                admits_newest_first=False,
-            )
-        worker_server = await self._worker_endpoint.start_server(worker_socket, tls_context)
-        await self._api_server.start(client_socket, tls_context)
-        self._driver.request_batch.add_listener(client_listener)
+            workers.is_startup_delayed = journal.awaits_election
+            clients.is_startup_delayed = lambda: workers.queued_count > 0 or journal.awaits_takeover()
+        client_listener, worker_listener = (
+            create_listener(config.host, port, PUBLIC_RESERVED_DESCRIPTORS, is_shared=True)
+            for port in (config.port, config.worker_port)
+        )
+        max_clients, max_workers = fit_connection_limits(config.max_connections, config.max_worker_connections)
+        self._worker_endpoint.start(workers, worker_listener, max_workers)
+        self._api_server.start(clients, client_listener, max_clients)
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
         await self._drain_requested.wait()
-        is_drained = await self._drain(worker_server)
+        is_drained = await self._drain(workers)
         is_drained &= await self._finish_responses()
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
@@ -210,15 +200,14 @@ class RouterProcess:
         await asyncio.sleep(FINAL_SEND_SECONDS)
         return 0 if is_drained else 1
 
-    async def _drain(self, worker_server: asyncio.Server | None) -> bool:
+    async def _drain(self, workers: ConnectionTable | None) -> bool:
         """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
         logger.info("drain started")
-        self._driver.request_batch.disable()
         try:
             async with asyncio.timeout(self._config.drain_timeout_seconds):
                 await asyncio.sleep(self._config.drain_delay_seconds)
-                if worker_server:
-                    worker_server.close()
+                if workers is not None:
+                    workers.stop_accepting()
                 self._core.start_drain()
                 while not self._core.is_drained():
                     await asyncio.sleep(TIMER_INTERVAL_SECONDS)

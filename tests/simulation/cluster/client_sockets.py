@@ -1,8 +1,8 @@
 """The TCP connection between a client and the HTTP server of a router process."""
 
-import asyncio
 import socket
 import struct
+from io import BytesIO
 from math import inf
 
 from tests.simulation.cluster.events import OrderedChannel
@@ -31,13 +31,30 @@ class SimulatedSocket:
         return _TCP_INFO.pack(min(int(silence_seconds), 255), 0, int(1000 * silence_seconds)).ljust(size, b"\0")
 
 
-class ClientTransport(asyncio.Transport):
+class SimulatedConnectionTable:
+    """Also its own write queue."""
+
+    def __init__(self):
+        self.transports = [None]
+        """By handle."""
+
+    def listen(self, listener, create_protocol, max_connections):
+        self.create_protocol = create_protocol
+
+    def add_messages(self, handles, sizes, data):
+        for handle, message in zip(handles.tolist(), map(BytesIO(data.data).read, sizes.tolist()), strict=True):
+            if handle:
+                self.transports[handle].write(message)
+
+
+class ClientTransport:
     """The server's end. What it writes reaches `receiver` without delay, so a sent byte is also a received one."""
 
     def __init__(self, process, receiver):
         self._events = process.cluster.events
-        self._socket = SimulatedSocket(self._events)
-        super().__init__({"socket": self._socket, "peername": ("192.0.2.1", 1), "sockname": ("192.0.2.2", 1)})
+        self.socket = SimulatedSocket(self._events)
+        self.write_queue, self.handle = process.client_table, len(process.client_table.transports)
+        process.client_table.transports.append(self)
         self._process = process
         self._receiver = receiver
         self._protocol = None
@@ -58,11 +75,11 @@ class ClientTransport(asyncio.Transport):
             self._call_server(self._protocol.pause_writing if is_full else self._protocol.resume_writing)
 
     def send_fin(self):
-        self._send_upstream(lambda: self._protocol.eof_received() or self.close())
+        self._send_upstream(lambda: self._protocol.eof_received(is_tls_alert=False))
 
     def stop_answering(self):
         """Leave the connection half-open."""
-        self._socket.silent_since = self._events.now
+        self.socket.silent_since = self._events.now
 
     # The process's calls.
 
@@ -70,14 +87,11 @@ class ClientTransport(asyncio.Transport):
         self.closed_at = min(self.closed_at, self._events.now)
         self._events.schedule(0, self._receiver.handle_reset)
 
-    # asyncio.Transport
+    # The protocol's calls, as in the product's Connection.
 
     def write(self, data):
         if not self.is_closing():
             self._events.schedule(0, self._receiver.receive_data, bytes(data))
-
-    def writelines(self, chunks):
-        self.write(b"".join(chunks))
 
     def close(self):
         if not self.is_closing():
@@ -94,14 +108,17 @@ class ClientTransport(asyncio.Transport):
     def get_write_buffer_size(self):
         return 0
 
-    def set_write_buffer_limits(self, high=None, low=None):
+    def set_reading_paused(self, is_paused):
         pass
 
-    def pause_reading(self):
+    def set_cause(self, name):
         pass
 
-    def resume_reading(self):
-        pass
+    def charge_coroutine(self, coroutine):
+        return coroutine
+
+    def queue_buffered_input(self):
+        self._process.loop.call_soon(self._protocol.data_received, b"")
 
     def _send_upstream(self, callback, *arguments):
         self._upstream.send(self._call_server, callback, *arguments)
@@ -112,8 +129,7 @@ class ClientTransport(asyncio.Transport):
 
     def _accept(self, data):
         self._process.connections[self] = None
-        self._protocol = self._process.loop.create_protocol()
-        self._protocol.connection_made(self)
+        self._protocol = self._process.client_table.create_protocol(self)
         if self._is_buffer_full:
             self._protocol.pause_writing()
         self._protocol.data_received(data)

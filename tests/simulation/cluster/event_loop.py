@@ -2,7 +2,6 @@
 
 import asyncio
 import contextvars
-from types import SimpleNamespace
 
 
 class SimulatedEventLoop(asyncio.AbstractEventLoop):
@@ -10,8 +9,6 @@ class SimulatedEventLoop(asyncio.AbstractEventLoop):
 
     def __init__(self, machine):
         self._machine = machine
-        self.create_protocol = None
-        """The protocol factory of the loop's only server."""
 
     def time(self):
         return self._machine.monotonic()
@@ -40,10 +37,6 @@ class SimulatedEventLoop(asyncio.AbstractEventLoop):
 
     def create_task(self, coroutine, **options):
         return asyncio.Task(coroutine, loop=self, **options)
-
-    async def create_server(self, create_protocol, **options):
-        self.create_protocol = create_protocol
-        return SimpleNamespace(close=lambda: None)
 
     def get_debug(self):
         return False

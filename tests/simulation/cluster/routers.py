@@ -14,7 +14,7 @@ from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
 from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
-from tests.simulation.cluster.client_sockets import SimulatedSocket
+from tests.simulation.cluster.client_sockets import SimulatedConnectionTable, SimulatedSocket
 from tests.simulation.cluster.event_loop import SimulatedEventLoop
 from tests.simulation.cluster.events import Machine
 from tests.simulation.cluster.ledger import LedgerLink
@@ -122,7 +122,8 @@ class RouterProcess:
             secrets=SECRETS,
             models=cluster.config.models,
         )
-        self.loop.create_task(ApiServer(api_context).start(SimulatedSocket(cluster.events)))
+        self.client_table = SimulatedConnectionTable()
+        self.loop.run_callback(ApiServer(api_context).start, self.client_table, SimulatedSocket(cluster.events), inf)
         cluster.network.processes[process_id] = self
         self.machine.call_later(random.uniform(0, TIMER_INTERVAL_SECONDS), self._check_timeouts)
 

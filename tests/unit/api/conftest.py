@@ -9,7 +9,7 @@ from tests.unit.api.fakes import Api, serve_api
 
 
 def pytest_asyncio_loop_factories() -> dict[str, Callable[[], asyncio.AbstractEventLoop]]:
-    """Use the routers' event loop, because the sinks depend on its transports' flow control."""
+    """Use the routers' event loop."""
     return {"aiofastnet": aiofastnet.loop_factory(uvloop.new_event_loop)}
 
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import socket
-import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
@@ -16,6 +15,8 @@ import aiohttp
 from nobleflow.api.context import ApiContext
 from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.connections.table import ConnectionTable
+from nobleflow.connections.tls_context import TlsContext
 from nobleflow.dataplane.batches import build_text_batch
 from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.ledger.client import LedgerUnavailableError
@@ -41,6 +42,7 @@ PROCESSES = [
     ProcessInfo(build_process_id(f"router-{index}", 0), f"router-{index}", 1, "", "", f"http://router-{index}.test", "")
     for index in range(3)
 ]
+BACKLOG_PART_TOKENS = 512
 SEGMENT_ID = build_segment_id(tuple(process.process_id for process in PROCESSES), UNIX_TIME, Random(1))
 
 
@@ -99,12 +101,18 @@ class FakeReader:
 
     def close(self, *, is_by_client: bool = False) -> None:
         self._is_closed = True
+        asyncio.get_running_loop().call_soon(self._output.release)
         if self in self._stream.readers:
             self._stream.readers.remove(self)
 
     def send_backlog(self) -> None:
+        """Like the product, send a long backlog in parts. A connection pauses its reader between two passes."""
+        end_offset = self.next_offset + BACKLOG_PART_TOKENS
         while self in self._stream.readers and not self.is_paused:
             offset = self.next_offset
+            if offset >= end_offset:
+                asyncio.get_running_loop().call_soon(self.send_backlog)
+                return
             if texts := self._stream.texts[offset : offset + self._max_run_length]:
                 self.next_offset += len(texts)
                 batch = build_text_batch(self._output.row.handle, offset, range(offset, self.next_offset), texts)
@@ -259,7 +267,10 @@ class Api:
 
 @contextlib.asynccontextmanager
 async def serve_api(
-    stream_service: FakeStreamService | None = None, ssl_context: ssl.SSLContext | None = None, **options: Any
+    stream_service: FakeStreamService | None = None,
+    tls_context: TlsContext | None = None,
+    max_connections: int = 20_000,
+    **options: Any,
 ) -> AsyncIterator[Api]:
     stream_service = stream_service or FakeStreamService()
     context = ApiContext(
@@ -273,7 +284,9 @@ async def serve_api(
     )
     server = ApiServer(context)
     listener = socket.create_server(("127.0.0.1", 0))
-    await server.start(listener, ssl_context)
+    table = ConnectionTable()
+    table.tls_context = tls_context
+    server.start(table, listener, max_connections)
     try:
         async with aiohttp.ClientSession() as session:
             yield Api(server, context, stream_service, listener.getsockname()[1], session)

@@ -6,13 +6,15 @@ import json
 import socket
 import struct
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
 
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES
 from nobleflow.client import AsyncClient, ClusterUnreachableError
-from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.connections.tls_context import TlsContext
+from nobleflow.network.tls import create_client_context
 from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, REQUEST, Api, FakeStream, parse_events, serve_api
@@ -107,7 +109,7 @@ async def test_vanished_clients_are_detached_and_a_stalled_one_is_not(api: Api) 
     texts = [f" token-{index}" for index in range(40_000)]
     stalled_stream.append_tokens(*texts)
     [stalled_reader] = stalled_stream.readers
-    assert stalled_reader.is_paused
+    await wait_until(lambda: stalled_reader.is_paused)
     assert len("".join(texts[: stalled_reader.next_offset])) < 8 * WRITE_BUFFER_BYTES
 
     for index, path in enumerate(["/v1/streams", "/v1/chat/completions"], 1):
@@ -177,10 +179,11 @@ async def test_drain_closes_idle_connections_and_finishes_open_streams(api: Api)
         assert (await read_until_closed(busy_socket)).endswith(b'"reason":"stop"}\n\n\r\n0\r\n\r\n')
 
 
-async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path: Path) -> None:
+async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr("tests.unit.api.fakes.BACKLOG_PART_TOKENS", 50_000)
     ca_file, cert_file, key_file = create_certificates(tmp_path)
     texts = [f" token-{index}" for index in range(100_000)]
-    async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
+    async with serve_api(tls_context=TlsContext(cert_file, key_file)) as api:
         options = {
             "ssl_context": create_client_context(ca_file),
             "retry_timeout_seconds": 0,
@@ -190,9 +193,11 @@ async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path:
             stream = client.create_stream(**REQUEST)
             answer = asyncio.create_task(stream.read_text())
             server_stream = await wait_for_reader(api)
+            [reader] = server_stream.readers
+            reader.pause = Mock(wraps=reader.pause)
             server_stream.append_tokens(*texts)
-            assert server_stream.readers[0].is_paused
             await wait_until(lambda: stream.next_offset == len(texts))
+            assert reader.pause.called
             await api.server.stop()
             with pytest.raises(ClusterUnreachableError):
                 await answer
@@ -202,6 +207,6 @@ async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -
     with await connect_socket(api, build_request("/v1/streams"), receive_buffer_bytes=4096):
         stream = await wait_for_reader(api)
         stream.append_tokens(*[f" token-{index}" for index in range(40_000)])
-        assert stream.readers[0].is_paused
+        await wait_until(lambda: stream.readers[0].is_paused)
         stream.fail_readers()
         await wait_until(lambda: not api.server.has_unfinished_response())

@@ -13,14 +13,15 @@ import pytest
 from nobleflow.api.body_limiter import LATER_WORK_SECONDS_PER_BYTE, MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
 from nobleflow.api.http import chunk_parser
 from nobleflow.api.http.chunk_parser import MAX_BODY_CHUNKS
-from nobleflow.api.http.connection import MAX_HEAD_BYTES
-from nobleflow.network.tls import create_client_context, create_server_context
+from nobleflow.api.http.head_parser import MAX_HEAD_BYTES
+from nobleflow.connections.tls_context import TlsContext
+from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.errors import RequestError
 from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, OTHER_API_KEY, REQUEST, Api, serve_api
 
-SERVER_MODULES = ("nobleflow.api", "httptools")
+SERVER_MODULES = ("nobleflow.api", "nobleflow.connections", "httptools")
 LARGE_BODY = bytes(SMALL_BODY_BYTES + 1)
 
 
@@ -59,20 +60,19 @@ async def test_remaining_chunks_of_a_refused_request_are_not_parsed(
     assert len(parsed_chunks) == (MAX_BODY_CHUNKS + 2 if status == 413 else 0)
 
 
-async def test_oversized_incomplete_head_is_reset() -> None:
+async def test_oversized_incomplete_head_is_refused() -> None:
     async with serve_api(request_timeout_seconds=600) as api:
         reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
         writer.write(b"GET /missing HTTP/1.1\r\nHost: test\r\n\r\n")
         await reader.readuntil(b"}}")
         writer.write(b"GET / HTTP/1.1\r\n" + b"Name: %b\r\n" % (b"x" * 8000) * (2 * MAX_HEAD_BYTES // 8000))
-        with pytest.raises(ConnectionResetError):
-            await asyncio.wait_for(reader.read(), 30)
+        assert (await asyncio.wait_for(reader.read(), 30)).startswith(b"HTTP/1.1 431")
 
 
 async def test_large_bodies_share_one_tls_connection(tmp_path: Path) -> None:
     """Reading pauses while decrypted data is pending."""
     ca_file, cert_file, key_file = create_certificates(tmp_path)
-    async with serve_api(ssl_context=create_server_context(cert_file, key_file)) as api:
+    async with serve_api(tls_context=TlsContext(cert_file, key_file)) as api:
         api.stream_service.set_answer("a")
         url, headers = f"https://127.0.0.1:{api.port}/v1/streams", {"Authorization": f"Bearer {API_KEY}"}
         ssl_context = create_client_context(ca_file)
@@ -184,7 +184,7 @@ async def test_closed_connections_leave_no_reference_cycle(tmp_path: Path, has_t
         b"GET / HTTP/1.1\r\nHo",
     ]
     client_context = create_client_context(ca_file) if has_tls else None
-    async with serve_api(ssl_context=create_server_context(cert_file, key_file) if has_tls else None) as api:
+    async with serve_api(tls_context=TlsContext(cert_file, key_file) if has_tls else None) as api:
         gc.collect()
         gc.disable()
         try:

@@ -1,12 +1,14 @@
 import asyncio
 import socket
 from collections.abc import AsyncIterator
+from io import BytesIO
 
 import aiohttp
 import pytest
 
 from nobleflow.api import worker_endpoint
-from nobleflow.api.worker_endpoint import MAX_BURST_FRAMES, WorkerEndpoint
+from nobleflow.api.worker_endpoint import WorkerEndpoint
+from nobleflow.connections.table import ConnectionTable
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import (
@@ -24,13 +26,23 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.scheduling.interface import WorkerConnection
 from tests.support import wait_until
-from tests.unit.websocket_frames import BINARY, CONTINUATION, PING, TEXT, build_websocket_frame
+from tests.unit.websocket_frames import BINARY, CONTINUATION, PING, PONG, TEXT, build_websocket_frame
 
 SECRETS = generate_secrets()
 HELLO = Hello(PROTOCOL_VERSION, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
 
 
+def build_upgrade_request(worker_id: str) -> bytes:
+    return (
+        f"GET {WORKER_PATH} HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"
+        f"Authorization: Bearer {sign_worker_credential(SECRETS, worker_id)}\r\n\r\n"
+    ).encode()
+
+
 class RecordingListener:
+    worker_handle = 5
+
     def __init__(self, connection: WorkerConnection) -> None:
         self.connection = connection
         self.frames: list[WorkerFrame] = []
@@ -38,6 +50,8 @@ class RecordingListener:
 
     def receive_frame(self, frame: WorkerFrame) -> None:
         self.frames.append(frame)
+
+    receive_report = receive_frame
 
     def handle_disconnect(self) -> None:
         self.disconnect_count += 1
@@ -48,6 +62,19 @@ class Endpoint:
         self.port = port
         self.session = session
         self.listeners: dict[str, RecordingListener] = {}
+        self.table = ConnectionTable(self)
+        self.batched_report_count = self.urgent_input_count = 0
+
+    def receive_reports(self, worker_handles, sizes, data) -> None:
+        assert set(worker_handles) == {RecordingListener.worker_handle}
+        self.batched_report_count += len(sizes)
+        self.listeners["w1"].frames += map(BytesIO(data.data).read, sizes)
+
+    def parse_reports(self) -> None:
+        pass
+
+    def handle_urgent_input(self) -> None:
+        self.urgent_input_count += 1
 
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> RecordingListener:
         self.listeners[worker_id] = RecordingListener(connection)
@@ -60,11 +87,7 @@ class Endpoint:
     async def connect_raw(self, worker_id: str) -> asyncio.StreamWriter:
         """Upgrade and send Hello, without a WebSocket library that would refuse to send invalid frames."""
         reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
-        writer.write(
-            f"GET {WORKER_PATH} HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n"
-            f"Authorization: Bearer {sign_worker_credential(SECRETS, worker_id)}\r\n\r\n".encode()
-        )
+        writer.write(build_upgrade_request(worker_id))
         assert b" 101 " in await reader.readuntil(b"\r\n\r\n")
         writer.write(build_websocket_frame(BINARY, encode_frame(HELLO)))
         await wait_until(lambda: worker_id in self.listeners)
@@ -76,15 +99,12 @@ async def endpoint() -> AsyncIterator[Endpoint]:
     listening_socket = socket.create_server(("127.0.0.1", 0))
     async with aiohttp.ClientSession() as session:
         endpoint = Endpoint(listening_socket.getsockname()[1], session)
-        server = await WorkerEndpoint(
-            secrets=SECRETS,
-            revocations=RevocationList(SECRETS),
-            attach_worker=endpoint.attach_worker,
-            batch_reads=lambda transport, worker_socket: None,
-            max_connections=2,
-        ).start_server(listening_socket, None)
+        server = WorkerEndpoint(
+            secrets=SECRETS, revocations=RevocationList(SECRETS), attach_worker=endpoint.attach_worker
+        )
+        server.start(endpoint.table, listening_socket, max_connections=2)
         yield endpoint
-        server.close()
+        endpoint.table.close()
 
 
 async def test_frames_pass_in_both_directions_under_the_id_of_the_credential(endpoint: Endpoint) -> None:
@@ -111,7 +131,7 @@ async def test_invalid_credential_is_refused_at_the_upgrade(endpoint: Endpoint, 
 
 async def test_connection_limit_refuses_until_a_worker_leaves(endpoint: Endpoint) -> None:
     writers = [await endpoint.connect_raw(worker_id) for worker_id in ("w1", "w2")]
-    with pytest.raises(aiohttp.WSServerHandshakeError, match="503"):
+    with pytest.raises(aiohttp.ClientConnectionError):
         await endpoint.connect(sign_worker_credential(SECRETS, "w3"))
     writers[0].close()
     await wait_until(lambda: endpoint.listeners["w1"].disconnect_count)
@@ -156,8 +176,6 @@ INVALID_INPUTS = {
     "oversized_frame": build_websocket_frame(BINARY, bytes(MAX_WORKER_FRAME_BYTES + 1))[:100],
     "oversized_message": build_websocket_frame(BINARY, bytes(MAX_WORKER_FRAME_BYTES), is_final=False)
     + build_websocket_frame(CONTINUATION, b"x", is_final=False),
-    "frame_flood": build_websocket_frame(BINARY, encode_frame(Notice())) * 20 * MAX_BURST_FRAMES,
-    "ping_flood": build_websocket_frame(PING, b"") * 20 * MAX_BURST_FRAMES,
 }
 
 
@@ -168,6 +186,25 @@ async def test_invalid_input_costs_only_its_own_connection(endpoint: Endpoint, i
     await wait_until(lambda: endpoint.listeners["invalid"].disconnect_count == 1)
     valid_writer.write(build_websocket_frame(BINARY, encode_frame(Notice())))
     await wait_until(lambda: endpoint.listeners["valid"].frames == [HELLO, Notice()])
+
+
+@pytest.mark.parametrize(
+    ("opcode", "payload"),
+    [(BINARY, encode_frame(Notice())), (BINARY, bytes(16)), (PONG, b"")],
+    ids=["notice", "report", "pong"],
+)
+async def test_flood_is_disconnected_while_another_worker_is_read(endpoint: Endpoint, opcode, payload, caplog) -> None:
+    valid_writer, flooding_writer = await endpoint.connect_raw("valid"), await endpoint.connect_raw("w1")
+    flooding_listener, valid_frames = endpoint.listeners["w1"], endpoint.listeners["valid"].frames
+    while not flooding_listener.disconnect_count:
+        flooding_listener.frames.clear()
+        valid_frames.clear()
+        if not flooding_writer.transport.get_write_buffer_size():
+            flooding_writer.write(build_websocket_frame(opcode, payload) * 10_000)
+        valid_writer.write(build_websocket_frame(BINARY, encode_frame(Notice())))
+        while not valid_frames:
+            await asyncio.sleep(0)
+    assert [(record.worker_id, "CPU time" in record.reason) for record in caplog.records] == [("w1", True)]
 
 
 async def test_worker_that_does_not_read_is_disconnected(endpoint: Endpoint) -> None:
@@ -196,5 +233,7 @@ async def test_spare_connection_waits_for_hello_and_yields_to_workers(endpoint: 
 
     second_spare = await endpoint.connect(sign_worker_credential(SECRETS, "w2"))
     await second_spare.send_bytes(SPARE_FRAME)
-    assert (await second_spare.receive()).type == aiohttp.WSMsgType.CLOSE
+    await endpoint.connect_raw("w3")
+    await second_spare.receive()
+    assert second_spare.closed and not endpoint.listeners["w1"].disconnect_count
     assert "w2" not in endpoint.listeners

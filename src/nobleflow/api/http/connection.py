@@ -1,22 +1,18 @@
 """One client connection. It serves one request at a time: later input waits, unparsed, for the end of the response."""
 
 import asyncio
-import contextlib
 import socket
 import struct
 import sys
 from collections.abc import Coroutine
-from math import inf
-from typing import Any, Protocol, cast
+from typing import Any, Protocol
 
 from nobleflow.api.http.chunk_parser import ChunkParser
 from nobleflow.api.http.head_parser import HeadParser
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES, compute_recheck_delay
 from nobleflow.api.http.messages import HttpError, RequestHead, Response, encode_response_head
-from nobleflow.network.reader_batch import BatchedProtocol, ReaderBatch
+from nobleflow.connections.connection import Connection
 
-MAX_HEAD_BYTES = 64 << 10
-"""The limit on an incomplete request head."""
 LINGER_SECONDS = 2.0
 """The time for which unread input is discarded. Closing would reset the connection and could destroy the response."""
 
@@ -48,15 +44,17 @@ class ConnectionObserver(Protocol):
         """`is_by_client` is False if the connection timed out, or this server closed it."""
 
 
-class ClientConnection(BatchedProtocol):
+class ClientConnection:
+    """Implements ConnectionProtocol."""
+
     __slots__ = (
+        "_has_credential",
         "_head",
         "_head_parser",
         "_input",
         "_input_waiter",
         "_is_close_delimited",
         "_is_first_request",
-        "_is_reading_paused",
         "_keeps_connection",
         "_loop",
         "_owner",
@@ -68,8 +66,8 @@ class ClientConnection(BatchedProtocol):
         "transport",
     )
 
-    def __init__(self, owner: ConnectionOwner, reader_batch: ReaderBatch | None) -> None:
-        super().__init__(reader_batch)
+    def __init__(self, owner: ConnectionOwner, transport: Connection) -> None:
+        self.transport = transport
         self._owner = owner
         self._loop = asyncio.get_running_loop()
         self._input = b""
@@ -80,22 +78,18 @@ class ClientConnection(BatchedProtocol):
         self._task: asyncio.Task[None] | None = None
         self._unread_body_bytes = 0
         self._is_first_request = self._keeps_connection = True
-        self._is_close_delimited = self._is_reading_paused = self.is_writing_paused = False
+        self._is_close_delimited = self.is_writing_paused = False
         self.observer: ConnectionObserver | None = None
-        self.next_check_at = inf
+        self.next_check_at = self._loop.time() + owner.request_timeout_seconds
         """The time for `check_timeout`. Between requests it is a deadline."""
+        transport.max_unsent_bytes = WRITE_BUFFER_BYTES
+        owner.connections[self] = None
 
     @property
     def has_unfinished_response(self) -> bool:
         return self._head is not None or self.transport.get_write_buffer_size() > 0
 
     # The transport's calls.
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast("asyncio.Transport", transport)
-        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
-        self.next_check_at = self._loop.time() + self._owner.request_timeout_seconds
-        self._owner.connections[self] = None
 
     def data_received(self, data: bytes) -> None:
         self._input += data
@@ -111,16 +105,25 @@ class ClientConnection(BatchedProtocol):
         if self.observer is not None:
             self.observer.resume_writing()
         elif self._head is None:
-            self._loop.call_soon(self._process_input)
+            self.transport.queue_buffered_input()
 
-    def eof_received(self) -> None:
+    def eof_received(self, *, is_tls_alert: bool) -> None:
         # The transport reports the loss only after it has flushed its buffer, which a stalled client prevents.
         self._report_disconnect(is_by_client=True)
+        self.transport.close()
 
-    def connection_lost(self, exc: BaseException | None) -> None:
+    def handle_excess_work(self) -> None:
+        """A load balancer or a wallet stands for many users, so only the read queue's timeout closes a connection."""
+
+    def is_evictable(self) -> bool:
+        """Whether the server is waiting for the client, and not the client for the server."""
+        is_reading_body = self._input_waiter is not None and not self._input_waiter.done()
+        return self._head is None or is_reading_body or self.is_writing_paused or self.transport.is_closing()
+
+    def connection_lost(self, error: OSError | None) -> None:
         del self._owner.connections[self]
-        self._report_disconnect(is_by_client=isinstance(exc, ConnectionError))
-        if self._is_close_delimited and exc is None:
+        self._report_disconnect(is_by_client=isinstance(error, ConnectionError))
+        if self._is_close_delimited and error is None:
             # The transport has flushed its buffer, and closes the socket after this call.
             self._set_close_mode(_GRACEFUL_CLOSE)
         if self._task is not None:
@@ -128,6 +131,11 @@ class ClientConnection(BatchedProtocol):
             self._task = None
 
     # The calls for the current request.
+
+    def set_credential(self, name: str) -> None:
+        """Charge further work to `name`, until a request on this connection has no credential."""
+        self._has_credential = True
+        self.transport.set_cause(name)
 
     async def read_body(self, max_chunked_bytes: int) -> bytes:
         """Return the whole body, or raise HttpError. The caller limits `content_length`."""
@@ -174,12 +182,15 @@ class ClientConnection(BatchedProtocol):
             return
         self.transport.write(last_data)
         self._head, self._task = None, None
+        if not self._has_credential:
+            self.transport.set_cause(None)
         self._keeps_connection &= keeps_connection
         if not self._keeps_connection:
             self._close_after_input()
         timeout_seconds = LINGER_SECONDS if self._unread_body_bytes else self._owner.idle_timeout_seconds
         self.next_check_at = self._loop.time() + timeout_seconds
-        self._process_input()
+        if self._input:
+            self.transport.queue_buffered_input()
 
     # The server's calls.
 
@@ -197,7 +208,7 @@ class ClientConnection(BatchedProtocol):
         elif self._head is None:
             self.transport.close()
         elif self.observer is not None:
-            if (delay_seconds := compute_recheck_delay(self.transport.get_extra_info("socket"))) is None:
+            if (delay_seconds := compute_recheck_delay(self.transport.socket)) is None:
                 self.reset()
             else:
                 self.next_check_at = now + delay_seconds
@@ -235,25 +246,17 @@ class ClientConnection(BatchedProtocol):
             return
         if head is not None:
             self._start_request(head)
-            self._task = self._loop.create_task(self._owner.serve_request(self, head))
-        elif parser.byte_count > MAX_HEAD_BYTES:
-            self.reset()
+            self._task = self._loop.create_task(self.transport.charge_coroutine(self._owner.serve_request(self, head)))
 
     def _start_request(self, head: RequestHead) -> None:
         self._head, self._head_parser = head, None
         self._unread_body_bytes = _UNKNOWN_SIZE if head.content_length is None else head.content_length
         self._keeps_connection &= head.keeps_connection
-        self._is_first_request = False
+        self._is_first_request = self._has_credential = False
         self.next_check_at = self._loop.time()
 
     def _limit_input(self) -> None:
-        is_full = len(self._input) >= _MAX_WAITING_BYTES
-        if is_full != self._is_reading_paused:
-            self._is_reading_paused = is_full
-            if is_full:
-                self.transport.pause_reading()
-            else:
-                self.transport.resume_reading()
+        self.transport.set_reading_paused(len(self._input) >= _MAX_WAITING_BYTES)
 
     def _take_body_bytes(self) -> bytes:
         data, self._input = self._input[: self._unread_body_bytes], self._input[self._unread_body_bytes :]
@@ -289,12 +292,10 @@ class ClientConnection(BatchedProtocol):
             self.transport.close()
             return
         self._unread_body_bytes = _UNKNOWN_SIZE
-        if self.transport.can_write_eof():
-            with contextlib.suppress(OSError):  # The client has reset the connection, which the next read reports.
-                self.transport.write_eof()
+        self.transport.write_eof()
 
     def _set_close_mode(self, linger: bytes) -> None:
-        self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+        self.transport.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def _report_disconnect(self, *, is_by_client: bool) -> None:
         if self.observer is not None:

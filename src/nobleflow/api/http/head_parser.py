@@ -6,6 +6,7 @@ import httptools
 
 from nobleflow.api.http.messages import HttpError, RequestHead
 
+MAX_HEAD_BYTES = 64 << 10
 MAX_HEADER_COUNT = 128
 MAX_LINE_BYTES = 8 << 10
 
@@ -15,23 +16,25 @@ _HEAD_END = b"\r\n\r\n"
 class HeadParser:
     """llhttp gets no byte beyond the head: httptools cannot pause it, and would parse every pipelined request."""
 
-    __slots__ = ("_fields", "_last_bytes", "_parser", "byte_count")
+    __slots__ = ("_byte_count", "_fields", "_last_bytes", "_parser")
 
     def __init__(self) -> None:
         self._fields = _HeadFields()
         self._parser = httptools.HttpRequestParser(self._fields)
         self._last_bytes = b""
-        self.byte_count = 0
+        self._byte_count = 0
 
     def parse_data(self, data: bytes) -> tuple[RequestHead | None, bytes]:
         """Return the head if `data` completes it, and the bytes after it. Raise HttpError."""
-        if not self.byte_count:
+        if not self._byte_count:
             data = data.lstrip(b"\r\n")
         searched_bytes = self._last_bytes + data
         end_index = searched_bytes.find(_HEAD_END)
         size = len(data) if end_index < 0 else end_index + len(_HEAD_END) - len(self._last_bytes)
         self._last_bytes = searched_bytes[1 - len(_HEAD_END) :]
-        self.byte_count += size
+        self._byte_count += size
+        if self._byte_count > MAX_HEAD_BYTES:
+            raise HttpError(431, f"the request head exceeds {MAX_HEAD_BYTES} bytes")
         try:
             self._parser.feed_data(data[:size])
         except httptools.HttpParserUpgrade:

@@ -1,0 +1,1 @@
+"""The sockets of clients and workers, as rows that compiled loops poll, read and write. See docs/data-plane.md."""

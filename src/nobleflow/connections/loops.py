@@ -1,0 +1,232 @@
+"""The loops that poll, read and write many connections. Plaintext differs only in having no TLS session.
+
+Each loop makes one kind of call for all connections before the next kind, so that its code stays in the CPU cache.
+"""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from errno import EAGAIN
+from select import EPOLLIN
+
+import numpy as np
+
+from nobleflow.connections.causes import CauseRow, charge_cause, is_over_share
+from nobleflow.connections.foreign_calls import (
+    MAX_RECORD_BYTES,
+    EpollEvent,
+    clear_tls_errors,
+    decrypt_bytes,
+    encrypt_bytes,
+    poll_events,
+    receive_bytes,
+    send_bytes,
+)
+from nobleflow.connections.websocket_frames import BINARY, FINAL_FLAG, MASK_BYTES, find_payload, unmask_payload
+from nobleflow.dataplane.kernels import (
+    Bytes,
+    Integers,
+    compile_allocating_helper,
+    compile_helper,
+    compile_kernel,
+    copy_items,
+)
+from nobleflow.dataplane.tables import Int32, TableRow, define_row, find_row
+from nobleflow.protocol.worker import REPORT_TAG
+
+READ_BYTES = 32 << 10
+MAX_READ_COUNT = 256
+"""The most connections in one call of `read_connections`."""
+INPUT_BUFFER_BYTES = MAX_READ_COUNT * READ_BYTES
+PLAINTEXT_BUFFER_BYTES = 2 * INPUT_BUFFER_BYTES + MAX_READ_COUNT * MAX_RECORD_BYTES
+"""A read can complete an earlier record, and a session can answer each record with an alert."""
+REPORT_SECONDS_PER_BYTE = 1e-6
+"""An upper bound, charged where the time is not measured. The reads of a cause over its share are measured."""
+
+_MAX_RECORD_OVERHEAD_BYTES = 128
+_MIN_REPORT_FRAME_BYTES = 2 + MASK_BYTES + 4
+
+
+class SocketEvent(IntEnum):
+    """A row of events has this kind, the connection's handle, and a start and an end in the accompanying bytes."""
+
+    DATA = 0
+    UNSENT = 1
+    """Bytes for the socket, already encrypted."""
+    MORE_INPUT = 2
+    ENDED = 3
+    """In place of the start it has an errno, or 0 after a FIN."""
+
+
+@define_row
+class ConnectionRow(TableRow):
+    session: int
+    """The address of its SSL object, or 0."""
+    cause_handle: int
+    worker_handle: int
+    """While it is set, the reports at the start of each read go to the data plane and not to the protocol."""
+    fd: Int32
+    last_message_index: Int32
+    """In the last call of `write_messages` that had a message for it."""
+    has_unsent_bytes: bool
+    is_output_ended: bool
+
+
+@compile_helper
+def _append_event(events: Integers, count: int, kind: int, handle: int, start: int, end: int) -> int:
+    events[count, 0], events[count, 1], events[count, 2], events[count, 3] = kind, handle, start, end
+    return count + 1
+
+
+@compile_kernel
+def poll_connections(
+    epoll_fd: int, ready: Sequence[EpollEvent], rows: Sequence[ConnectionRow], causes: Sequence[CauseRow], now: float
+) -> tuple[Integers, Integers]:
+    """Return the handles of the readable workers that are within their share, and the others' handles and masks."""
+    ready_count = poll_events(epoll_fd, ready)
+    handles, others, handle_count = np.empty(ready_count, np.int64), np.empty((ready_count, 2), np.int64), 0
+    for index in range(ready_count):
+        event = ready[index]
+        row = find_row(rows, event.handle)
+        if row.worker_handle and event.mask == EPOLLIN and not is_over_share(find_row(causes, row.cause_handle), now):
+            handles[handle_count], handle_count = row.handle, handle_count + 1
+        else:
+            others[index - handle_count, 0], others[index - handle_count, 1] = event.handle, event.mask
+    return handles[:handle_count], others[: ready_count - handle_count]
+
+
+@compile_helper
+def _find_report(data: Bytes, start: int, end: int) -> tuple[int, int]:
+    """Like `find_payload`, but the size is 0 unless the frame is a whole report."""
+    payload_start, size = find_payload(data, start, end)
+    if size <= 0 or size % 4 or data[start] != FINAL_FLAG | BINARY:
+        return start, 0
+    return payload_start, size if data[payload_start] ^ data[payload_start - MASK_BYTES] == REPORT_TAG else 0
+
+
+@compile_allocating_helper
+def _extract_reports(events: Integers, data: Bytes, rows: Sequence[ConnectionRow]) -> tuple[Integers, Integers, Bytes]:
+    """Return the remaining events, a row with the reports' worker handles and one with their sizes, and the reports."""
+    total_size = 0
+    for index in range(len(events)):
+        total_size = max(total_size, events[index, 3])
+    reports, payloads = np.empty((2, total_size // _MIN_REPORT_FRAME_BYTES), np.int64), np.empty(total_size, np.uint8)
+    event_count = report_count = position = 0
+    for index in range(len(events)):
+        kind, handle, start, end = events[index, 0], events[index, 1], events[index, 2], events[index, 3]
+        worker_handle = find_row(rows, handle).worker_handle
+        while kind == SocketEvent.DATA.value and worker_handle:
+            payload_start, size = _find_report(data, start, end)
+            if not size:
+                break
+            unmask_payload(data, payload_start, size, payloads, position)
+            reports[0, report_count], reports[1, report_count] = worker_handle, size
+            report_count, position, start = report_count + 1, position + size, payload_start + size
+        if kind != SocketEvent.DATA.value or start < end:
+            event_count = _append_event(events, event_count, kind, handle, start, end)
+    return events[:event_count], reports[:, :report_count], payloads[:position]
+
+
+@compile_kernel
+def read_connections(
+    handles: Integers,
+    rows: Sequence[ConnectionRow],
+    causes: Sequence[CauseRow],
+    input_bio: int,
+    output_bio: int,
+    input_buffer: Bytes,
+    output: Bytes,
+    seconds_per_byte: float,
+    now: float,
+) -> tuple[Integers, Integers, Bytes]:
+    """Receive once from each connection. Return the result of `_extract_reports`; the events refer to `output`."""
+    results, start = np.full(len(handles), -EAGAIN, np.int64), 0
+    for index in range(len(handles)):
+        row = find_row(rows, handles[index])
+        if row.handle:
+            results[index] = receive_bytes(row.fd, input_buffer[start : start + READ_BYTES])
+            start += max(results[index], 0)
+    clear_tls_errors()
+    events = np.empty((3 * len(handles), 4), np.int64)
+    count = start = end = 0
+    for index in range(len(handles)):
+        row, size = find_row(rows, handles[index]), results[index]
+        if size <= 0:
+            if size != -EAGAIN:
+                count = _append_event(events, count, SocketEvent.ENDED.value, row.handle, -size, 0)
+            continue
+        charge_cause(find_row(causes, row.cause_handle), size * seconds_per_byte, now)
+        data_size = answer_size = error = 0
+        if row.is_output_ended:
+            pass  # The input is read only so that closing the socket does not reset the connection.
+        elif row.session:
+            data_size, answer_size, error = decrypt_bytes(
+                row.session, input_bio, output_bio, input_buffer[start : start + size], output[end:]
+            )
+        else:
+            data_size = copy_items(output, end, input_buffer, start, start + size) - end
+        data_start, data_end, start, end = end, end + data_size, start + size, end + data_size + answer_size
+        if answer_size:
+            count = _append_event(events, count, SocketEvent.UNSENT.value, row.handle, data_end, end)
+        if data_size:
+            count = _append_event(events, count, SocketEvent.DATA.value, row.handle, data_start, data_end)
+        if error:
+            count = _append_event(events, count, SocketEvent.ENDED.value, row.handle, error, 0)
+        elif size == READ_BYTES:
+            count = _append_event(events, count, SocketEvent.MORE_INPUT.value, row.handle, 0, 0)
+    return _extract_reports(events[:count], output, rows)
+
+
+@compile_allocating_helper
+def _join_messages(
+    handles: Integers, sizes: Integers, data: Bytes, rows: Sequence[ConnectionRow]
+) -> tuple[Integers, Integers, Bytes]:
+    """Return one message for each open connection: the handles, the ends and the bytes."""
+    joined_handles, ends = np.empty(len(handles), np.int64), np.zeros(len(handles), np.int64)
+    count = 0
+    for index in range(len(handles)):
+        row = find_row(rows, handles[index])
+        if row.handle:
+            if row.last_message_index >= count or joined_handles[row.last_message_index] != row.handle:
+                joined_handles[count], row.last_message_index, count = row.handle, count, count + 1
+            ends[row.last_message_index] += sizes[index]
+    start = 0
+    for index in range(count):
+        ends[index], start = start, start + ends[index]
+    joined_data, end = np.empty(start, np.uint8), 0
+    for index in range(len(handles)):
+        row, start, end = find_row(rows, handles[index]), end, end + sizes[index]
+        if row.handle:
+            ends[row.last_message_index] = copy_items(joined_data, ends[row.last_message_index], data, start, end)
+    return joined_handles[:count], ends[:count], joined_data
+
+
+@compile_kernel
+def write_messages(
+    message_handles: Integers, sizes: Integers, messages: Bytes, rows: Sequence[ConnectionRow], output_bio: int
+) -> tuple[Integers, Bytes]:
+    """Send each connection's messages in one call. Return the events, and the bytes to which they refer."""
+    handles, ends, data = _join_messages(message_handles, sizes, messages, rows)
+    # Beside its last record, a connection may get a KeyUpdate and an alert.
+    max_record_count = len(data) // 512 + 3 * len(handles) + 1  # A client can limit records to 512 bytes.
+    output = np.empty(len(data) + max_record_count * _MAX_RECORD_OVERHEAD_BYTES, np.uint8)
+    results = np.empty(len(handles), np.int64)
+    start = position = 0
+    for index in range(len(handles)):
+        row, end = find_row(rows, handles[index]), ends[index]
+        if row.session:
+            size = encrypt_bytes(row.session, output_bio, data[start:end], row.is_output_ended, output[position:])
+        else:
+            size = copy_items(output, position, data, start, end) - position
+        results[index], start, position = size, end, position + max(size, 0)
+    events = np.empty((len(handles), 4), np.int64)
+    count = end = 0
+    for index in range(len(handles)):
+        row, result = find_row(rows, handles[index]), results[index]
+        start, end = end, end + max(result, 0)
+        if result > 0:
+            result = 0 if row.has_unsent_bytes else send_bytes(row.fd, output[start:end])
+        if result < 0 and result != -EAGAIN:
+            count = _append_event(events, count, SocketEvent.ENDED.value, row.handle, -result, 0)
+        elif start + max(result, 0) < end:
+            count = _append_event(events, count, SocketEvent.UNSENT.value, row.handle, start + max(result, 0), end)
+    return events[:count], output

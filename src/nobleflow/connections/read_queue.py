@@ -1,0 +1,74 @@
+"""The order in which readable connections are served, and the time for them in each pass of the event loop.
+
+See journal/work-accounting.md and journal/reconnect-storms.md.
+"""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+from heapq import heappop, heappush, heapreplace
+from itertools import count, takewhile
+from typing import Generic, TypeVar
+
+from nobleflow.connections.causes import CauseRow
+
+Item = TypeVar("Item")
+
+MIN_BATCH_SECONDS = 0.001
+MAX_BATCH_SECONDS = 0.025
+STARTUP_BATCH_SECONDS = 0.08
+"""After a restart of all routers, nearly every stream is waiting for a handshake."""
+STARTUP_SECONDS = 15.0
+MAX_QUEUED_SECONDS = 4.0
+"""A reset then sends the client to another router, before its own timeout would."""
+
+
+class ReadQueue(Generic[Item]):
+    """The cause with the least debt is first. Among its items, the one with the lowest rank is."""
+
+    def __init__(self, *, serves_newest_first: bool) -> None:
+        """`serves_newest_first` orders equal ranks. It suits dialers whose timeout would end during a long wait."""
+        self._sequence_numbers = count(0, -1 if serves_newest_first else 1)
+        self._queued_times: OrderedDict[Item, float] = OrderedDict()
+        self._items: dict[int, list[tuple[float, int, Item]]] = {}
+        """A heap for each cause's handle. Removed items stay until they are reached."""
+        self._causes: list[tuple[float, int, CauseRow]] = []
+        """A heap by `repaid_at`, which may have grown since."""
+
+    def __len__(self) -> int:
+        return len(self._queued_times)
+
+    def __contains__(self, item: Item) -> bool:
+        return item in self._queued_times
+
+    def add_item(self, item: Item, cause: CauseRow, rank: float, now: float) -> None:
+        if item in self._queued_times:
+            return
+        self._queued_times[item] = now
+        if (items := self._items.get(cause.handle)) is None:
+            items = self._items[cause.handle] = []
+            heappush(self._causes, (cause.repaid_at, cause.handle, cause))
+        heappush(items, (rank, next(self._sequence_numbers), item))
+
+    def remove_item(self, item: Item) -> None:
+        self._queued_times.pop(item, None)
+
+    def take_items(self) -> Iterator[Item]:
+        """The order follows the charges that are made between two items."""
+        while self._causes:
+            repaid_at, handle, cause = self._causes[0]
+            if not (items := self._items[handle]):
+                del self._items[handle]
+                heappop(self._causes)
+            elif repaid_at < cause.repaid_at:
+                heapreplace(self._causes, (cause.repaid_at, handle, cause))
+            elif self._queued_times.pop(item := heappop(items)[2], None) is not None:
+                yield item
+
+    def take_expired_items(self, now: float) -> list[Item]:
+        expired = takewhile(lambda entry: now - entry[1] > MAX_QUEUED_SECONDS, self._queued_times.items())
+        expired_items = [item for item, _ in expired]
+        for item in expired_items:
+            del self._queued_times[item]
+        for items in self._items.values():
+            items[:] = sorted(entry for entry in items if entry[2] in self._queued_times)
+        return expired_items

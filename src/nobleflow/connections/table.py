@@ -1,0 +1,381 @@
+"""A listening socket and its connections. See journal/connection-table.md."""
+
+import asyncio
+import logging
+import select
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable
+from heapq import nlargest
+from random import Random
+from typing import Protocol
+
+import numpy as np
+
+from nobleflow.connections import loops, read_queue
+from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
+from nobleflow.connections.connection import Connection, ConnectionProtocol
+from nobleflow.connections.foreign_calls import (
+    EPOLL_CTL_ADD,
+    EpollEvent,
+    create_bio,
+    create_session,
+    free_bio,
+    update_epoll,
+)
+from nobleflow.connections.loops import ConnectionRow, SocketEvent
+from nobleflow.connections.read_queue import ReadQueue
+from nobleflow.connections.tls_context import TlsContext
+from nobleflow.connections.write_queue import WriteQueue
+from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
+
+CHECK_INTERVAL_SECONDS = 0.5
+EVICTION_SHARE = 0.02
+"""Of `max_connections`. Selecting them takes a pass over all connections."""
+
+_LISTEN_BACKLOG = 4096
+_MAX_READY_COUNT = 4096
+_LISTENER_HANDLE = 0
+_ACCEPT_SECONDS = 50e-6
+_MIN_TASK_SECONDS = 100e-6
+_PRIORITY_SECONDS = 0.002
+"""A connection that has used less than this is read before its cause's new handshakes."""
+_TCP_ESTABLISHED = 1
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerInput(Protocol):
+    def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None: ...
+
+    def parse_reports(self) -> None:
+        """Do the work of the received reports now, so that it can be measured."""
+
+    def handle_urgent_input(self) -> None:
+        """Follows the input that was read outside a call of `poll`, while the table was deferred."""
+
+
+class ConnectionTable:
+    """Implements ConnectionOwner.
+
+    Workers within their share are read together. Every other read is measured, and takes its turn in the read queue.
+    """
+
+    def __init__(self, worker_input: WorkerInput | None = None) -> None:
+        """With `worker_input`, a close is always read at once, and a new connection is urgent."""
+        self.rows: Table[ConnectionRow, Connection] = Table(ConnectionRow, Random())
+        self.causes = CauseTable()
+        self.write_queue = WriteQueue(self._request_flush)
+        self.is_for_workers = worker_input is not None
+        self.tls_context: TlsContext | None = None
+        """For new handshakes. None means plaintext."""
+        self.is_startup_delayed: Callable[[], bool] = lambda: False
+        """While it holds during the startup, other work is more urgent than the read queue."""
+        self.is_deferred = True
+        self.excess_seconds = 0.0
+        """The CPU time of causes that were over their share."""
+        self.drop_counts: Counter[str] = Counter()
+        self._worker_input = worker_input
+        self._loop = asyncio.get_running_loop()
+        self._connections: dict[Connection, None] = {}
+        self._ending_connections: dict[Connection, None] = {}
+        self._read_queue: ReadQueue[Connection] = ReadQueue(serves_newest_first=self.is_for_workers)
+        self._epolls = select.epoll(), select.epoll()
+        self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
+        self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
+        self._bios = create_bio(), create_bio()
+        self._input_buffer = np.frombuffer(reserve_memory(loops.INPUT_BUFFER_BYTES), np.uint8)
+        self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
+        self._is_flush_scheduled = self._is_batch_scheduled = False
+        self._may_have_evictable_connection = True
+        self._batch_end_cpu_seconds = self._task_seconds = 0.0
+        self._batch_size = 1
+        self._loop.add_reader(self.urgent_epoll_fd, self._poll_urgent_connections)
+        self.set_deferred(False)
+
+    def __len__(self) -> int:
+        return len(self._connections)
+
+    @property
+    def queued_count(self) -> int:
+        return len(self._read_queue)
+
+    def listen(
+        self, listener: socket.socket, create_protocol: Callable[[Connection], ConnectionProtocol], max_connections: int
+    ) -> None:
+        """Take ownership of `listener`, a bound TCP socket."""
+        self._listener, self._create_protocol, self._max_connections = listener, create_protocol, max_connections
+        self._startup_end_time = time.monotonic() + read_queue.STARTUP_SECONDS
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        listener.setblocking(False)
+        listener.listen(_LISTEN_BACKLOG)
+        epoll_fd = self.urgent_epoll_fd if self.is_for_workers else self.batch_epoll_fd
+        update_epoll(epoll_fd, EPOLL_CTL_ADD, listener.fileno(), select.EPOLLIN, _LISTENER_HANDLE)
+        self._check_timeouts()
+
+    def stop_accepting(self) -> None:
+        """Closing the listener resets the connections in its backlog, so those are accepted first."""
+        while self._accept_connections():
+            pass
+        self._listener.close()
+        self.poll()
+
+    def close(self) -> None:
+        """Send what the sockets still take, and close them all."""
+        if self._epolls[0].closed:
+            return
+        self._listener.close()
+        self._check_timer.cancel()
+        for connection in self._connections:
+            connection.abort()
+        self._flush_output()
+        for epoll, bio in zip(self._epolls, self._bios, strict=True):
+            self._loop.remove_reader(epoll.fileno())
+            epoll.close()
+            free_bio(bio)
+
+    def set_deferred(self, is_deferred: bool) -> None:
+        """While the table is deferred, input that is not urgent waits in its socket for `poll`."""
+        if is_deferred and not self.is_deferred:
+            self._loop.remove_reader(self.batch_epoll_fd)
+        elif self.is_deferred and not is_deferred:
+            self._loop.add_reader(self.batch_epoll_fd, self.poll)
+        self.is_deferred = is_deferred
+
+    def poll(self) -> None:
+        self._poll_connections(self.batch_epoll_fd)
+
+    # The connections' calls.
+
+    def request_close(self, connection: Connection) -> None:
+        self._ending_connections[connection] = None
+        self._request_flush()
+
+    def request_read(self, connection: Connection) -> None:
+        self._queue_connection(connection)
+        self._schedule_batch()
+
+    def charge_task(self, connection: Connection, cpu_seconds: float) -> None:
+        self._task_seconds += cpu_seconds
+        self._charge_connection(connection, cpu_seconds)
+
+    # Input.
+
+    def _poll_urgent_connections(self) -> None:
+        self._poll_connections(self.urgent_epoll_fd)
+        self._report_urgent_input()
+
+    def _report_urgent_input(self) -> None:
+        if self._worker_input is not None and self.is_deferred:
+            self._worker_input.handle_urgent_input()
+
+    def _poll_connections(self, epoll_fd: int) -> None:
+        handles, others = self._find_ready_connections(epoll_fd)
+        if _LISTENER_HANDLE in others and self._accept_connections():
+            # The first bytes have usually arrived with a connection.
+            handles, others = self._find_ready_connections(epoll_fd)
+        if len(handles) + len(others) == _MAX_READY_COUNT and epoll_fd == self.batch_epoll_fd:
+            self.set_deferred(False)
+        for start in range(0, len(handles), loops.MAX_READ_COUNT):
+            events = self._read_sockets(handles[start : start + loops.MAX_READ_COUNT], loops.REPORT_SECONDS_PER_BYTE)
+            for event in events:
+                start_cpu_seconds = time.thread_time()
+                if connection := self._handle_event(self._plaintext_buffer, *event):
+                    self._charge_connection(connection, time.thread_time() - start_cpu_seconds)
+        readable_connections = []
+        for handle, mask in others.items():
+            if (connection := self.rows.find_owner(handle)) and connection.handle_poll_result(mask):
+                self._queue_connection(connection)
+                readable_connections.append(connection)
+        if self._read_queue and not self._is_batch_scheduled:
+            self._serve_batch()
+        for connection in readable_connections:
+            connection.set_queued(connection in self._read_queue)
+
+    def _find_ready_connections(self, epoll_fd: int) -> tuple[Integers, dict[int, int]]:
+        rows, causes = self.rows.rows, self.causes.table.rows
+        handles, others = loops.poll_connections(epoll_fd, self._ready_events, rows, causes, time.monotonic())
+        return handles, dict(others.tolist())
+
+    def _read_sockets(self, handles: Integers, seconds_per_byte: float) -> list[list[int]]:
+        """Pass the reports on, and return the events."""
+        tables, buffers = (self.rows.rows, self.causes.table.rows), (self._input_buffer, self._plaintext_buffer)
+        events, reports, data = loops.read_connections(
+            handles, *tables, *self._bios, *buffers, seconds_per_byte, time.monotonic()
+        )
+        if self._worker_input is not None and len(data):
+            self._worker_input.receive_reports(reports[0], reports[1], data)
+        event_rows: list[list[int]] = events.tolist()
+        return event_rows
+
+    def _handle_event(self, data: Bytes, kind: int, handle: int, start: int, end: int) -> Connection | None:
+        connection = self.rows.find_owner(handle)
+        if connection is None or connection.protocol is None:
+            return None
+        try:
+            if kind == SocketEvent.UNSENT:
+                connection.send_unsent_bytes(data[start:end].tobytes())
+            elif kind == SocketEvent.ENDED:
+                connection.end_input(start)
+            elif kind == SocketEvent.MORE_INPUT:
+                self._queue_connection(connection)
+            elif not connection.is_closing():
+                connection.protocol.data_received(data[start:end].tobytes())
+        except Exception as error:
+            context = {"message": "protocol failed", "exception": error, "protocol": connection.protocol}
+            self._loop.call_exception_handler(context)
+            connection.abort()
+        return connection
+
+    # The read queue.
+
+    def _queue_connection(self, connection: Connection) -> None:
+        rank = _PRIORITY_SECONDS if self._awaits_handshake(connection) else connection.used_seconds
+        self._read_queue.add_item(connection, connection.cause, rank, time.monotonic())
+
+    def _awaits_handshake(self, connection: Connection) -> bool:
+        return self.tls_context is not None and not connection.row.session
+
+    def _schedule_batch(self) -> None:
+        if not self._is_batch_scheduled:
+            self._is_batch_scheduled = True
+            self._loop.call_soon(self._serve_scheduled_batch)
+
+    def _serve_scheduled_batch(self) -> None:
+        self._is_batch_scheduled = False
+        self._serve_batch()
+        self._report_urgent_input()
+
+    def _serve_batch(self) -> None:
+        """A read can wake a task, which runs after the batch. The previous batch predicts the cost of those."""
+        cpu_seconds = time.thread_time()
+        end_cpu_seconds = cpu_seconds + self._choose_batch_seconds(cpu_seconds)
+        seconds_per_task = max(self._task_seconds / self._batch_size, _MIN_TASK_SECONDS)
+        size = 1
+        for size, connection in enumerate(self._read_queue.take_items(), 1):
+            starts_handshake = self._awaits_handshake(connection)
+            self._serve_connection(connection)
+            start_cpu_seconds, cpu_seconds = cpu_seconds, time.thread_time()
+            self._charge_connection(connection, cpu_seconds - start_cpu_seconds)
+            if starts_handshake:
+                connection.used_seconds = 0.0
+            if cpu_seconds + size * seconds_per_task >= end_cpu_seconds:
+                break
+        self._batch_end_cpu_seconds, self._batch_size, self._task_seconds = cpu_seconds, size, 0.0
+        if self._read_queue:
+            self._schedule_batch()
+
+    def _choose_batch_seconds(self, cpu_seconds: float) -> float:
+        """As long as the other work since the last batch. A token needs several passes, and most of them are short."""
+        if time.monotonic() < self._startup_end_time:
+            return read_queue.MIN_BATCH_SECONDS if self.is_startup_delayed() else read_queue.STARTUP_BATCH_SECONDS
+        other_seconds = cpu_seconds - self._batch_end_cpu_seconds - self._task_seconds
+        return min(max(other_seconds, read_queue.MIN_BATCH_SECONDS), read_queue.MAX_BATCH_SECONDS)
+
+    def _serve_connection(self, connection: Connection) -> None:
+        connection.set_queued(False)
+        if connection.has_buffered_input:
+            connection.has_buffered_input = False
+            self._handle_event(self._plaintext_buffer, SocketEvent.DATA, connection.handle, 0, 0)
+            return
+        if not connection.is_reading():
+            return
+        if self.tls_context is not None and not connection.row.session:
+            if connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED:
+                connection.abort()  # The client has stopped waiting.
+                return
+            connection.row.session = create_session(self.tls_context.pointer, *self._bios)
+        for event in self._read_sockets(np.array([connection.handle]), 0.0):
+            self._handle_event(self._plaintext_buffer, *event)
+        if self._worker_input is not None and is_over_share(connection.cause, time.monotonic()):
+            self._worker_input.parse_reports()
+
+    def _charge_connection(self, connection: Connection, cpu_seconds: float) -> None:
+        if connection.protocol is None:
+            return
+        now = time.monotonic()
+        connection.used_seconds += cpu_seconds
+        if is_over_share(connection.cause, now):
+            self.excess_seconds += cpu_seconds
+        if charge_cause(connection.cause, cpu_seconds, now):
+            connection.protocol.handle_excess_work()
+
+    def _check_timeouts(self) -> None:
+        self._check_timer = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_timeouts)
+        now = time.monotonic()
+        self._drop_connections(self._read_queue.take_expired_items(now), "queue_timeout")
+        self.causes.remove_unused_causes(now)
+        self._may_have_evictable_connection = True
+
+    # Admission.
+
+    def _accept_connections(self) -> bool:
+        """Return whether there was any. The listener limits their number."""
+        has_accepted = False
+        while True:
+            try:
+                accepted_socket, address = self._listener.accept()
+            except ConnectionAbortedError:
+                continue
+            except OSError:
+                return has_accepted
+            has_accepted = True
+            if len(self._connections) >= self._max_connections and self._may_have_evictable_connection:
+                self._evict_connections()
+            if len(self._connections) >= self._max_connections:
+                self.drop_counts["refused"] += 1
+                accepted_socket.close()
+                continue
+            connection = Connection(self, accepted_socket, build_source_name(address[0]))
+            self._connections[connection] = None
+            connection.protocol = self._create_protocol(connection)
+            connection.update_registration()
+            self._charge_connection(connection, _ACCEPT_SECONDS)
+
+    def _evict_connections(self) -> None:
+        """Close the oldest evictable connections of the causes that have the most."""
+        cause_counts: Counter[int] = Counter()
+        ranks: dict[Connection, tuple[int, int]] = {}
+        for connection in reversed(self._connections):
+            if connection.protocol is not None and connection.protocol.is_evictable():
+                cause_counts[connection.row.cause_handle] += 1
+                ranks[connection] = cause_counts[connection.row.cause_handle], len(ranks)
+        count = max(int(EVICTION_SHARE * self._max_connections), 1)
+        self._may_have_evictable_connection = len(ranks) >= count
+        if not ranks:
+            logger.warning("connections are refused", extra={"max_connections": self._max_connections})
+        self._drop_connections(nlargest(count, ranks, key=ranks.__getitem__), "evicted")
+        self._flush_output()
+
+    def _drop_connections(self, connections: list[Connection], reason: str) -> None:
+        self.drop_counts[reason] += len(connections)
+        for connection in connections:
+            connection.abort(TimeoutError(reason))
+
+    # Output.
+
+    def _request_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._run_scheduled_flush)
+
+    def _run_scheduled_flush(self) -> None:
+        self._is_flush_scheduled, connection_count = False, len(self._connections)
+        self._flush_output()
+        if len(self._connections) < connection_count:
+            self._report_urgent_input()
+
+    def _flush_output(self) -> None:
+        """A connection that ends during this call may have new messages, so it waits for the next one."""
+        ending_connections, self._ending_connections = self._ending_connections, {}
+        if self.write_queue:
+            events, output = loops.write_messages(*self.write_queue.take_messages(), self.rows.rows, self._bios[1])
+            for event in events.tolist():
+                self._handle_event(output, *event)
+        for connection in ending_connections:
+            connection.finish_output()
+            if connection.protocol is None:
+                self._connections.pop(connection, None)
+                self._read_queue.remove_item(connection)

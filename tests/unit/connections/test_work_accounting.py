@@ -1,0 +1,165 @@
+"""The read queue and eviction. The CPU clock is replaced, so that each read has a known cost."""
+
+import asyncio
+import time
+from collections import Counter
+
+import pytest
+
+from nobleflow.connections import causes, read_queue
+from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
+from nobleflow.connections.read_queue import MAX_BATCH_SECONDS, STARTUP_BATCH_SECONDS, ReadQueue
+from tests.support import wait_until
+from tests.unit.connections.support import MemoryTlsClient, serve_echo
+
+
+class CpuClock:
+    seconds = 0.0
+
+
+@pytest.fixture
+def cpu_clock(monkeypatch):
+    clock = CpuClock()
+    monkeypatch.setattr(time, "thread_time", lambda: clock.seconds)
+    monkeypatch.setattr(read_queue, "STARTUP_SECONDS", 0)
+    monkeypatch.setattr(read_queue, "MAX_QUEUED_SECONDS", 600)
+    return clock
+
+
+def record_reads(server, cpu_clock, read_seconds):
+    def handle_data(protocol, data):
+        cpu_clock.seconds += read_seconds
+        reads.append(data)
+
+    reads, server.handle_data = [], handle_data
+    return reads
+
+
+async def connect_sockets(server, count, source_host="127.0.0.1"):
+    expected_count = len(server.protocols) + count
+    sockets = [server.connect_socket(source_host) for _ in range(count)]
+    await wait_until(lambda: len(server.protocols) == expected_count)
+    return sockets
+
+
+@pytest.mark.parametrize(
+    ("host", "expected_name"),
+    [("192.0.2.1", "192.0.2.1"), ("::ffff:192.0.2.1", "192.0.2.1"), ("2001:db8::1:2%eth0", "2001:0db8:0000:0000::/64")],
+)
+def test_source_is_an_ipv4_address_or_an_ipv6_network(host, expected_name):
+    assert build_source_name(host) == f"source {expected_name}"
+
+
+def test_debt_outlives_the_connections_until_it_is_repaid():
+    table = CauseTable()
+    cause = table.acquire_cause("wallet")
+    assert charge_cause(cause, 1000.0, now=100.0)
+    cause.connection_count -= 1
+    table.remove_unused_causes(105.0)
+    assert is_over_share(cause, 105.0) and len(table.table) == 1
+    table.remove_unused_causes(100.1 + causes.MAX_DEBT_SECONDS / causes.CPU_SHARE)
+    assert len(table.table) == 0
+
+
+@pytest.mark.parametrize(("serves_newest_first", "expected_order"), [(False, "dab"), (True, "dba")])
+def test_equal_ranks_are_ordered_by_arrival(serves_newest_first, expected_order):
+    queue, cause = ReadQueue(serves_newest_first=serves_newest_first), CauseTable().acquire_cause("source")
+    for item, rank in zip("abcda", (1, 1, 1, 0, 0), strict=True):
+        queue.add_item(item, cause, rank, now=0.0)
+    queue.remove_item("c")
+    assert "".join(queue.take_items()) == expected_order
+
+
+async def test_other_causes_and_light_connections_of_the_same_source_precede_a_flood(cpu_clock):
+    async with serve_echo() as server:
+        reads = record_reads(server, cpu_clock, 0.004)
+        wallet_socket, light_socket, *flooding_sockets = await connect_sockets(server, 102)
+        [other_source_socket] = await connect_sockets(server, 1, "127.0.0.2")
+        server.protocols[0].connection.set_cause("wallet")
+        for round_index in range(2):
+            await wait_until(lambda count=100 * round_index: len(reads) == count)
+            for flooding_socket in flooding_sockets:
+                flooding_socket.send(b"flood")
+        light_socket.send(b"light")
+        wallet_socket.send(b"other cause")
+        other_source_socket.send(b"other cause")
+        await wait_until(lambda: len(reads) == 203)
+        assert reads[100:103] == [b"other cause", b"other cause", b"light"]
+        assert server.table.excess_seconds > 0.5
+
+
+@pytest.mark.parametrize("is_in_task", [False, True])
+@pytest.mark.parametrize(
+    ("startup_seconds", "is_delayed", "other_seconds", "batch_seconds"),
+    [
+        (600, False, 0, STARTUP_BATCH_SECONDS),
+        (600, True, 0, 0),
+        (0, True, 0, 0),
+        (0, True, 0.012, 0.012),
+        (0, True, 0.2, MAX_BATCH_SECONDS),
+    ],
+)
+async def test_batch_is_as_long_as_the_other_work_of_a_pass(
+    cpu_clock, monkeypatch, is_in_task, startup_seconds, is_delayed, other_seconds, batch_seconds
+):
+    def do_work(*_):
+        cpu_clock.seconds += 0.003
+        counts[pass_index] += 1
+
+    async def run_task():
+        do_work()
+
+    def start_task(protocol, data):
+        tasks.append(asyncio.create_task(protocol.connection.charge_coroutine(run_task())))
+
+    monkeypatch.setattr(read_queue, "STARTUP_SECONDS", startup_seconds)
+    counts, tasks, pass_index = Counter(), [], 0
+    async with serve_echo() as server:
+        server.table.is_startup_delayed = lambda: is_delayed
+        server.handle_data = start_task if is_in_task else do_work
+        for client_socket in await connect_sockets(server, 900 if startup_seconds and is_in_task else 300):
+            client_socket.send(b"request")
+        while counts.total() < len(server.protocols):
+            pass_index += 1
+            cpu_clock.seconds += other_seconds
+            await asyncio.sleep(0)
+    assert list(counts.values())[-2] == pytest.approx(batch_seconds / 0.003, abs=1)
+
+
+async def test_connection_that_is_queued_for_too_long_is_closed(cpu_clock, monkeypatch):
+    def handle_data(protocol, data):
+        cpu_clock.seconds += 0.1
+        protocol.connection.used_seconds = 0.0
+        protocol.connection.queue_buffered_input()
+
+    monkeypatch.setattr(read_queue, "MAX_QUEUED_SECONDS", 1.0)
+    async with serve_echo() as server:
+        server.handle_data = handle_data
+        for client_socket in await connect_sockets(server, 2):
+            client_socket.send(b"request")
+        server.protocols[1].connection.used_seconds = 1.0
+        await wait_until(lambda: server.protocols[1].events == [TimeoutError])
+        assert "excess" in server.protocols[0].events
+
+
+async def test_silent_and_departed_clients_get_no_handshake(tmp_path):
+    async with serve_echo(tmp_path) as server:
+        _, departed_client, waiting_client = (MemoryTlsClient(server) for _ in range(3))
+        departed_client.send_hello()
+        departed_client.socket.close()
+        await waiting_client.run_operation(waiting_client.session.do_handshake)
+        await wait_until(lambda: len(server.table) == 2)
+        assert [protocol.connection.row.session != 0 for protocol in server.protocols] == [False, False, True]
+
+
+async def test_full_table_evicts_the_oldest_unused_connection_of_the_largest_cause():
+    async with serve_echo(max_connections=5) as server:
+        await connect_sockets(server, 1, "127.0.0.2")
+        await connect_sockets(server, 4)
+        server.protocols[1].is_in_use = True
+        await connect_sockets(server, 2)
+        assert [index for index, protocol in enumerate(server.protocols) if protocol.events] == [2, 3]
+        for protocol in server.protocols:
+            protocol.is_in_use = True
+        assert await asyncio.to_thread(server.connect_socket().recv, 1) == b""
+        assert +server.table.drop_counts == {"evicted": 2, "refused": 1}
