@@ -2,9 +2,11 @@
 
 import codecs
 import re
+from functools import partial
 from typing import Protocol, TypeVar
 
 import msgspec
+import numpy as np
 
 from nobleflow.api.http.chunk_parser import check_body_size
 from nobleflow.api.routing import Request
@@ -12,6 +14,9 @@ from nobleflow.protocol.errors import RequestError
 
 BodyT_co = TypeVar("BodyT_co", covariant=True)
 
+MAX_JSON_DEPTH = 256
+
+_NON_STRUCTURAL_BYTES = bytes(set(range(256)) - set(b'"[]{}'))
 _ERROR_PATH_PATTERN = re.compile(r" - at `\$\.([\w.\[\]]{1,80})`$", re.ASCII)
 _ERROR_FIELD_PATTERN = re.compile(r"field `(\w{1,80})`$", re.ASCII)
 
@@ -32,11 +37,24 @@ async def read_json_body(request: Request, wallet_id: str, decoder: BodyDecoder[
         if body.startswith(codecs.BOM_UTF8):
             raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
         try:
-            return await context.body_limiter.decode_body(wallet_id, decoder.decode, body)
+            return await context.body_limiter.decode_body(wallet_id, partial(_decode_json, decoder), body)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
-        except RecursionError:
-            raise RequestError("invalid", "invalid request body: JSON is nested too deeply") from None
+
+
+def _decode_json(decoder: BodyDecoder[BodyT_co], body: bytes) -> BodyT_co:
+    """The decoder's own limit on nesting is the interpreter's, which depends on its version and its stack size."""
+    if body.count(b"[") + body.count(b"{") > MAX_JSON_DEPTH and (depth := _measure_depth(body)) > MAX_JSON_DEPTH:
+        raise RequestError("invalid", f"invalid request body: the nesting {depth=} exceeds {MAX_JSON_DEPTH}")
+    return decoder.decode(body)
+
+
+def _measure_depth(body: bytes) -> int:
+    unescaped_body = body.replace(b"\\\\", b"").replace(b'\\"', b"")
+    symbols = np.frombuffer(unescaped_body.translate(bytes.maketrans(b"{}", b"[]"), _NON_STRUCTURAL_BYTES), np.uint8)
+    symbols = symbols[~np.logical_xor.accumulate(symbols == ord('"'))]
+    steps = (symbols == ord("[")).astype(np.int8) - (symbols == ord("]"))
+    return int(steps.cumsum(dtype=np.int32).max(initial=0))
 
 
 def _find_parameter(validation_message: str) -> str | None:

@@ -129,6 +129,7 @@ INVALID_BODIES = {
     "lone surrogate": encode_request(messages=[{"role": "user", "content": "\ud800"}]),
     "lone low surrogate": encode_request(messages=[{"role": "user", "content": "\udc00 text"}]),
     "deep nesting": encode_request().replace(b'"role"', b'"x":' + b"[" * 200_000 + b"]" * 200_000 + b',"role"'),
+    "nesting after an escape": encode_request().replace(b'"role"', b'"\\\\":' + b"[" * 254 + b"]" * 254 + b',"role"'),
     "unknown field": encode_request(max_token=5),
     "long unknown field": encode_request(**{"x" * 100_000: 5}),
     "unknown model": encode_request(model="other"),
