@@ -2,19 +2,39 @@
 
 import { createRouterPool, Failover, generateKey, HedgedReader, RESPONSE_TIMEOUT_MS } from "./nobleflow.js";
 
-// A request that does not stream is silent until its end, like a paused router. After this it attaches elsewhere.
-const WHOLE_ANSWER_TIMEOUT_MS = 10000;
+// A request that does not stream is silent until its end, like a paused router. After this it also goes elsewhere.
+const WHOLE_ANSWER_HEDGE_MS = 10000;
+// The SDK waits at most 8 s before it repeats a call that got no response.
+const FAILED_CALL_RETENTION_MS = 10000;
+const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
 
 /** Every request goes to the routers, whatever the client's base URL. */
 export function createFetch(options) {
   // The caller may install the result as the global fetch.
-  const pool = { ...createRouterPool(options), fetch: globalThis.fetch.bind(globalThis) };
+  const pool = { ...createRouterPool(options), fetch: globalThis.fetch.bind(globalThis), failedCalls: new FailedCalls() };
   return async (input, init) => {
     const request = new Request(input, init);
-    return new Call(pool, request, await request.text(), init?.signal ?? input.signal).getResponse();
+    return new Call(pool, request, await request.text(), { redirect: request.redirect, signal: input.signal, ...init }).getResponse();
   };
+}
+
+/** Tells the SDK's retry how the call that it repeats has failed. Identical calls are interchangeable. */
+class FailedCalls {
+  #entries = new Set();
+
+  /** `entry` has the retry's `identity`, and the `key` to continue with or the `error` that ended all attempts. */
+  addCall(entry) {
+    this.#entries.add(entry);
+    setTimeout(() => this.#entries.delete(entry), FAILED_CALL_RETENTION_MS).unref?.();
+  }
+
+  takeCall(identity) {
+    const entry = [...this.#entries].findLast((candidate) => candidate.identity === identity);
+    this.#entries.delete(entry);
+    return entry;
+  }
 }
 
 /** One call of the client, as attempts on several routers. */
@@ -29,37 +49,48 @@ class Call {
   #body;
   #fields;
   #cancelsOnClose;
-  #callerSignal;
+  #init;
+  #describeIdentity;
+  #ownsKey;
+  #attemptCount = 0;
   #closure = new AbortController();
   #isStreaming = false;
   #isFinished = false;
   #receipt = null;
   #sequenceNumber = null;
 
-  constructor(pool, request, body, signal) {
+  constructor(pool, request, body, init) {
     const { pathname, searchParams } = new URL(request.url);
-    if (!pathname.includes("/v1/")) throw new TypeError(`the path ${pathname} must contain /v1/`);
     this.#pool = pool;
     this.#failover = new Failover(pool);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
-    this.#path = pathname.slice(pathname.indexOf("/v1/"));
+    // The path of the client's base URL, which may come from its environment, is replaced with /v1.
+    this.#path = `/v1${ROUTE_PATTERN.exec(pathname)?.[0] ?? pathname.split("/v1").at(-1)}`;
     this.#query = searchParams;
     this.#body = body || undefined;
     this.#fields = parseFields(body);
-    this.#callerSignal = signal;
+    this.#init = init;
+    const retryCount = Number(request.headers.get("X-Stainless-Retry-Count"));
+    this.#describeIdentity = (increment) => `${retryCount + increment} ${request.url} ${request.headers.get("Authorization")} ${body}`;
     this.#headers = new Headers(request.headers);
     this.#headers.delete("Content-Length");
     this.#headers.set("Nobleflow-Resumable", "true");
-    const addsKey = request.method === "POST" && !request.headers.has("Idempotency-Key");
-    if (addsKey) this.#headers.set("Idempotency-Key", generateKey());
-    this.#cancelsOnClose = addsKey && !this.#fields?.background;
+    this.#ownsKey = request.method === "POST" && !request.headers.has("Idempotency-Key");
+    this.#cancelsOnClose = this.#ownsKey && !this.#fields?.background;
   }
 
   async getResponse() {
-    this.#callerSignal?.throwIfAborted();
-    this.#callerSignal?.addEventListener("abort", this.#close);
+    const { signal } = this.#init;
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", this.#close);
+    const earlierCall = this.#pool.failedCalls.takeCall(this.#describeIdentity(0));
+    const key = earlierCall?.key ?? generateKey();
+    if (this.#ownsKey) this.#headers.set("Idempotency-Key", key);
+    if (earlierCall) this.#attemptCount = 1;
     try {
+      // The SDK's retries would otherwise multiply the retry timeout.
+      if (earlierCall?.error) throw earlierCall.error;
       const response = await this.#readResponse();
       if (!this.#isStreaming) return response;
       const events = this.#readEvents();
@@ -72,6 +103,9 @@ class Call {
         cancel: this.#close,
       });
       return new Response(body, response);
+    } catch (error) {
+      this.#pool.failedCalls.addCall({ identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error });
+      throw error;
     } finally {
       if (!this.#isStreaming) this.#finish();
     }
@@ -85,11 +119,18 @@ class Call {
   async #readResponse() {
     for (;;) {
       try {
-        const response = await this.#reader.read(null);
+        const response = await (this.#awaitsWholeAnswer
+          ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS)
+          : this.#reader.read(this.#pool.hedgeAfterMs));
         this.#failover.recordProgress();
         this.#isStreaming = isEventStream(response);
+        this.#receipt = response.headers.get("X-Request-Id");
         return response;
       } catch (error) {
+        if (error instanceof RefusalError) {
+          this.#failover.recordProgress();
+          return error.response;
+        }
         await this.#handleFailure(error);
       }
     }
@@ -97,7 +138,8 @@ class Call {
 
   #createAttempt = (routerUrl) => {
     let [method, path, body] = [this.#method, this.#path, this.#body];
-    let timeoutMs = this.#awaitsWholeAnswer ? WHOLE_ANSWER_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
+    if (this.#ownsKey) this.#headers.set("Nobleflow-Attempt", this.#attemptCount++);
+    let timeoutMs = this.#awaitsWholeAnswer ? null : RESPONSE_TIMEOUT_MS;
     if (this.#sequenceNumber !== null) {
       timeoutMs = this.#pool.idleTimeoutMs;
       this.#query.set("stream", true);
@@ -109,7 +151,7 @@ class Call {
     }
     this.#closure.signal.throwIfAborted();
     const url = `${routerUrl}${path}${this.#query.size ? "?" : ""}${this.#query}`;
-    return new Attempt(this.#pool, url, { method, headers: this.#headers, body }, timeoutMs, this.#isStreaming);
+    return new Attempt(this.#pool, url, { ...this.#init, method, headers: this.#headers, body }, timeoutMs, this.#isStreaming);
   };
 
   async *#readEvents() {
@@ -130,8 +172,7 @@ class Call {
   /** Yields each complete event, so that a cut one is never passed on. Throws if the router cannot continue. */
   async *#readBody() {
     for (;;) {
-      // Only a stream that has begun is hedged, because a second request for a new one would hold a second slot.
-      const result = await this.#reader.read(this.#sequenceNumber === null || this.#isFinished ? null : this.#pool.hedgeAfterMs);
+      const result = await this.#reader.read(this.#isFinished ? null : this.#pool.hedgeAfterMs);
       if (result === null) break;
       for (const event of Array.isArray(result) ? result : []) {
         const data = event.split("\n").find((line) => line.startsWith("data: "));
@@ -151,7 +192,7 @@ class Call {
       throw Object.assign(new TypeError(event.error.message), { routerUrls: event.error.router_urls });
     }
     this.#failover.recordProgress();
-    this.#receipt ??= (event.response ?? event).id;
+    this.#receipt = (event.response ?? event).id ?? this.#receipt;
     this.#sequenceNumber = event.sequence_number ?? this.#sequenceNumber;
     this.#isFinished ||= data === "[DONE]" || Boolean(event.error) || LAST_EVENT_TYPES.includes(event.type);
   }
@@ -160,25 +201,24 @@ class Call {
   async #handleFailure(error) {
     this.#closure.signal.throwIfAborted();
     this.#reader.abort();
-    if (this.#awaitsWholeAnswer && error instanceof SilenceError) this.#failover.forgetFailures();
     if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls))) throw error;
   }
 
   #finish() {
     this.#isFinished = true;
-    this.#callerSignal?.removeEventListener("abort", this.#close);
+    this.#init.signal?.removeEventListener("abort", this.#close);
   }
 
   /** Closing cancels a request only if it has no key, so the close of one whose key was added here must. */
   #close = async () => {
     const needsCancellation = this.#cancelsOnClose && this.#receipt && !this.#isFinished;
     this.#finish();
-    this.#closure.abort(this.#callerSignal?.reason);
+    this.#closure.abort(this.#init.signal?.reason);
     this.#reader.abort(this.#closure.signal.reason);
     const { urls, idleTimeoutMs, fetch } = this.#pool;
     for (const routerUrl of needsCancellation ? new Set([this.#failover.routerUrl, ...urls]) : []) {
       const url = `${routerUrl}/v1/streams/${this.#receipt}/cancel`;
-      const init = { method: "POST", headers: this.#headers, signal: AbortSignal.timeout(idleTimeoutMs), redirect: "manual" };
+      const init = { ...this.#init, method: "POST", headers: this.#headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };
       const response = await fetch(url, init).catch(() => null);
       if (response?.status < 500) return;
     }
@@ -204,14 +244,19 @@ class Attempt {
 
   async *#readValues(pool, url, init, timeoutMs, isResuming) {
     // With `redirect: "error"`, Node.js 20 ignores the signal once the garbage collector has run.
-    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect: "manual" });
+    const redirect = init.redirect === "error" ? "manual" : init.redirect;
+    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect });
     const response = await this.#waitFor(request, timeoutMs);
     if (!isEventStream(response)) {
       const { status, headers } = response;
       const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
-      const isRetryable = status >= 500 && headers.get("X-Should-Retry") !== "false";
-      if (!isRetryable && !isResuming) return new Response(body || null, response);
-      throw new (isRetryable || status === 429 ? TypeError : RefusalError)(`status=${status} with body=${body.slice(0, 400)}`);
+      const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
+      const message = `status=${status} with body=${body.slice(0, 400)}`;
+      if (isRetryable) throw new TypeError(message);
+      const result = new Response(body || null, response);
+      // A first attempt without a timeout may never answer, so the refusal of its hedge counts.
+      if (isResuming || (status >= 400 && timeoutMs !== null)) throw Object.assign(new RefusalError(message), { status, response: result });
+      return result;
     }
     yield response;
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -225,7 +270,7 @@ class Attempt {
   }
 
   async #waitFor(promise, timeoutMs) {
-    const timer = setTimeout(() => this.abort(new SilenceError(`the router was silent for ${timeoutMs} ms`)), timeoutMs);
+    const timer = timeoutMs && setTimeout(() => this.abort(new TypeError(`the router was silent for ${timeoutMs} ms`)), timeoutMs);
     try {
       return await promise;
     } finally {
@@ -234,9 +279,7 @@ class Attempt {
   }
 }
 
-class SilenceError extends TypeError {}
-
-/** A router refused to resume the stream, and every other would too. */
+/** A router refused the request with `response`. That is final, unless the attempt was a hedge. */
 class RefusalError extends TypeError {}
 
 function isEventStream({ status, headers }) {

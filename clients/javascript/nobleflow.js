@@ -151,9 +151,7 @@ class Stream {
   async *#readConnection() {
     try {
       while (!this.done) {
-        // A slow acceptance is a sign of overload, and a second request would hold a second slot.
-        const hedgeAfterMs = this.receipt === null ? null : this.#failover.pool.hedgeAfterMs;
-        for (const event of await this.#reader.read(hedgeAfterMs)) {
+        for (const event of await this.#reader.read(this.#failover.pool.hedgeAfterMs)) {
           const tokens = this.#handleEvent(event);
           if (tokens) yield tokens;
         }
@@ -237,6 +235,9 @@ export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutM
 /** Chooses the router for each attempt of one operation, and decides when to give up. */
 export class Failover {
   suggestedUrls = [];
+  /** The routers whose hedges got no answer during the current wait. If that wait fails, so have they. */
+  hedgedUrls = new Set();
+  #waitStartTime = performance.now();
   #failedUrls = new Set();
   #roundCount = 0;
   #firstFailureTime = null;
@@ -246,6 +247,11 @@ export class Failover {
     this.signal = signal;
     this.routerUrl = pool.preferredUrl;
     pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
+  }
+
+  startWait() {
+    this.#waitStartTime = performance.now();
+    this.hedgedUrls.clear();
   }
 
   recordProgress() {
@@ -262,7 +268,9 @@ export class Failover {
   /** Records a failure, and waits once all routers have failed. Returns false once the retry timeout has passed. */
   async selectNextRouter(suggestedUrls, isOverloaded = false) {
     const { urls, retryTimeoutMs } = this.pool;
-    this.#firstFailureTime ??= performance.now();
+    // The silence before the failure counts, but a suspension of this machine must not use up the timeout.
+    this.#firstFailureTime ??= Math.max(this.#waitStartTime, performance.now() - RESPONSE_TIMEOUT_MS);
+    for (const url of this.hedgedUrls) this.#failedUrls.add(url);
     if (suggestedUrls?.length) this.suggestedUrls = suggestedUrls;
     const isRoundComplete = this.#failedUrls.add(this.routerUrl).size === urls.length;
     if (isRoundComplete) {
@@ -317,21 +325,31 @@ export class HedgedReader {
   }
 
   /** Returns the first value that arrives. After `hedgeAfterMs`, it tries the other routers, one at a time. */
-  async read(hedgeAfterMs) {
-    const { routerUrl } = this.#failover;
-    let read = (this.#current = startRead(this.#current?.attempt ?? this.#createAttempt(routerUrl), routerUrl));
-    try {
-      read = (await this.#raceAttempts(read)) ?? (await this.#sendHedges(read, hedgeAfterMs)) ?? read;
-      return await read.result;
-    } catch (error) {
-      this.abort();
-      throw error;
-    }
+  read(hedgeAfterMs) {
+    return this.#read((read) => this.#sendHedges(read, hedgeAfterMs));
+  }
+
+  /** Silence proves nothing here, so the first attempt stays open while a second visits the others in turn. */
+  readWithoutKeepalives(intervalMs) {
+    return this.#read((read) => this.#rotateHedges(read, intervalMs));
   }
 
   abort(reason) {
     for (const read of [this.#current, this.#second]) read?.attempt.abort(reason);
     this.#current = this.#second = null;
+  }
+
+  async #read(sendHedges) {
+    const { routerUrl } = this.#failover;
+    let read = (this.#current = startRead(this.#current?.attempt ?? this.#createAttempt(routerUrl), routerUrl));
+    this.#failover.startWait();
+    try {
+      read = (await this.#raceAttempts(read, null)) ?? (await sendHedges(read)) ?? read;
+      return await read.result;
+    } catch (error) {
+      this.abort();
+      throw error;
+    }
   }
 
   async #sendHedges(read, hedgeAfterMs) {
@@ -341,23 +359,39 @@ export class HedgedReader {
     const routerUrls = read.state === "pending" ? this.#failover.listHedgeUrls() : [];
     for (const routerUrl of routerUrls) {
       if (read.state !== "pending" || pool.hedgeBudget < 1) break;
-      this.#second = startRead(this.#createAttempt(routerUrl), routerUrl);
-      const isSettled = routerUrl === routerUrls.at(-1) || (await waitForAnyRead([read, this.#second], HEDGE_TIMEOUT_MS));
-      const winner = isSettled && (await this.#raceAttempts(read));
-      if (winner) return winner;
+      const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
+      if (await this.#raceAttempts(read, routerUrl === routerUrls.at(-1) ? null : HEDGE_TIMEOUT_MS)) return hedge;
       pool.hedgeBudget -= 1;
       this.#discardSecond();
+      // That router works, and has answered what any other would.
+      if (hedge.error?.status < 500) break;
+      this.#failover.hedgedUrls.add(routerUrl);
+    }
+    return null;
+  }
+
+  async #rotateHedges(read, intervalMs) {
+    // An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
+    for (let roundTime = performance.now() + intervalMs; !(await waitForAnyRead([read], roundTime - performance.now())); intervalMs *= 2) {
+      roundTime = performance.now() + intervalMs;
+      this.#failover.forgetFailures();
+      for (const routerUrl of this.#failover.listHedgeUrls()) {
+        if (read.state !== "pending") return null;
+        const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
+        if (await this.#raceAttempts(read, intervalMs)) return hedge;
+        this.#discardSecond();
+      }
     }
     return null;
   }
 
   /** Returns a second attempt's read if it has succeeded before `first`, and replaced it. One that fails is aborted. */
-  async #raceAttempts(first) {
+  async #raceAttempts(first, timeoutMs) {
     const second = this.#second;
     if (!second) return null;
-    await Promise.race([first.settlement, second.settlement]);
+    await waitForAnyRead([first, second], timeoutMs);
     if (first.state === "succeeded" && second.state === "pending") return null;
-    await second.settlement;
+    if (first.state === "failed") await waitForAnyRead([second], timeoutMs);
     const hasWon = second.state === "succeeded" && this.#second === second;
     if (hasWon) {
       [this.#current, this.#second] = [second, first];
@@ -374,10 +408,11 @@ export class HedgedReader {
   }
 }
 
-/** Returns whether one of the reads has succeeded or failed within `timeoutMs`. */
+/** Returns whether one of the reads has succeeded or failed within `timeoutMs`, which may be null. */
 async function waitForAnyRead(reads, timeoutMs) {
   let timer;
-  await Promise.race([...reads.map((read) => read.settlement), new Promise((resolve) => (timer = setTimeout(resolve, timeoutMs)))]);
+  const timeout = new Promise((resolve) => (timer = timeoutMs === null ? null : setTimeout(resolve, Math.max(timeoutMs, 0))));
+  await Promise.race([...reads.map((read) => read.settlement), timeout]);
   clearTimeout(timer);
   return reads.some((read) => read.state !== "pending");
 }
@@ -386,7 +421,7 @@ function startRead(attempt, routerUrl) {
   const read = { attempt, routerUrl, state: "pending", result: attempt.read() };
   read.settlement = read.result.then(
     () => (read.state = "succeeded"),
-    () => (read.state = "failed"),
+    (error) => Object.assign(read, { state: "failed", error }),
   );
   return read;
 }

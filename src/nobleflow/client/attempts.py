@@ -10,15 +10,12 @@ import msgspec
 
 from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.events import EventParser
-from nobleflow.client.failover import Failover
+from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover
 from nobleflow.client.hedging import ValueT
 from nobleflow.protocol.client_api import ErrorDocument
 
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
 """What one attempt can raise; OSError includes TimeoutError. `handle_failure` decides what is final."""
-
-# A router answers or refuses within about 4 s, and sends no keepalive before that.
-RESPONSE_TIMEOUT_SECONDS = 6.0
 
 
 @dataclass(frozen=True)

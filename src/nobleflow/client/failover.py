@@ -7,6 +7,8 @@ from collections.abc import Sequence
 DEFAULT_HEDGE_AFTER_SECONDS = 1.2
 DEFAULT_IDLE_TIMEOUT_SECONDS = 3.0
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
+RESPONSE_TIMEOUT_SECONDS = 6.0
+"""A router answers or refuses within about 4 s, and sends no keepalive before that."""
 MAX_HEDGE_BUDGET = 10
 HEDGE_BUDGET_PER_OPERATION = 0.1
 
@@ -43,10 +45,17 @@ class Failover:
         self.router_url = pool.preferred_url
         self.suggested_urls: Sequence[str] = ()
         """The routers that the last answer named. Only configured ones are used."""
+        self.hedged_urls: set[str] = set()
+        """The routers whose hedges got no answer during the current wait. If that wait fails, so have they."""
+        self._wait_started_at = time.monotonic()
         self._failed_urls: set[str] = set()
         self._round_count = 0
         self._first_failure_time: float | None = None
         pool.hedge_budget = min(pool.hedge_budget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET)
+
+    def start_wait(self) -> None:
+        self._wait_started_at = time.monotonic()
+        self.hedged_urls.clear()
 
     def record_progress(self) -> None:
         self.forget_failures()
@@ -60,8 +69,9 @@ class Failover:
         """Record a failure. Return the delay before the next attempt, or None once the retry timeout has passed."""
         now = time.monotonic()
         if self._first_failure_time is None:
-            self._first_failure_time = now
-        self._failed_urls.add(self.router_url)
+            # The silence before the failure counts, but a suspension of this machine must not use up the timeout.
+            self._first_failure_time = max(self._wait_started_at, now - RESPONSE_TIMEOUT_SECONDS)
+        self._failed_urls |= {self.router_url, *self.hedged_urls}
         is_round_complete = len(self._failed_urls) == len(self.pool.urls)
         if is_round_complete:
             self._failed_urls.clear()

@@ -1,9 +1,12 @@
 """Reads from one router, and from a second one while the first is silent or drains. See journal/router-stalls.md."""
 
 import asyncio
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, Generic, Protocol, TypeVar
 
+from nobleflow.client.errors import ApiError
 from nobleflow.client.failover import Failover
 
 HEDGE_TIMEOUT_SECONDS = 1.2
@@ -29,6 +32,12 @@ class _Read(Generic[ValueT]):
         # Retrieves the error of an attempt that lost, which asyncio would otherwise log.
         self.task.add_done_callback(_has_succeeded)
 
+    @property
+    def is_refused(self) -> bool:
+        """The router works, and has answered what any other would."""
+        error = self.task.exception() if self.task.done() and not self.task.cancelled() else None
+        return isinstance(error, ApiError) and error.status < 500
+
     async def discard(self) -> None:
         self.task.cancel()
         await asyncio.wait([self.task])
@@ -53,45 +62,69 @@ class HedgedReader(Generic[ValueT]):
 
     async def read(self, hedge_after_seconds: float | None) -> ValueT:
         """Return the first value that arrives. After `hedge_after_seconds`, try the other routers, one at a time."""
-        url = self._failover.router_url
-        read = self._current = _Read(self._current.attempt if self._current else self._create_attempt(url), url)
-        try:
-            if not await self._race_attempts():
-                await asyncio.wait([read.task], timeout=hedge_after_seconds)
-                await self._send_hedges(read)
-            return await self._current.task
-        except BaseException:
-            await self.aclose()
-            raise
+        return await self._read(partial(self._send_hedges, hedge_after_seconds))
+
+    async def read_without_keepalives(self, interval_seconds: float) -> ValueT:
+        """Silence proves nothing here, so the first attempt stays open while a second visits the others in turn."""
+        return await self._read(partial(self._rotate_hedges, interval_seconds))
 
     async def aclose(self) -> None:
         reads, self._current, self._second = (self._current, self._second), None, None
         await asyncio.gather(*(read.discard() for read in reads if read))
 
-    async def _send_hedges(self, read: _Read[ValueT]) -> None:
+    async def _read(self, send_hedges: Callable[[_Read[ValueT]], Awaitable[None]]) -> ValueT:
+        url = self._failover.router_url
+        self._current = _Read(self._current.attempt if self._current else self._create_attempt(url), url)
+        self._failover.start_wait()
+        try:
+            if not await self._race_attempts(None):
+                await send_hedges(self._current)
+            return await self._current.task
+        except BaseException:
+            await self.aclose()
+            raise
+
+    async def _send_hedges(self, hedge_after_seconds: float | None, read: _Read[ValueT]) -> None:
+        await asyncio.wait([read.task], timeout=hedge_after_seconds)
         pool = self._failover.pool
         urls = () if read.task.done() else self._failover.list_hedge_urls()
         for url in urls:
             if read.task.done() or pool.hedge_budget < 1:
                 return
-            self._second = _Read(self._create_attempt(url), url)
-            timeout_seconds = None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS
-            tasks = read.task, self._second.task
-            done, _ = await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
-            if done and await self._race_attempts():
+            hedge = self._second = _Read(self._create_attempt(url), url)
+            if await self._race_attempts(None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS):
                 return
             pool.hedge_budget -= 1
             await self._discard_second()
+            if hedge.is_refused:
+                return
+            self._failover.hedged_urls.add(url)
 
-    async def _race_attempts(self) -> bool:
+    async def _rotate_hedges(self, interval_seconds: float, read: _Read[ValueT]) -> None:
+        next_round_at = time.monotonic() + interval_seconds
+        while not (await asyncio.wait([read.task], timeout=next_round_at - time.monotonic()))[0]:
+            next_round_at = time.monotonic() + interval_seconds
+            self._failover.forget_failures()
+            for url in self._failover.list_hedge_urls():
+                if read.task.done():
+                    return
+                self._second = _Read(self._create_attempt(url), url)
+                if await self._race_attempts(interval_seconds):
+                    return
+                await self._discard_second()
+            # An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
+            interval_seconds *= 2
+
+    async def _race_attempts(self, timeout_seconds: float | None) -> bool:
         """Return whether a second attempt has answered before the first, and replaced it. One that fails is closed."""
         first, second = self._current, self._second
         if first is None or second is None:
             return False
-        await asyncio.wait([first.task, second.task], return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([first.task, second.task], timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
         if _has_succeeded(first.task):
             return False
-        await asyncio.wait([second.task])
+        if first.task.done():
+            await asyncio.wait([second.task], timeout=timeout_seconds)
         if has_won := _has_succeeded(second.task):
             self._current, self._second = second, first
             self._failover.router_url = second.router_url

@@ -26,8 +26,8 @@ class LoopThread:
             future.cancel()  # After KeyboardInterrupt the operation is still running.
 
     def run_cleanup(self, cleanup: Coroutine[Any, Any, None]) -> None:
-        """A finalizer may call it from the loop's own thread, or after the interpreter has stopped that thread."""
-        if sys.is_finalizing():
+        """A finalizer may call it from the loop's own thread, or without that thread: at exit, or after a fork."""
+        if sys.is_finalizing() or not self._thread.is_alive():
             cleanup.close()
         elif threading.current_thread() is self._thread:
             asyncio.run_coroutine_threadsafe(cleanup, self.loop)

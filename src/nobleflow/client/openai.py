@@ -24,7 +24,10 @@ from nobleflow.client.failover import (
 )
 from nobleflow.client.hedging import HedgedReader
 from nobleflow.client.loop_thread import LoopThread
-from nobleflow.client.openai_call import OpenAiCall, is_event_stream
+from nobleflow.client.openai_call import OpenAiCall, RefusedRequestError, TimedOutCalls, is_event_stream
+
+WHOLE_ANSWER_HEDGE_SECONDS = 10.0
+"""A request that does not stream is silent until its end, like a paused router. After this it also goes elsewhere."""
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
@@ -37,6 +40,7 @@ class TransportOptions(TypedDict, total=False):
     idle_timeout_seconds: float
     retry_timeout_seconds: float
     ssl_context: ssl.SSLContext | None
+    proxy: str | None
 
 
 def create_http_client(router_urls: Sequence[str], **options: Unpack[TransportOptions]) -> httpx2.Client:
@@ -56,35 +60,48 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         ssl_context: ssl.SSLContext | None = None,
+        proxy: str | None = None,
     ) -> None:
-        """The options are those of `nobleflow.client.AsyncClient`."""
+        """The options are those of `nobleflow.client.AsyncClient`. The last two default to the environment's."""
         self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
-        ssl_context = ssl_context or httpx2.create_ssl_context()
-        self._create_transport = partial(httpx2.AsyncHTTPTransport, verify=ssl_context, limits=_LIMITS)
-        self._async_transport = self._create_transport()
-        self._blocking_transports: dict[int, tuple[LoopThread, httpx2.AsyncBaseTransport]] = {}
+        self._timed_out_calls = TimedOutCalls()
+        self._create_client = partial(
+            httpx2.AsyncClient,
+            verify=ssl_context or httpx2.create_ssl_context(),
+            proxy=proxy,
+            limits=_LIMITS,
+            follow_redirects=True,
+        )
+        self._async_client = self._create_client()
+        self._blocking_clients: dict[int, tuple[LoopThread, httpx2.AsyncClient]] = {}
         """By process id, because a forked process has neither the thread nor connections of its own."""
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
-        if (pid := os.getpid()) not in self._blocking_transports:
-            self._blocking_transports.setdefault(pid, (_start_shared_thread(pid), self._create_transport()))
-        thread, transport = self._blocking_transports[pid]
-        events = _EventStream(transport, OpenAiCall(self._pool, request))
-        return _wrap_response(thread.run_operation(events.read_response()), _BlockingEventStream(thread, events))
+        if (pid := os.getpid()) not in self._blocking_clients:
+            self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
+        thread, client = self._blocking_clients[pid]
+        response, events = thread.run_operation(self._start_call(client, request))
+        return _wrap_response(response, _BlockingEventStream(thread, events) if events else None)
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        events = _EventStream(self._async_transport, OpenAiCall(self._pool, request))
-        return _wrap_response(await events.read_response(), events)
+        return _wrap_response(*await self._start_call(self._async_client, request))
 
     def close(self) -> None:
-        if entry := self._blocking_transports.pop(os.getpid(), None):
-            thread, transport = entry
-            thread.run_cleanup(transport.aclose())
+        if entry := self._blocking_clients.pop(os.getpid(), None):
+            thread, client = entry
+            thread.run_cleanup(client.aclose())
 
     async def aclose(self) -> None:
-        await self._async_transport.aclose()
+        await self._async_client.aclose()
+
+    async def _start_call(
+        self, client: httpx2.AsyncClient, request: httpx2.Request
+    ) -> tuple[httpx2.Response, "_EventStream | None"]:
+        events = _EventStream(client, OpenAiCall(self._pool, self._timed_out_calls, request))
+        response = await events.read_response()
+        return response, events if is_event_stream(response) else None
 
 
 @cache
@@ -93,15 +110,14 @@ def _start_shared_thread(pid: int) -> LoopThread:
     return LoopThread()
 
 
-def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream") -> httpx2.Response:
-    if is_event_stream(response):
-        return httpx2.Response(200, headers=response.headers, stream=events)
-    return httpx2.Response(response.status_code, headers=response.headers, content=response.content)
+def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream | None") -> httpx2.Response:
+    body = events or httpx2.ByteStream(response.content)
+    return httpx2.Response(response.status_code, headers=response.headers, stream=body)
 
 
 class _Attempt:
-    def __init__(self, transport: httpx2.AsyncBaseTransport, call: OpenAiCall, router_url: str) -> None:
-        self._transport = transport
+    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, router_url: str) -> None:
+        self._client = client
         self._call = call
         self._request = call.build_attempt(router_url)
         self._response: httpx2.Response | None = None
@@ -109,7 +125,7 @@ class _Attempt:
 
     async def read(self) -> _ReadResult:
         if self._response is None:
-            self._response = await self._transport.handle_async_request(self._request)
+            self._response = await self._client.send(self._request, stream=True)
             if not is_event_stream(self._response):
                 await self._response.aread()
             self._call.check_response(self._request, self._response)
@@ -126,17 +142,23 @@ class _Attempt:
 
 
 class _EventStream(httpx2.AsyncByteStream):
-    def __init__(self, transport: httpx2.AsyncBaseTransport, call: OpenAiCall) -> None:
-        self._transport = transport
+    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall) -> None:
+        self._client = client
         self._call = call
-        self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, transport, call))
+        self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, client, call))
         self._events: deque[bytes] = deque()
 
     async def read_response(self) -> httpx2.Response:
         """Return the first event stream or complete response that needs no retry."""
         while True:
             try:
-                response = await self._reader.read(None)
+                if self._call.awaits_whole_answer:
+                    response = await self._reader.read_without_keepalives(WHOLE_ANSWER_HEDGE_SECONDS)
+                else:
+                    response = await self._reader.read(self._call.hedge_after_seconds)
+            except RefusedRequestError as refusal:
+                self._call.record_response(refusal.response)
+                return refusal.response
             except httpx2.TransportError as error:
                 await asyncio.sleep(self._call.handle_failure(error))
             else:
@@ -177,9 +199,7 @@ class _EventStream(httpx2.AsyncByteStream):
         await self._reader.aclose()
         for request in self._call.list_cancellations():
             with contextlib.suppress(httpx2.TransportError):
-                response = await self._transport.handle_async_request(request)
-                await response.aread()
-                if response.status_code < 500:
+                if (await self._client.send(request)).status_code < 500:
                     return
 
 

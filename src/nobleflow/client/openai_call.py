@@ -1,51 +1,82 @@
 """One call of the OpenAI SDK, as attempts on several routers. It does no I/O; openai.py drives it."""
 
+import hashlib
 import json
+import math
 import re
 import time
 import uuid
+from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
 import httpx2
+import openai
 
-from nobleflow.client.attempts import RESPONSE_TIMEOUT_SECONDS
-from nobleflow.client.failover import Failover, RouterPool
+from nobleflow.client.errors import ApiError
+from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 
-WHOLE_ANSWER_TIMEOUT_SECONDS = 10.0
-"""A request that does not stream is silent until its end, like a paused router. After this it attaches elsewhere."""
-
+_MAX_TIMED_OUT_CALLS = 1024
+_ROUTE_PATTERN = re.compile(r"/(chat/completions|responses|models)(/.*)?$")
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _DATA_PATTERN = re.compile(rb"^data: (.*)", re.MULTILINE)
 
 
-class _RefusalError(httpx2.RemoteProtocolError):
+class RefusedRequestError(ApiError):
+    """The caller's response, unless the attempt was a hedge."""
+
+    def __init__(self, response: httpx2.Response) -> None:
+        super().__init__(response.status_code, "http_error", response.text)
+        self.response = response
+
+
+class _RefusedResumptionError(httpx2.RemoteProtocolError):
     """A router refused to resume the stream, and every other would too."""
 
 
+class TimedOutCalls:
+    """Gives the SDK's retry the key of the call that it repeats. Identical calls are interchangeable."""
+
+    def __init__(self) -> None:
+        self._entries: deque[tuple[bytes, str]] = deque(maxlen=_MAX_TIMED_OUT_CALLS)
+
+    def add_call(self, request: httpx2.Request, key: str) -> None:
+        self._entries.appendleft((_compute_digest(request), key))
+
+    def take_key(self, request: httpx2.Request) -> str | None:
+        if request.headers.get("X-Stainless-Retry-Count", "0") != "0":
+            digest = _compute_digest(request)
+            for entry in self._entries:
+                if entry[0] == digest:
+                    self._entries.remove(entry)
+                    return entry[1]
+        return None
+
+
 class OpenAiCall:
-    def __init__(self, pool: RouterPool, request: httpx2.Request) -> None:
+    def __init__(self, pool: RouterPool, timed_out_calls: TimedOutCalls, request: httpx2.Request) -> None:
         """The body of `request` must have been read."""
-        _, prefix, route = request.url.path.partition("/v1/")
-        if not prefix:
-            raise ValueError(f"the path={request.url.path!r} must contain /v1/; leave the SDK's base_url unset")
         self.is_finished = False
         """No further attempt is needed, or will be made."""
         self.failover = Failover(pool)
         self._pool = pool
         self._request = request
-        self._path = prefix + route
+        self._timed_out_calls = timed_out_calls
+        self._path = _find_router_path(request.url)
         self._fields = _parse_fields(request.content)
         self._headers = request.headers.copy()
         for name in ("Host", "Content-Length", "Transfer-Encoding"):
             self._headers.pop(name, None)
         self._headers.update({"Nobleflow-Resumable": "true", "Accept-Encoding": "identity"})
-        adds_key = request.method == "POST" and "Idempotency-Key" not in request.headers
-        if adds_key:
-            self._headers["Idempotency-Key"] = str(uuid.uuid4())
-        self._cancels_on_close = adds_key and not self._fields.get("background")
-        self._awaits_whole_answer = bool(self._fields) and not (
+        self._owns_key = request.method == "POST" and "Idempotency-Key" not in request.headers
+        self._attempt_count = 0
+        if self._owns_key:
+            earlier_key = timed_out_calls.take_key(request)
+            self._attempt_count = 1 if earlier_key else 0
+            self._headers["Idempotency-Key"] = earlier_key or str(uuid.uuid4())
+        self._cancels_on_close = self._owns_key and not self._fields.get("background")
+        self.awaits_whole_answer = bool(self._fields) and not (
             self._fields.get("stream") or self._fields.get("background")
         )
         self._started_at = time.monotonic()
@@ -55,12 +86,14 @@ class OpenAiCall:
 
     @property
     def hedge_after_seconds(self) -> float | None:
-        """Only a stream that has begun is hedged, because a second request for a new one would hold a second slot."""
-        return None if self._sequence_number is None or self.is_finished else self._pool.hedge_after_seconds
+        return None if self.is_finished else self._pool.hedge_after_seconds
 
     def build_attempt(self, router_url: str) -> httpx2.Request:
         method, path, query, body = self._request.method, self._path, self._request.url.params, self._request.content
-        timeout_seconds = WHOLE_ANSWER_TIMEOUT_SECONDS if self._awaits_whole_answer else RESPONSE_TIMEOUT_SECONDS
+        if self._owns_key:
+            self._headers["Nobleflow-Attempt"] = str(self._attempt_count)
+            self._attempt_count += 1
+        timeout_seconds = math.inf if self.awaits_whole_answer else RESPONSE_TIMEOUT_SECONDS
         if self._sequence_number is not None:
             timeout_seconds = self._pool.idle_timeout_seconds
             query = query.merge({"stream": True, "starting_after": self._sequence_number})
@@ -73,7 +106,7 @@ class OpenAiCall:
         return self._build_request(method, router_url + path, timeout_seconds, query, body)
 
     def list_cancellations(self) -> Iterator[httpx2.Request]:
-        """Closing cancels a request only if it has no key, so the close of one whose key was added here must."""
+        """After its first token, a router takes the close of a stream with a key for a failure, not a cancellation."""
         if self._cancels_on_close and self._receipt and not self.is_finished:
             self.is_finished = True
             for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
@@ -85,14 +118,17 @@ class OpenAiCall:
         status = response.status_code
         is_retryable = status >= 500 and response.headers.get("X-Should-Retry") != "false"
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
-            error_type = httpx2.RemoteProtocolError if is_retryable or status == 429 else _RefusalError
+            error_type = httpx2.RemoteProtocolError if is_retryable or status == 429 else _RefusedResumptionError
             raise error_type(f"{status=} with body={response.content[:400]!r}")
+        if response.is_error and not self.awaits_whole_answer:
+            raise RefusedRequestError(response)
         # The connection reads this value again when the body starts.
         attempt.extensions["timeout"]["read"] = self._pool.idle_timeout_seconds
 
     def record_response(self, response: httpx2.Response) -> None:
         self.failover.record_progress()
         self._is_streaming = is_event_stream(response)
+        self._receipt = response.headers.get("X-Request-Id") if self._is_streaming else None
 
     def receive_end_of_body(self) -> None:
         # A caller that resumes after the last event gets no event.
@@ -102,13 +138,15 @@ class OpenAiCall:
 
     def handle_failure(self, error: httpx2.TransportError) -> float:
         """Select the next router and return the delay before its attempt. Raise `error` if none may follow."""
-        if self._awaits_whole_answer and isinstance(error, httpx2.ReadTimeout):
-            self.failover.forget_failures()
         delay_seconds = self.failover.select_next_router()
-        has_timed_out = self._sequence_number is None and self._get_remaining_seconds() <= 0
-        if delay_seconds is None or has_timed_out or isinstance(error, _RefusalError):
-            self.is_finished = True
+        if self._get_remaining_seconds() <= 0:
+            if self._owns_key:
+                self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
             raise error
+        if delay_seconds is None or isinstance(error, _RefusedResumptionError):
+            self.is_finished = True
+            # The SDK retries an error of its HTTP client, which would multiply the retry timeout, but not its own.
+            raise openai.APIConnectionError(request=self._request) from error
         return delay_seconds
 
     def record_event(self, block: bytes) -> bool:
@@ -121,15 +159,17 @@ class OpenAiCall:
             self.failover.suggested_urls = error.get("router_urls") or self.failover.suggested_urls
             raise httpx2.ReadError(error["message"])
         self.failover.record_progress()
-        self._receipt = self._receipt or event.get("response", event).get("id")
+        self._receipt = event.get("response", event).get("id") or self._receipt
         self._sequence_number = event.get("sequence_number", self._sequence_number)
         self.is_finished = not event or bool(error) or event.get("type") in _LAST_EVENT_TYPES
         return True
 
     def _get_remaining_seconds(self) -> float:
-        """The caller's read timeout bounds the wait for the first event or the whole answer."""
+        """The caller's read timeout bounds the wait for the start of a stream or the whole answer."""
         timeout_seconds: float | None = self._request.extensions.get("timeout", {}).get("read")
-        return float("inf") if timeout_seconds is None else self._started_at + timeout_seconds - time.monotonic()
+        if timeout_seconds is None or self._is_streaming:
+            return math.inf
+        return self._started_at + timeout_seconds - time.monotonic()
 
     def _build_request(
         self,
@@ -147,6 +187,17 @@ class OpenAiCall:
 
 def is_event_stream(response: httpx2.Response) -> bool:
     return response.status_code == 200 and "text/event-stream" in response.headers.get("Content-Type", "")
+
+
+def _find_router_path(url: httpx2.URL) -> str:
+    """Replace the path of the SDK's base URL, which may come from its environment, with /v1."""
+    path = url.raw_path.partition(b"?")[0].decode()
+    match = _ROUTE_PATTERN.search(path)
+    return "/v1" + (match[0] if match else path.rpartition("/v1")[2])
+
+
+def _compute_digest(request: httpx2.Request) -> bytes:
+    return hashlib.sha256(f"{request.url} {request.headers.get('Authorization')} ".encode() + request.content).digest()
 
 
 def _parse_fields(body: bytes) -> dict[str, Any]:

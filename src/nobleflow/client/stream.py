@@ -77,10 +77,8 @@ class AsyncStream:
     async def _read_stream(self) -> AsyncGenerator[Tokens, None]:
         try:
             while self.done is None:
-                # A slow acceptance is a sign of overload, and a second request would hold a second slot.
-                hedge_after_seconds = None if self.receipt is None else self._pool.hedge_after_seconds
                 try:
-                    for name, data in await self._reader.read(hedge_after_seconds):
+                    for name, data in await self._reader.read(self._pool.hedge_after_seconds):
                         if tokens := self._handle_event(name, data):
                             yield tokens
                 except ATTEMPT_ERRORS as error:

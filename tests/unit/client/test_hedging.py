@@ -228,3 +228,39 @@ async def test_move_reads_both_connections_and_repeats_no_token(
         read_stream(*held_reads[0])
         assert [text async for text in texts] == ["c"]
     assert (len(held_reads), refused_receipts) == (1, [])
+
+
+async def test_new_request_is_hedged_with_its_key(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as silent_router:
+        first_request = silent_router.stream_service.create_stream = Mock()
+        is_first_request_open = []
+        create_stream = gateway.create_stream
+
+        def record_request(*arguments):
+            is_first_request_open.append(not first_request.return_value.close.called)
+            return create_stream(*arguments)
+
+        gateway.create_stream = record_request
+        await start_reading([silent_router, routers[0]], 1)
+    assert is_first_request_open == [True]
+    assert first_request.call_args.args[0].idempotency_key == gateway.streams[0].request.idempotency_key
+
+
+async def test_refused_hedge_neither_replaces_a_new_request_nor_is_repeated(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    create_stream, gateway.create_stream = gateway.create_stream, Mock()
+    async with serve_api() as full_router, serve_api(full_router.stream_service) as other_full_router:
+        full_service = full_router.stream_service
+        full_service.refusal = RequestError("overloaded", "no free slot")
+        full_service.create_stream = Mock(wraps=full_service.create_stream)
+
+        async def accept_after_refusal() -> None:
+            await wait_until(lambda: full_service.create_stream.called and gateway.create_stream.called, 30)
+            await asyncio.sleep(0.3)
+            create_stream(*gateway.create_stream.call_args.args)
+
+        await asyncio.gather(start_reading([routers[0], full_router, other_full_router], 0.5), accept_after_refusal())
+    assert (gateway.create_stream.call_count, full_service.create_stream.call_count) == (1, 1)

@@ -1,0 +1,47 @@
+"""A call that times out or is closed costs the same with our SDK transports as without them."""
+
+import pytest
+
+from nobleflow.protocol.ledger import ListReceipts
+from tests.integration.probe import Probe, ProbeFactory
+from tests.integration.test_openai_sdks import read_journal_text
+from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
+
+pytestmark = pytest.mark.parametrize("language", LANGUAGES)
+
+TOKEN_COUNT = 150
+"""Also the wallet's balance, so that a second reservation is refused. It takes a worker over 3 s."""
+
+
+async def run_and_verify_calls(probe: Probe, language: str, *calls: Call) -> list[str]:
+    """Assert that only the last call is charged, and return the results of the others."""
+    cluster = probe.cluster
+    *results, text = await run_calls(language, cluster.router_urls, probe.wallet.api_key, cluster.model, *calls)
+    await probe.verify_balance(TOKEN_COUNT)
+    page = await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))
+    assert [await read_journal_text(probe, item.receipt) for item in page.receipts if item.charged] == [text]
+    return results
+
+
+async def test_retries_after_a_timeout_continue_one_answer(start_probe: ProbeFactory, language: str) -> None:
+    probe = await start_probe(balance=TOKEN_COUNT, worker_count=2)
+    await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, timeout_seconds=2))
+
+
+async def test_abandoned_calls_release_their_credits_for_the_next(start_probe: ProbeFactory, language: str) -> None:
+    probe = await start_probe(balance=TOKEN_COUNT, worker_count=2, worker_options={"prefill_tokens_per_second": 5})
+    calls = [
+        Call(TOKEN_COUNT, stream=True, closes_at_once=True),
+        Call(TOKEN_COUNT, timeout_seconds=3, max_retries=0),
+        Call(TOKEN_COUNT, stream=True),
+    ]
+    assert await run_and_verify_calls(probe, language, *calls) == ["", TIMEOUT_ERRORS[language]]
+
+
+async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeFactory, language: str) -> None:
+    probe = await start_probe(balance=TOKEN_COUNT, worker_count=3)
+    probe.cluster.routers[0].pause()
+    other_probe = await start_probe(probe.cluster)
+    await other_probe.create_stream(1).wait_for_end()
+    # Less than the timeout of the first attempt, after which a client without hedging would also succeed.
+    await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, stream=True, timeout_seconds=5, max_retries=0))

@@ -1,0 +1,84 @@
+"""What the SDK transports do until a response starts: hedges, retries, and the settings of the SDK's environment."""
+
+import asyncio
+from unittest.mock import Mock
+
+import openai
+import pytest
+
+from nobleflow.client import openai as transport
+from nobleflow.protocol.errors import RequestError
+from tests.integration.commands import run_program
+from tests.javascript import SCRIPT_DIRECTORY
+from tests.support import wait_until
+from tests.transport_calls import LANGUAGES, Call, run_calls
+from tests.unit.api.fakes import API_KEY, MODEL, Api, FakeStreamService, serve_api
+
+with_both_languages = pytest.mark.parametrize("language", LANGUAGES)
+
+
+@with_both_languages
+async def test_sdk_does_not_repeat_a_call_after_the_retry_timeout(routers: list[Api], language: str) -> None:
+    gateway = routers[0].stream_service
+    gateway.refusal = RequestError("unavailable", "no quorum")
+    gateway.create_stream = Mock(wraps=gateway.create_stream)
+    urls = [router.url for router in routers]
+    results = await run_calls(language, urls, API_KEY, MODEL.name, Call(), Call(), retry_timeout_seconds=0)
+    assert (results, gateway.create_stream.call_count) == (["APIConnectionError"] * 2, 2 * len(urls))
+
+
+@with_both_languages
+@pytest.mark.parametrize("base_path", ["", "/openai", "/v1/account/gateway"])
+async def test_path_of_the_base_url_is_ignored(routers: list[Api], language: str, base_path: str) -> None:
+    routers[0].stream_service.set_answer("a")
+    assert await run_calls(language, [routers[0].url], API_KEY, MODEL.name, Call(), base_path=base_path) == ["a"]
+
+
+async def test_python_uses_the_proxy_of_the_environment(routers: list[Api], monkeypatch: pytest.MonkeyPatch) -> None:
+    request_lines = []
+
+    async def refuse_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        request_lines.append(await reader.readline())
+        writer.write(b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
+        await reader.read()
+        writer.close()
+
+    routers[0].stream_service.set_answer("a")
+    async with await asyncio.start_server(refuse_request, "127.0.0.1", 0) as proxy:
+        monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+        for no_proxy, expected_result in ("", "PermissionDeniedError"), ("127.0.0.1", "a"):
+            monkeypatch.setenv("no_proxy", no_proxy)
+            assert await run_calls("python", [routers[0].url], API_KEY, MODEL.name, Call()) == [expected_result]
+    assert request_lines == [f"POST {routers[0].url}/v1/chat/completions HTTP/1.1\r\n".encode()]
+
+
+async def test_javascript_uses_the_dispatcher_of_the_fetch_options(routers: list[Api]) -> None:
+    script = f"""
+        import {{ createFetch }} from "nobleflow/fetch";
+        const dispatcher = {{ dispatch: ({{ path }}) => {{ console.log(path); process.exit(); }} }};
+        await createFetch({{ routerUrls: "{routers[0].url}" }})("{routers[0].url}/v1/models", {{ dispatcher }});"""
+    result = await run_program("node", "--input-type=module", stdin=script, cwd=SCRIPT_DIRECTORY)
+    assert result.stdout == "/v1/models\n"
+
+
+async def test_raw_response_has_its_elapsed_time(routers: list[Api]) -> None:
+    http_client = transport.create_async_http_client([routers[0].url])
+    async with openai.AsyncOpenAI(api_key=API_KEY, base_url=routers[0].url, http_client=http_client) as sdk:
+        response = await sdk.models.with_raw_response.retrieve(MODEL.name)
+    assert (response.parse().id, response.elapsed.total_seconds() > 0) == (MODEL.name, True)
+
+
+async def test_whole_answer_keeps_its_first_connection_while_other_routers_are_silent(
+    gateway: FakeStreamService, routers: list[Api], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(transport, "WHOLE_ANSWER_HEDGE_SECONDS", 0.05)
+    async with serve_api() as silent_router:
+        create_stream = silent_router.stream_service.create_stream = Mock()
+        urls = [routers[0].url, silent_router.url]
+        results = asyncio.create_task(run_calls("python", urls, API_KEY, MODEL.name, Call()))
+        [reader] = await wait_until(lambda: gateway.streams and gateway.streams[0].readers)
+        await wait_until(lambda: create_stream.call_count >= 3)
+        assert gateway.streams[0].readers == [reader]
+        gateway.streams[0].append_tokens("a")
+        gateway.streams[0].finish()
+        assert await results == ["a"]
