@@ -68,6 +68,7 @@ export class NobleflowClient {
   cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;
   getAssignments(receipt: string): Promise<Assignment[]>;
   getReceipt(receipt: string): Promise<Receipt>;
+  addRouterUrls(routerUrls: string | string[]): void;
   getWallet(): Promise<{ balance: number; reserved: number; available: number }>;
   listModels(): Promise<string[]>;
   fetchJson(path: string, method?: "GET" | "POST"): Promise<unknown>;

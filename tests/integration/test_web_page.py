@@ -1,6 +1,7 @@
 """The web page in Chromium, on a real cluster with the control endpoint of `nobleflow dev`."""
 
 import itertools
+import json
 from typing import Any
 from urllib.parse import urlencode
 
@@ -9,6 +10,7 @@ import pytest
 from nobleflow.client import AsyncClient
 from nobleflow.localcluster import LocalCluster, Wallet
 from nobleflow.localcluster.control import serve_control
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from tests.conftest import ClusterFactory
 from tests.javascript import run_script
 
@@ -103,4 +105,39 @@ async def test_operator_view_warns_of_a_lost_ledger_and_lost_routers(cluster: Lo
 
 async def test_selection_and_conversation_stay_and_late_charge_appears(cluster: LocalCluster, wallet: Wallet) -> None:
     turns = await run_page(cluster, "undisturbedAnswer", api_key=wallet.api_key)
+    await assert_turns_match_cluster(cluster, turns, wallet)
+
+
+async def run_page_with_management(cluster: LocalCluster, scenario: str, wallet: Wallet) -> Any:
+    wallet_url = f"{cluster.router_urls[0]}/management/v1/wallets/{wallet.wallet_id}"
+    token = cluster.secrets.management_tokens[0]
+    return await run_page(cluster, scenario, api_key=wallet.api_key, wallet_url=wallet_url, management_token=token)
+
+
+async def test_balance_follows_another_tab_an_outage_and_a_deposit(cluster: LocalCluster) -> None:
+    assert await run_page_with_management(cluster, "sharedWallet", await cluster.create_wallet(1500)) == {}
+
+
+async def test_early_ends_name_their_cause_and_the_next_step(start_cluster: ClusterFactory) -> None:
+    model = {"name": SIMULATED_MODEL.name, "fingerprint": SIMULATED_MODEL.fingerprint, "context_tokens": 1000}
+    options = {"models": json.dumps([model]), "simulate": [], "resume_window_seconds": 3}
+    cluster = await start_cluster(worker_count=2, router_options=options)
+    assert await run_page_with_management(cluster, "earlyEnds", await cluster.create_wallet(BALANCE)) == {}
+
+
+async def test_answer_without_workers_says_so(cluster: LocalCluster) -> None:
+    [turn] = await run_page(cluster, "noWorkers", worker_ids=[worker.node_id for worker in cluster.workers])
+    assert "no worker was found to continue. Send the prompt again." in turn["status"]
+
+
+async def test_phone_that_opened_the_page_during_an_outage_fails_over_and_follows_the_answer(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = await start_cluster(worker_count=3, worker_options={"decode_tokens_per_second": 30})
+    wallet = await cluster.create_wallet(BALANCE)
+    await cluster.kill(cluster.routers[1:])
+    urls, page = cluster.router_urls, {"viewport": {"width": 320, "height": 640}, "isMobile": True, "hasTouch": True}
+    turns = await run_page(
+        cluster, "phoneAfterOutage", api_key=wallet.api_key, url=urls[0], router_urls=urls, page=page
+    )
     await assert_turns_match_cluster(cluster, turns, wallet)

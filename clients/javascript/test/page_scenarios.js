@@ -79,7 +79,110 @@ async function assertRefusal(page, expectedMessage) {
   assert.equal(await page.locator(".question").count(), 0);
 }
 
+async function saveScreenshot(page, name) {
+  if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/${name}.png` });
+}
+
+async function changeWallet({ wallet_url: walletUrl, management_token: token }, method, path, body) {
+  const response = await fetch(walletUrl + path, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
+  assert.ok(response.ok);
+}
+
+async function assertLastingAdvice(page, expectedAdvice) {
+  await page.locator(".advice", { hasText: expectedAdvice }).waitFor();
+  await readTurns(page);
+  await page.reload();
+  await page.locator(".advice", { hasText: expectedAdvice }).waitFor();
+}
+
+function measureHiddenPixels(page) {
+  return page.locator("#conversation").evaluate((element) => element.scrollHeight - element.scrollTop - element.clientHeight);
+}
+
 export const recoveryScenarios = {
+  /** The wallet has 1,500 credits, and changes without this tab. */
+  async sharedWallet(page, parameters) {
+    const waitForBalance = (text) => page.locator("#wallet", { hasText: text }).waitFor();
+    await waitForBalance(/^1,500 credits$/);
+    const otherTab = await page.context().browser().newPage();
+    await otherTab.goto(parameters.url);
+    await otherTab.getByLabel("Long answers").uncheck();
+    await sendPrompt(otherTab);
+    await waitForNewTokens(otherTab, 1);
+    await otherTab.close();
+    await waitForBalance("1,500 credits, 1,500 held");
+    await sendPrompt(page);
+    await assertRefusal(page, "1,500 of the wallet's 1,500 credits are held by another answer");
+    await saveScreenshot(page, "held");
+
+    await controlNodes(parameters, "kill", parameters.ledger_id);
+    await waitForBalance("Balance unavailable");
+    await controlNodes(parameters, "restart", parameters.ledger_id);
+    await waitForBalance("1,500 credits");
+    await changeWallet(parameters, "POST", "/deposits", { deposit_id: "first", amount: 1000 });
+    await waitForBalance("2,500 credits");
+    return {};
+  },
+
+  /** The resume window is 3 s. The model's context is 1,000 tokens. */
+  async earlyEnds(page, parameters) {
+    await sendPrompt(page);
+    await waitForNewTokens(page, 3);
+    await page.goto(new URL("/healthz", page.url()).href);
+    const [walletUrl, headers] = [new URL("/v1/wallet", page.url()), { Authorization: `Bearer ${parameters.api_key}` }];
+    while ((await (await fetch(walletUrl, { headers })).json()).reserved) await page.waitForTimeout(200);
+    await page.goBack();
+    await assertLastingAdvice(page, "closed or offline for too long. Send the prompt again.");
+
+    await sendPrompt(page, "word ".repeat(1000));
+    await assertLastingAdvice(page, "The model cannot take this conversation");
+
+    await sendPrompt(page);
+    await waitForNewTokens(page, 3);
+    await changeWallet(parameters, "DELETE", "/keys/default");
+    await page.locator(".advice", { hasText: "the API key was revoked. Enter a valid one" }).waitFor();
+    await saveScreenshot(page, "ends");
+    return {};
+  },
+
+  async noWorkers(page, parameters) {
+    await sendPrompt(page);
+    await waitForNewTokens(page, 3);
+    await controlNodes(parameters, "kill", ...parameters.worker_ids);
+    await page.locator(".summary", { hasText: "no worker is online" }).waitFor();
+    await saveScreenshot(page, "no-workers");
+    return readTurns(page);
+  },
+
+  /** The page is 320 pixels wide, and was opened while only the first router ran. */
+  async phoneAfterOutage(page, parameters) {
+    const [ownRouterId, ...otherRouterIds] = parameters.router_ids;
+    await saveApiKey(page, parameters.api_key);
+    await page.locator("#send:enabled").waitFor();
+    await controlNodes(parameters, "restart", ...otherRouterIds);
+    for (const url of parameters.router_urls) {
+      while (!(await fetch(`${url}/readyz`).catch(() => null))?.ok) await page.waitForTimeout(200);
+    }
+    await sendPrompt(page, PROMPT.repeat(12));
+    await waitForNewTokens(page, 5);
+    await controlNodes(parameters, "kill", ownRouterId);
+    await page.locator(".parts .router").waitFor();
+    const heights = await page.locator(".parts li > *").evaluateAll((cells) => cells.map((cell) => cell.offsetHeight));
+    assert.ok(Math.max(...heights) <= 40, `a cell has more than two lines: ${heights}`);
+
+    await page.getByLabel("Prompt").fill("pasted ".repeat(10));
+    await waitForNewTokens(page, 20);
+    assert.ok((await measureHiddenPixels(page)) < 2);
+    assert.ok((await page.getByLabel("Prompt").boundingBox()).width > 250);
+    assert.ok(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight));
+    await saveScreenshot(page, "phone");
+    await page.locator("#conversation").evaluate((element) => (element.scrollTop -= 30));
+    await waitForNewTokens(page, 5);
+    assert.ok((await measureHiddenPixels(page)) >= 29);
+    await cancelAnswer(page);
+    return readTurns(page);
+  },
+
   /** Three turns, of which the last is reloaded before its acceptance and mid-answer, and left for another page. */
   async reload(page) {
     await page.locator("#send:enabled").waitFor();
@@ -183,7 +286,7 @@ export const recoveryScenarios = {
     await assertRefusal(page, "The wallet has 5 credits available, and a long answer reserves 400");
     await page.getByLabel("Long answers").uncheck();
     await sendPrompt(page);
-    await page.locator("#notice", { hasText: "The answer stopped because the wallet is empty" }).waitFor();
+    await page.locator(".advice", { hasText: "The answer stopped because the wallet is empty" }).waitFor();
     return readTurns(page);
   },
 

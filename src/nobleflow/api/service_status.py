@@ -13,9 +13,11 @@ routes = RouteList()
 async def get_service_status(request: Request) -> Response:
     authorize_api_key(request)
     context = request.context
-    urls = {peer.info.client_url for peer in context.membership.list_peers() if peer.is_alive}
+    # A router that is down now may be the one that is left when this one fails, so it is listed too, but last.
+    peers = sorted(context.membership.list_peers(), key=lambda peer: (not peer.is_alive, peer.info.client_url))
+    urls = dict.fromkeys(peer.info.client_url for peer in peers)
     status = ServiceStatus(
-        other_router_urls=sorted(urls - {context.process.client_url}),
+        other_router_urls=[url for url in urls if url != context.process.client_url],
         is_ledger_available=not context.ledger.get_outage_seconds(),
         online_models=[model.name for model in context.models if context.stream_service.count_workers(model.name)],
     )

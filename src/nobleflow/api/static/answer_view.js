@@ -19,6 +19,7 @@ export function renderAnswer(element, state) {
     createElement("p", "text", ...spans),
     createElement("ul", "parts", ...rows.sort((a, b) => a.offset - b.offset).map((row) => row.element)),
     createSummary(state),
+    createElement("p", "advice error", state.advice ?? ""),
   ]);
 }
 
@@ -60,11 +61,11 @@ function createSummary(state) {
   return createElement("p", `summary muted${state.end?.isFailure ? " error" : ""}`, ...items);
 }
 
-function describeStatus({ end, isCancelled, isReconnecting, texts }) {
+function describeStatus({ end, isCancelled, isReconnecting, stall, texts }) {
   if (end) return end.description;
   if (isReconnecting) return "no router can serve it now; retrying";
   if (isCancelled) return "cancelling";
-  return texts.length > 0 ? "streaming" : "waiting for a worker";
+  return stall ?? (texts.length > 0 ? "streaming" : "waiting for a worker");
 }
 
 function describeCharge(charge) {

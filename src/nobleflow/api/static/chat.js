@@ -1,9 +1,11 @@
 // The conversation: the composer and the turns, which a reload restores.
 
 import { renderAnswer } from "./answer_view.js";
-import { createElement, formatCount, getElement, showMessage } from "./dom.js";
-import { describeEnd, describeRefusal } from "./error_messages.js";
+import { ClusterMonitor } from "./cluster_monitor.js";
+import { createElement, getElement, showMessage } from "./dom.js";
+import { describeEmptyWallet, describeEnd, describeRefusal } from "./error_messages.js";
 import { generateKey } from "./nobleflow.js";
+import { createScrollFollower } from "./scrolling.js";
 import { loadValue, saveValue } from "./storage.js";
 import { createTurnState, Turn } from "./turn.js";
 
@@ -19,6 +21,8 @@ export class Chat extends EventTarget {
   /** Fields added to every request. */
   requestOptions = {};
   #client;
+  #monitor;
+  #keepScrolled = createScrollFollower(getElement("conversation"));
   #storageKey;
   #states;
   #refusedState = null;
@@ -27,6 +31,7 @@ export class Chat extends EventTarget {
   constructor(client, apiKey) {
     super();
     this.#client = client;
+    this.#monitor = new ClusterMonitor(client);
     this.#storageKey = `conversation:${apiKey}`;
     this.#states = loadValue(this.#storageKey, []);
   }
@@ -50,7 +55,7 @@ export class Chat extends EventTarget {
     getElement("model").hidden = false;
     this.#setOpenTurn(null);
     for (const state of this.#states) this.#runTurn(state);
-    this.#showWallet();
+    this.#monitor.refreshWallet();
   }
 
   #sendPrompt() {
@@ -75,7 +80,7 @@ export class Chat extends EventTarget {
     const answer = createElement("article", "answer");
     const elements = [createElement("p", "question", state.prompt), answer];
     renderAnswer(answer, state);
-    turn.addEventListener("change", () => keepScrolled(() => renderAnswer(answer, state)));
+    turn.addEventListener("change", () => this.#keepScrolled(() => renderAnswer(answer, state)));
     getElement("conversation").append(...elements);
     answer.scrollIntoView({ block: "end" });
     if (!state.end) {
@@ -87,6 +92,7 @@ export class Chat extends EventTarget {
         for (const element of elements) element.remove();
         this.#withdrawTurn(state, error);
         showMessage("notice", message);
+        this.#monitor.refreshWallet();
         return;
       } finally {
         this.#saveConversation();
@@ -94,10 +100,12 @@ export class Chat extends EventTarget {
       }
     }
     if (state.charge) return;
+    // A cancellation is explained at once. Whether the wallet is empty is known only after the settlement.
+    turn.setAdvice(await describeEnd(this.#client, state));
     await turn.waitForSettlement();
+    const wallet = await this.#monitor.refreshWallet();
+    if (state.end.reason === "length" && wallet?.available === 0) turn.setAdvice(describeEmptyWallet(wallet));
     this.#saveConversation();
-    const message = describeEnd(state.end.reason, await this.#showWallet());
-    if (message && state === this.#states.at(-1)) showMessage("notice", message);
   }
 
   /** Returns the prompt of a request that was not accepted to the composer. */
@@ -120,13 +128,6 @@ export class Chat extends EventTarget {
     saveValue(this.#storageKey, this.#states);
   }
 
-  /** Returns the available credits, or undefined while the ledger is down. */
-  async #showWallet() {
-    const wallet = await this.#client.getWallet().catch(() => null);
-    showMessage("wallet", wallet ? `${formatCount(wallet.available)} credits` : "Balance unavailable");
-    return wallet?.available;
-  }
-
   #setOpenTurn(turn) {
     this.openTurn = turn;
     // Send keeps its position, so the second click of a double click cannot hit Cancel.
@@ -141,12 +142,4 @@ export class Chat extends EventTarget {
 function listMessages({ prompt, texts }) {
   const answer = texts.join("");
   return answer ? [{ role: "user", content: prompt }, { role: "assistant", content: answer }] : [];
-}
-
-/** Runs `update` and follows the conversation's end, unless the user has scrolled up. */
-function keepScrolled(update) {
-  const conversation = getElement("conversation");
-  const isAtEnd = conversation.scrollHeight - conversation.scrollTop - conversation.clientHeight < 60;
-  update();
-  if (isAtEnd) conversation.scrollTop = conversation.scrollHeight;
 }

@@ -1,10 +1,13 @@
 // Tells the user why something failed, and what to do next.
 
-import { formatCount } from "./dom.js";
+import { formatCount, sleep } from "./dom.js";
 import { ClusterUnreachableError, StreamInterruptedError } from "./nobleflow.js";
 
 export const WRONG_KEY = "The API key is wrong or revoked. Enter a valid one under Credentials.";
 export const NO_ROUTER = "No router answers. Check your connection, or wait until the service is back.";
+const RELEASE_ADVICE = "Send again when it has ended, or cancel it in its tab. If that tab was closed, it ends within minutes.";
+// The router that is asked may learn of a revocation this much later than the one that cancelled the answer.
+const REVOCATION_DELAY_MS = 1500;
 
 export function isTransient(error) {
   return error instanceof ClusterUnreachableError || error.status === 429;
@@ -37,15 +40,36 @@ export function describeStreamError(error) {
   return `stopped. ${error.code === "unauthorized" ? WRONG_KEY : error.message}`;
 }
 
-/** Returns what the user must know about an answer that ended with `reason`, or null. */
-export function describeEnd(reason, availableCredits) {
+/** Returns the cause and the next step for an answer that ended early without the user's doing, or null. */
+export async function describeEnd(client, { end: { reason }, isCancelled }) {
   if (reason === "invalid_prompt") return "The model cannot take this conversation. Shorten the prompt, or start a new chat.";
-  if (reason === "length" && availableCredits === 0) return "The answer stopped because the wallet is empty. Deposit credits.";
-  return null;
+  if (reason === "abandoned") return "The answer ended because this page was closed or offline for too long. Send the prompt again.";
+  if (reason !== "cancelled" || isCancelled) return null;
+  await sleep(REVOCATION_DELAY_MS);
+  const isRevoked = await client.fetchJson("/v1/service").then(() => false, (error) => error.status === 401);
+  if (isRevoked) return "The answer stopped because the API key was revoked. Enter a valid one under Credentials.";
+  return "The answer was cancelled from outside this tab. Send the prompt again.";
+}
+
+/** Explains why an open answer gets no tokens. */
+export async function describeStall(client, model) {
+  const service = await client.fetchJson("/v1/service").catch(() => null);
+  if (!service) return "reconnecting";
+  if (service.online_models.includes(model)) return "waiting for a worker";
+  return "no worker is online; the answer ends unless one joins within 10 seconds";
+}
+
+export function describeEmptyWallet({ reserved }) {
+  if (!reserved) return "The answer stopped because the wallet is empty. Deposit credits.";
+  return `The answer stopped because the remaining credits are held by another answer. ${RELEASE_ADVICE}`;
 }
 
 async function describeBalance(client, { max_tokens: maxTokens }) {
   const wallet = await client.getWallet().catch(() => null);
+  if (wallet?.balance >= (maxTokens ?? 1)) {
+    if (wallet.available >= (maxTokens ?? 1)) return "The credits were held by another answer, and are free now. Send again.";
+    return `${formatCount(wallet.reserved)} of the wallet's ${formatCount(wallet.balance)} credits are held by another answer. ${RELEASE_ADVICE}`;
+  }
   const balance = wallet ? `${formatCount(wallet.available)} credits` : "too few credits";
   if (!maxTokens) return `The wallet has ${balance} available. Deposit credits, then send again.`;
   const need = `a long answer reserves ${formatCount(maxTokens)}`;

@@ -23,7 +23,8 @@ async function listUrlsAsUser(client) {
 
 async function listUrlsAsAdmin(client) {
   const { routers, answering_router_id: ownId } = await client.fetchJson("/admin/status");
-  return routers.filter((router) => router.router_id !== ownId && router.state !== "down").map((router) => router.url);
+  routers.sort((a, b) => (a.state === "down") - (b.state === "down"));
+  return routers.filter((router) => router.router_id !== ownId).map((router) => router.url);
 }
 
 async function retryUntilServed(sendRequest) {

@@ -43,6 +43,11 @@ export class NobleflowClient {
     if (!/^[!-~]+$/.test(apiKey ?? "")) throw new TypeError("apiKey must consist of printable ASCII characters");
   }
 
+  /** Adds routers to which this client's operations, open ones included, can fail over. */
+  addRouterUrls(routerUrls) {
+    this.#pool.urls = normalizeUrls([...this.#pool.urls, routerUrls]);
+  }
+
   /** Returns a stream that is requested on its first iteration. It is billed once, however often it retries. */
   createStream(request, { idempotencyKey = generateKey(), signal, onAccept } = {}) {
     return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, signal, onAccept });
@@ -227,9 +232,13 @@ async function handleFailure(failover, error) {
 
 /** Returns what the operations of one client share. */
 export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
-  const urls = [...new Set([routerUrls].flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
+  const urls = normalizeUrls([routerUrls]);
   if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
   return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
+}
+
+function normalizeUrls(urls) {
+  return [...new Set(urls.flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
 }
 
 /** Chooses the router for each attempt of one operation, and decides when to give up. */

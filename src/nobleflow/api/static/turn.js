@@ -1,21 +1,23 @@
 // One prompt and its answer, from the request to the settlement. It continues from any saved state.
 
 import { sleep } from "./dom.js";
-import { describeStreamError, isTransient } from "./error_messages.js";
+import { describeStall, describeStreamError, isTransient } from "./error_messages.js";
 
 const ASSIGNMENT_POLL_MS = 300;
+const STALL_MS = 1500;
 const INITIAL_RETRY_MS = 300;
 const MAX_RETRY_MS = 2000;
 
 export function createTurnState(prompt, request, idempotencyKey) {
-  const answer = { receipt: null, texts: [], assignments: [], routerChanges: [], end: null, charge: null };
-  return { prompt, request, idempotencyKey, isCancelled: false, isReconnecting: false, ...answer };
+  const answer = { receipt: null, texts: [], assignments: [], routerChanges: [], stall: null, end: null, advice: null, charge: null };
+  return { prompt, request, model: request.model, idempotencyKey, isCancelled: false, isReconnecting: false, ...answer };
 }
 
 /** The event `change` follows each change of `state`, which is plain JSON. */
 export class Turn extends EventTarget {
   #client;
   #connection = null;
+  #lastTokenTime = performance.now();
 
   constructor(client, state) {
     super();
@@ -54,6 +56,10 @@ export class Turn extends EventTarget {
     if (this.state.receipt) this.#connection.abort();
   }
 
+  setAdvice(advice) {
+    this.#update({ advice });
+  }
+
   /** Returns once the charge is final, however long the ledger is down. */
   async waitForSettlement() {
     const { state } = this;
@@ -84,14 +90,15 @@ export class Turn extends EventTarget {
       }
       reconnectCount = stream.reconnectCount;
       state.texts.push(...tokens.texts);
-      this.#update({ isReconnecting: false });
+      this.#lastTokenTime = performance.now();
+      this.#update({ isReconnecting: false, stall: null });
     }
     this.#update({ end: { description: `done (${stream.done.reason})`, reason: stream.done.reason } });
   }
 
   async #followAssignments() {
     while (this.state.receipt && !this.state.end) {
-      await this.#refreshAssignments();
+      await Promise.all([this.#refreshAssignments(), this.#refreshStall()]);
       await sleep(ASSIGNMENT_POLL_MS);
     }
   }
@@ -101,6 +108,13 @@ export class Turn extends EventTarget {
     const assignments = await this.#client.getAssignments(this.state.receipt).catch(() => []);
     // Answers to overlapping polls may arrive out of order, and the list only grows.
     if (assignments.length > this.state.assignments.length) this.#update({ assignments });
+  }
+
+  async #refreshStall() {
+    const lastTokenTime = this.#lastTokenTime;
+    if (performance.now() - lastTokenTime < STALL_MS) return;
+    const stall = await describeStall(this.#client, this.state.model);
+    if (lastTokenTime === this.#lastTokenTime) this.#update({ stall });
   }
 
   #update(fields) {
