@@ -104,7 +104,20 @@ def refuse_reads(router: Api) -> list[str]:
         sink.fail(RequestError("unavailable", "this router is overloaded"))
 
     router.stream_service.read_stream = refuse_read
+    router.stream_service.create_stream = lambda request, sink: refuse_read("", request.wallet_id, 0, sink)
     return receipts
+
+
+def defer_acceptance(gateway: FakeStreamService, is_hedged: Callable) -> asyncio.Task:
+    """Accept the next request only after its hedge was answered."""
+    create_stream, gateway.create_stream = gateway.create_stream, Mock()
+
+    async def accept_request() -> None:
+        await wait_until(lambda: is_hedged() and gateway.create_stream.called)
+        await asyncio.sleep(0.3)
+        create_stream(*gateway.create_stream.call_args.args)
+
+    return asyncio.create_task(accept_request())
 
 
 async def test_hedge_skips_a_failing_router_and_replaces_a_silent_one(
@@ -124,7 +137,7 @@ async def test_hedge_that_is_silent_too_yields_to_the_next_router(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:
     async with serve_api() as silent_router:
-        silent_router.stream_service.read_stream = Mock()
+        silent_router.stream_service.read_stream = silent_router.stream_service.create_stream = Mock()
         texts = await start_reading([routers[0], silent_router, routers[1]], 0.5)
         await break_connection(routers[0], "silence")
         gateway.streams[0].append_tokens("b")
@@ -159,11 +172,12 @@ async def test_budget_bounds_the_hedges_that_do_not_win(
 ) -> None:
     async with serve_api() as overloaded_router:
         refused_receipts = refuse_reads(overloaded_router)
-        texts = await start_reading([routers[0], overloaded_router], 0.01)
+        acceptance = defer_acceptance(gateway, lambda: refused_receipts)
+        texts, _ = await asyncio.gather(start_reading([routers[0], overloaded_router], 0.1), acceptance)
         for index in range(MAX_HEDGE_BUDGET + 5):
             next_text = asyncio.ensure_future(anext(texts))
-            await wait_until(lambda: len(refused_receipts) >= min(index + 1, MAX_HEDGE_BUDGET))  # noqa: B023
-            await asyncio.sleep(0.05)
+            await wait_until(lambda: len(refused_receipts) >= min(index + 2, MAX_HEDGE_BUDGET))  # noqa: B023
+            await asyncio.sleep(0.15)
             gateway.streams[0].append_tokens(str(index))
             assert await next_text == str(index)
     assert len(refused_receipts) == MAX_HEDGE_BUDGET
@@ -251,16 +265,10 @@ async def test_new_request_is_hedged_with_its_key(
 async def test_refused_hedge_neither_replaces_a_new_request_nor_is_repeated(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:
-    create_stream, gateway.create_stream = gateway.create_stream, Mock()
     async with serve_api() as full_router, serve_api(full_router.stream_service) as other_full_router:
         full_service = full_router.stream_service
         full_service.refusal = RequestError("overloaded", "no free slot")
         full_service.create_stream = Mock(wraps=full_service.create_stream)
-
-        async def accept_after_refusal() -> None:
-            await wait_until(lambda: full_service.create_stream.called and gateway.create_stream.called, 30)
-            await asyncio.sleep(0.3)
-            create_stream(*gateway.create_stream.call_args.args)
-
-        await asyncio.gather(start_reading([routers[0], full_router, other_full_router], 0.5), accept_after_refusal())
+        acceptance = defer_acceptance(gateway, lambda: full_service.create_stream.called)
+        await asyncio.gather(start_reading([routers[0], full_router, other_full_router], 0.5), acceptance)
     assert (gateway.create_stream.call_count, full_service.create_stream.call_count) == (1, 1)
