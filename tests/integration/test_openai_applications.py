@@ -1,7 +1,9 @@
 """What applications do beyond one answer, with the real clients on a real cluster."""
 
 import json
+from functools import partial
 
+import msgspec
 import openai
 import pytest
 from langchain_core.exceptions import ContextOverflowError
@@ -66,3 +68,28 @@ async def test_only_the_workers_count_makes_a_prompt_overflow(start_probe: Probe
             receipt = (await anext(events)).response.id
         await probe.wait_for_settlement(receipt)
         assert (await sdk.responses.retrieve(receipt)).status == "cancelled"
+
+
+@pytest.mark.parametrize("ignore_optional_tools", [False, True])
+async def test_optional_tools_are_ignored_only_if_the_model_says_so(
+    start_probe: ProbeFactory, ignore_optional_tools: bool
+) -> None:
+    model = msgspec.to_builtins(SIMULATED_MODEL) | {"ignore_optional_tools": ignore_optional_tools}
+    probe = await start_probe(worker_count=2, router_options={"models": json.dumps([model]), "simulate": []})
+    # Open WebUI 0.12.4 sends its built-in tools in these forms, without a tool_choice.
+    function = {"name": "get_current_timestamp", "parameters": {"type": "object", "properties": {}}}
+    messages = [{"role": "user", "content": "Hello"}]
+    async with openai.AsyncOpenAI(**build_options(probe)) as sdk:
+        chat_tools, response_tools = [{"type": "function", "function": function}], [{"type": "function", **function}]
+        for create in (
+            partial(sdk.chat.completions.create, messages=messages, tools=chat_tools, max_tokens=5),
+            partial(sdk.responses.create, input=messages, tools=response_tools, max_output_tokens=5),
+        ):
+            with pytest.raises(openai.BadRequestError, match="tool_choice"):
+                await create(model=model["name"], tool_choice="required")
+            if ignore_optional_tools:
+                assert [event async for event in await create(model=model["name"], stream=True)]
+            else:
+                with pytest.raises(openai.BadRequestError, match="ignore_optional_tools = true"):
+                    await create(model=model["name"], stream=True)
+    await probe.verify_balance(10 * ignore_optional_tools)

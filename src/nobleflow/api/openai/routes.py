@@ -36,7 +36,7 @@ routes = RouteList()
 async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
-    body.validate_features()
+    body.validate_features(get_model(request.context, body.model))
     messages = body.list_messages()
     reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     new_stream = build_new_stream(
@@ -78,7 +78,7 @@ async def resume_chat_completion(request: Request) -> None:
 async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
-    body.validate_features()
+    body.validate_features(get_model(request.context, body.model))
     messages = await build_messages(request, api_key.wallet_id, body)
     reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     attributes = StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning, bool(body.instructions))
