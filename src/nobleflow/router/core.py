@@ -29,7 +29,7 @@ from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
-from nobleflow.router.core_ticks import NoRuns, TickSchedule, Timers
+from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
@@ -67,6 +67,7 @@ PeerMessage = (
     | Probe
     | Takeover
     | NoRuns
+    | TickTime
 )
 
 TIMER_INTERVAL_SECONDS = 0.02
@@ -194,7 +195,9 @@ class RouterCore:
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
         for message in messages:
-            if type(message) is RelayRuns:
+            if type(message) is TickTime:
+                self._ticks.advance_clock(message)
+            elif type(message) is RelayRuns:
                 self._ticks.run_barrier.record_frame(sender_id)
             elif type(message) is NoRuns:
                 self._ticks.run_barrier.remove_peer(sender_id)
@@ -225,7 +228,7 @@ class RouterCore:
         self._send_messages()
 
     def check_timeouts(self) -> None:
-        """Call it once per `get_timer_interval`, halfway between two ticks, where its work delays no token."""
+        """Call it again after `compute_timer_delay`."""
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
         if not tick_seconds:
             self._check_timeouts(self._checked_at)
@@ -234,14 +237,18 @@ class RouterCore:
             self._check_streams(self._checked_at, now)
             self._deliver_local_messages()
 
-    def get_timer_interval(self) -> float:
+    def compute_timer_delay(self) -> float:
+        """The periodic work runs halfway between two ticks, where it delays no token."""
+        return self._ticks.compute_delay(self._get_timer_interval(), 0.5)
+
+    def _get_timer_interval(self) -> float:
         return max(self._ticks.tick_seconds, TIMER_INTERVAL_SECONDS)
 
     def _check_timeouts(self, workers_read_at: float) -> None:
         """Timers can run before pending input is read, so a peer is judged by the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
         self._checked_at = now
-        self._shedder.record_timer_lag(now - read_at - self.get_timer_interval())
+        self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
             for stream in self._streams.values():
@@ -356,7 +363,7 @@ class RouterCore:
         self._reader_registry.request_backlogs()
         self._deliver_local_messages()
         if tick_seconds:
-            if now + tick_seconds / 2 >= self._checked_at + self.get_timer_interval():
+            if now + tick_seconds / 2 >= self._checked_at + self._get_timer_interval():
                 self._check_timeouts(now)
             receiver_ids = self._outbox.find_receivers(RelayRuns)
             for process_id in self._relay_receiver_ids - receiver_ids:
@@ -381,6 +388,7 @@ class RouterCore:
         share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
         self._sessions.token_hold_seconds = share * self._config.max_token_hold_seconds
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
+        self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
         self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
         self._ticks.request_flush()
 
@@ -433,7 +441,7 @@ class RouterCore:
             elif isinstance(message, Takeover):
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
-            elif not isinstance(message, NoRuns):
+            elif not isinstance(message, (NoRuns, TickTime)):
                 self.journal.receive_message(sender_id, cast("JournalMessage", message))
 
     def _deliver_local_messages(self) -> None:
@@ -448,4 +456,6 @@ class RouterCore:
     def _send_messages(self) -> None:
         self._deliver_local_messages()
         for process_id, messages in self._outbox.take_batches().items():
+            if self._ticks.tick_seconds:
+                messages.append(self._ticks.get_tick_time())
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

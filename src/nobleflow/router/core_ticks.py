@@ -1,8 +1,8 @@
 """When a process reads its workers, proposes entries and writes its log. See journal/tick.md.
 
-An idle process takes these three steps at once. A busy one starts them at each multiple of the tick on the Unix clock,
-as its peers do. It proposes when it has the runs that they relay to it, and writes when it has their entries, so a
-token waits for one tick on any path. Skew between the clocks costs only further entries and writes.
+An idle process takes these three steps at once. A busy one starts them at each multiple of the tick on a clock that it
+shares with its peers. It proposes when it has the runs that they relay to it, and writes when it has their entries, so
+a token waits for one tick on any path.
 """
 
 from collections.abc import Callable
@@ -26,14 +26,17 @@ class NoRuns(RelayMessage, tag="no_runs"):
     """The sender relayed runs in its previous tick and has none in this one, so the receiver need not wait."""
 
 
+class TickTime(RelayMessage, tag="t"):
+    """The sender's tick clock, in every frame of a busy process. A receiver that is behind it advances its own.
+
+    This is Lamport's rule for physical clocks: a delayed frame changes nothing, and no wall clock is involved.
+    """
+
+    seconds: float
+
+
 class Timers(Protocol):
     def call_later(self, delay: float, callback: Callable[[], None], /) -> object: ...
-
-
-def compute_tick_delay(unix_time: float, tick_seconds: float) -> float:
-    """Return the time until the next tick, not counting one that is about to begin."""
-    early_seconds = _EARLY_SHARE * tick_seconds
-    return tick_seconds + early_seconds - (unix_time + early_seconds) % tick_seconds
 
 
 class _Barrier:
@@ -106,11 +109,25 @@ class TickSchedule:
         self._tick_started_at = self._next_tick_at = 0.0
         """Both are early by `_EARLY_SHARE`."""
         self._next_extra_proposal_at = -inf
+        self._clock_offset_seconds = -clock.monotonic()
+        """The tick clock starts at 0, so a process that joins adopts the cluster's."""
+
+    def get_tick_time(self) -> TickTime:
+        return TickTime(self._clock.monotonic() + self._clock_offset_seconds)
+
+    def advance_clock(self, peer_time: TickTime) -> None:
+        self._clock_offset_seconds = max(self._clock_offset_seconds, peer_time.seconds - self._clock.monotonic())
+
+    def compute_delay(self, period_seconds: float, phase_share: float) -> float:
+        """Return the time until the tick clock is next at `phase_share` of a period, unless it is about to be."""
+        early_seconds = _EARLY_SHARE * period_seconds
+        seconds = self.get_tick_time().seconds - phase_share * period_seconds
+        return period_seconds + early_seconds - (seconds + early_seconds) % period_seconds
 
     def request_flush(self) -> None:
         if not self._is_tick_scheduled:
             self._is_tick_scheduled = True
-            delay_seconds = self.tick_seconds and compute_tick_delay(self._clock.time(), self.tick_seconds)
+            delay_seconds = self.tick_seconds and self.compute_delay(self.tick_seconds, 0.0)
             self._next_tick_at = self._clock.monotonic() + delay_seconds - _EARLY_SHARE * self.tick_seconds
             self._timers.call_later(delay_seconds, self._start_tick)
 

@@ -20,7 +20,6 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import PeerMessage, RouterCore
-from nobleflow.router.core_ticks import compute_tick_delay
 from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
@@ -98,9 +97,7 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        interval_seconds = self.core.get_timer_interval()
-        delay_seconds = compute_tick_delay(time.time() + interval_seconds / 2, interval_seconds)
-        self._loop.call_later(delay_seconds, self.check_timeouts)
+        self._loop.call_later(self.core.compute_timer_delay(), self.check_timeouts)
         self._measure_utilization()
         self.core.check_timeouts()
         self.membership.check_timeouts()
