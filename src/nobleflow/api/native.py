@@ -197,6 +197,8 @@ def _describe_stream(summary: StreamSummary) -> dict[str, object]:
         "end": summary.end and _describe_end(summary.end),
         "is_settled": summary.is_settled,
         "is_settlement_refused": summary.is_settlement_refused,
+        "time_to_first_token_seconds": summary.first_token_seconds,
+        "longest_stall": summary.longest_stall and msgspec.structs.asdict(summary.longest_stall),
         "assignments": [msgspec.structs.asdict(assignment) for assignment in summary.assignments],
     }
 

@@ -67,7 +67,7 @@ def refund_receipt(ledger: LedgerAccess, receipt: ReceiptArgument, as_json: Json
 def show_receipt(
     ledger: LedgerAccess, admin: AdminAccess, receipt: ReceiptArgument, as_json: JsonOption = False
 ) -> None:
-    """Show a receipt's charge, payee and end and, while the journal retains the stream, its workers."""
+    """Show a receipt's charge, payee and end and, while the journal retains the stream, its workers and timing."""
     fields: dict[str, Any] = asdict(_get_receipt(ledger, receipt))
     fields["segment_id"] = parse_receipt(receipt).segment_id.hex()
     stream, stream_error = None, None
@@ -94,10 +94,14 @@ def _get_receipt(ledger: LedgerAccess, receipt: str) -> ReceiptInfo:
 
 
 def _describe_stream(stream: dict[str, Any]) -> dict[str, object]:
-    end = stream["end"]
+    end, first_token_seconds, stall = stream["end"], stream["time_to_first_token_seconds"], stream["longest_stall"]
     return {
         "token_count": stream["token_count"],
         "end": end and (f"interrupted ({end['error']['code']})" if "error" in end else f"done ({end['reason']})"),
+        "time_to_first_token": None if first_token_seconds is None else f"{first_token_seconds:.2f} s",
+        "longest_stall": stall and f"{stall['seconds']:.2f} s before token {stall['offset']}",
+        "longest_stall_started_at": stall and stall["started_at"],
+        "longest_stall_cause": stall and stall["cause"],
         "routers": ", ".join(router_id or "forgotten" for router_id in stream["replica_router_ids"]),
     }
 

@@ -1,6 +1,7 @@
 """Every member's copy of the committed tokens of unsettled streams, and their delivery to subscribed readers."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from enum import IntEnum
 from random import Random
 from typing import Any
 
@@ -17,6 +18,16 @@ ENDED_EPOCH = -1
 _INITIAL_CAPACITY = 1024
 
 
+class StallCause(IntEnum):
+    """If several apply to one stall, the greatest is reported. This is a stored format."""
+
+    WORKER_DELAY = 0
+    SLOW_COMMIT = 1
+    LEADER_STALL = 2
+    READER_ROUTER_FAULT = 3
+    LEADER_CHANGE = 4
+
+
 @define_row
 class LogRow(TableRow):
     start: int
@@ -29,6 +40,15 @@ class LogRow(TableRow):
     """Of the stream's vocabulary. It is set with the subscriptions, like the next field."""
     first_decoded_offset: Int32
     """Earlier tokens have no text in the vocabulary."""
+    first_token_at: float
+    waiting_since: float
+    """The Unix time of the last token, or 0 if no client waits for the next."""
+    wait_cause: Int32
+    stall_cause: Int32
+    """This and the following fields describe the longest wait that has ended."""
+    stall_offset: int
+    stall_seconds: float
+    stall_started_at: float
 
 
 @define_row
@@ -86,14 +106,18 @@ class TokenStore:
         if token_count > log.capacity:
             log.start, log.capacity = self._arena.grow_region(log.start, log.token_count, token_count)
 
-    def append_runs(self, batch: RunBatch, log_indexes: Integers) -> None:
+    def append_runs(self, batch: RunBatch, log_indexes: Integers, unix_time: float = 0.0) -> None:
         """`log_indexes` has the row of each stream index. A run that does not continue its log is a leader's defect."""
         runs, token_ids = batch.view_arrays()
-        index = 0
-        while (index := _append_runs(runs, token_ids, index, log_indexes, self._logs.rows, self._arena.items)) >= 0:
+        index, logs = 0, self._logs.rows
+        while (index := _append_runs(runs, token_ids, index, log_indexes, logs, self._arena.items, unix_time)) >= 0:
             run = Run.from_buffer(batch.runs, index * RUN_BYTES)
             log = self._logs.get_row(int(log_indexes[run.target]))
             self.reserve_capacity(log, run.offset + run.token_count)
+
+    def add_wait_cause(self, log_indexes: Integers, cause: int) -> None:
+        causes, indexes = self._logs.get_column("wait_cause"), log_indexes[log_indexes > 0]
+        causes[indexes] = np.maximum(causes[indexes], cause)
 
     def subscribe_readers(
         self, log: LogRow, vocabulary: Vocabulary, first_decoded_offset: int, readers: Iterable[tuple[ProcessId, int]]
@@ -141,9 +165,23 @@ class TokenStore:
             run_start, token_start, text_start = run_end, token_end, text_end
 
 
+@compile_helper
+def end_wait(log: LogRow, unix_time: float) -> None:
+    if log.waiting_since and unix_time - log.waiting_since > log.stall_seconds:
+        log.stall_seconds, log.stall_started_at = unix_time - log.waiting_since, log.waiting_since
+        log.stall_offset, log.stall_cause = log.token_count, log.wait_cause
+    log.waiting_since, log.wait_cause = 0.0, StallCause.WORKER_DELAY.value
+
+
 @compile_kernel
 def _append_runs(
-    runs: Sequence[Run], token_ids: Words, first_index: int, log_indexes: Integers, logs: Sequence[LogRow], arena: Words
+    runs: Sequence[Run],
+    token_ids: Words,
+    first_index: int,
+    log_indexes: Integers,
+    logs: Sequence[LogRow],
+    arena: Words,
+    unix_time: float,
 ) -> int:
     """Append `runs[first_index:]`. Return the index of the first run that does not fit its log's region, or -1."""
     start = 0
@@ -157,6 +195,10 @@ def _append_runs(
             if log.token_count + run.token_count > log.capacity:
                 return index
             copy_items(arena, log.start + log.token_count, token_ids, start, end)
+            end_wait(log, unix_time)
+            log.waiting_since = unix_time
+            if not log.token_count:
+                log.first_token_at = unix_time
             log.token_count += run.token_count
         start = end
     return -1

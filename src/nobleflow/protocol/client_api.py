@@ -91,8 +91,17 @@ class Assignment(Struct):
     assigned_at: float
 
 
+class Stall(Struct):
+    seconds: float
+    started_at: float
+    offset: int
+    cause: str
+
+
 class AssignmentList(Struct):
     assignments: list[Assignment]
+    time_to_first_token_seconds: float | None = None
+    longest_stall: Stall | None = None
 
 
 class Cancellation(Struct):

@@ -90,6 +90,16 @@ class Assignment(Struct, array_like=True, gc=False):
     assigned_at: float
 
 
+class Stall(Struct, array_like=True, gc=False):
+    """A wait between two consecutive tokens."""
+
+    seconds: float
+    started_at: float
+    offset: int
+    """Of the token that was awaited."""
+    cause: str
+
+
 class StreamSummary(Struct, array_like=True, gc=False):
     """The committed state of a stream, without its tokens."""
 
@@ -102,6 +112,9 @@ class StreamSummary(Struct, array_like=True, gc=False):
     """The ledger has no such reservation, as after a restore, or holds another settlement. This is final."""
     generation_request: bytes = b""
     """Only if the request has `keeps_prompt`, and in the answer to a query only if that has `includes_prompt`."""
+    first_token_seconds: float | None = None
+    """From the acceptance. None without a token, and in a stream of release 0.2.0."""
+    longest_stall: Stall | None = None
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""

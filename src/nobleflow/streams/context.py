@@ -29,6 +29,10 @@ class RecordSink(Protocol):
 
     def get_quorum_silence_seconds(self) -> float: ...
 
+    def record_leader_stall(self) -> None: ...
+
+    def convert_to_unix_time(self, monotonic_time: float) -> float: ...
+
     def watch_tokens(self, leader: "StreamLeader") -> None:
         """Call its `handle_committed_tokens` whenever tokens of the segment commit."""
 

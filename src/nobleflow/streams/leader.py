@@ -41,7 +41,6 @@ class StreamLeader:
         "_paid_amount",
         "_phase",
         "_segment",
-        "_started_at",
         "_stream_index",
         "_subscriptions",
         "_waiting_queries",
@@ -54,7 +53,7 @@ class StreamLeader:
 
     def __init__(self, context: LeaderContext, segment: RecordSink, state: StreamState, max_tokens: int) -> None:
         """`max_tokens` is what the ledger has reserved. Call `propose_acceptance` or `resume_stream` next."""
-        now = self._started_at = context.clock.monotonic()
+        now = context.clock.monotonic()
         self._context = context
         self._segment = segment
         self.state = state
@@ -95,7 +94,8 @@ class StreamLeader:
     def propose_acceptance(self, registry_id: ProcessId, offer: OfferSlot, subscription: Subscribe, now: float) -> None:
         """Start a new stream with the slot of its admission and its local caller."""
         self._segment.append_record(self.state.opening, len(self.request.generation_request))
-        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens))
+        accepted_at = self._segment.convert_to_unix_time(now)
+        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
         self._handoff.use_slot(registry_id, offer, now)
         self.receive_subscribe(self._context.outbox.local_id, subscription, now)
 
@@ -135,7 +135,7 @@ class StreamLeader:
                 self._handoff.handle_committed_assignment(now)
                 self.advance_handoff(now)
             case End():
-                metrics.record_end(record.reason, state, self._writer.row, self._started_at)
+                metrics.record_end(state)
                 self._handoff.handle_committed_end()
                 self._subscriptions.publish_update()
                 self._settle_credits(now)
@@ -282,7 +282,9 @@ class StreamLeader:
             return
         caller = self._caller
         if caller.update_presence(now, has_reader=not self._subscriptions.is_empty):
-            self._segment.append_record(Unread(self._stream_index, caller.has_closed))
+            lost_at = self._subscriptions.lost_at
+            left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
+            self._segment.append_record(Unread(self._stream_index, caller.has_closed, left_at, lost_at is not None))
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)
@@ -327,6 +329,7 @@ class StreamLeader:
             self.advance_handoff(now)
 
     def handle_stall(self, now: float) -> None:
+        self._segment.record_leader_stall()
         self._handoff.handle_stall(now)
 
     def handle_writer_event(self, event: WriterEvent, finish_code: int, now: float) -> None:

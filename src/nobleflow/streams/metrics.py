@@ -5,11 +5,12 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, field
 
+from nobleflow.streams.stalls import measure_first_token
+
 if TYPE_CHECKING:
-    from nobleflow.dataplane.writers import WriterRow
     from nobleflow.streams.state import StreamState
 
-STALL_BUCKET_SECONDS = (0.05, 0.1, 0.2, 0.3, 0.45, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0)
+STALL_BUCKET_SECONDS = (0.05, 0.1, 0.2, 0.3, 0.45, 0.6, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0)
 
 
 class Histogram(Struct):
@@ -20,6 +21,10 @@ class Histogram(Struct):
     def record_value(self, seconds: float) -> None:
         self.bucket_counts[bisect_left(STALL_BUCKET_SECONDS, seconds)] += 1
         self.sum_seconds += seconds
+
+    def record_infinity(self) -> None:
+        """The sum stays finite, so that its rate remains usable."""
+        self.bucket_counts[-1] += 1
 
 
 class StreamMetrics(Struct):
@@ -42,11 +47,11 @@ class StreamMetrics(Struct):
     end_counts: dict[str, int] = {}
     """Ended streams, by reason."""
     stall: Histogram = field(default_factory=Histogram)
-    """Each ended stream's longest wait between two tokens, at its leader."""
+    """Each ended stream's longest wait between two tokens, across leaders. An interruption is infinite."""
     handoff_stall: Histogram = field(default_factory=Histogram)
-    """The same, for the streams that were handed off."""
+    """The same, for the streams that were handed off or interrupted."""
     first_token: Histogram = field(default_factory=Histogram)
-    """The time from a stream's reservation to its first token, at its leader."""
+    """The time from a stream's acceptance to its first token."""
 
     def count_accepted_stream(self) -> None:
         self.accepted_stream_count += 1
@@ -57,14 +62,18 @@ class StreamMetrics(Struct):
     def count_settlement_conflict(self) -> None:
         self.settlement_conflict_count += 1
 
-    def record_end(self, reason: str, state: "StreamState", writer: "WriterRow", started_at: float) -> None:
-        increment_count(self.end_counts, reason)
-        if writer.first_token_at:
-            self.first_token.record_value(writer.first_token_at - started_at)
-        if state.token_count > 1:
-            self.stall.record_value(writer.longest_stall_seconds)
+    def record_end(self, state: "StreamState") -> None:
+        assert state.end is not None
+        increment_count(self.end_counts, state.end.reason)
+        if (seconds := measure_first_token(state.token_log.row, state.accepted_at)) is not None:
+            self.first_token.record_value(seconds)
+        if state.end.is_interrupted:
+            self.stall.record_infinity()
+            self.handoff_stall.record_infinity()
+        elif state.end.token_count > 1:
+            self.stall.record_value(state.token_log.row.stall_seconds)
             if state.epoch > 1:
-                self.handoff_stall.record_value(writer.longest_stall_seconds)
+                self.handoff_stall.record_value(state.token_log.row.stall_seconds)
 
 
 def increment_count(counts: dict[str, int], label: str) -> None:

@@ -29,6 +29,7 @@ class Open(StreamRecord, tag=1):
 class Accept(StreamRecord, tag=2):
     max_tokens: int
     """The amount that the ledger reserved."""
+    accepted_at: float = 0.0
 
 
 class Reject(StreamRecord, tag=3):
@@ -57,6 +58,9 @@ class Unread(StreamRecord, tag=11):
 
     is_closed_by_caller: bool
     """The close asks for a cancellation. A further UNREAD revokes that if the caller resumes."""
+    left_at: float = 0.0
+    is_reader_lost: bool = False
+    """The reader's router or the previous leader failed, so the client may still be waiting."""
 
 
 class TextTokens(StreamRecord, tag=5):
@@ -70,6 +74,10 @@ class TextTokens(StreamRecord, tag=5):
 
 class Tokens(RunBatch, tag=8):
     """The new tokens of any of the segment's streams."""
+
+    proposed_at: float = 0.0
+    delay_cause: int = 0
+    """The StallCause of a delay since the previous TOKENS that concerned all of the segment's streams."""
 
 
 class End(StreamRecord, tag=6):

@@ -12,6 +12,7 @@ import numpy as np
 from nobleflow.cluster.lease import Takeover
 from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.tables import INDEX_MASK
+from nobleflow.dataplane.token_store import StallCause
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
@@ -63,6 +64,9 @@ class Segment:
         """Receipts whose INTENT has not committed, and may still be proposed."""
         self._commit_deadline = inf
         """Infinite unless an entry was proposed after the last commit."""
+        self._delay_cause = StallCause.WORKER_DELAY
+        self._clock_offset_seconds = table.context.clock.time() - table.context.clock.monotonic()
+        """Fixed, so that a step of the Unix clock is not taken for a stall."""
         self._records: list[Record] = []
         self._size_bytes = 0
         self._entries: list[bytes] = []
@@ -95,9 +99,16 @@ class Segment:
     def get_quorum_silence_seconds(self) -> float:
         return self._table.journal.get_quorum_silence_seconds(self.segment_id)
 
+    def record_leader_stall(self) -> None:
+        self._delay_cause = max(self._delay_cause, StallCause.LEADER_STALL)
+
+    def convert_to_unix_time(self, monotonic_time: float) -> float:
+        return monotonic_time + self._clock_offset_seconds
+
     def propose_entries(self) -> None:
         now = self._table.context.clock.monotonic()
         if now > self._commit_deadline:
+            self._delay_cause = max(self._delay_cause, StallCause.SLOW_COMMIT)
             return
         if self._records:
             self._cut_entry()
@@ -139,6 +150,7 @@ class Segment:
 
     def start_leading(self) -> None:
         self.is_leading, context = True, self._table.context
+        self._delay_cause = StallCause.LEADER_CHANGE
         for index, stream in self.streams.items():
             if stream.info is None:
                 self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
@@ -190,7 +202,9 @@ class Segment:
 
     def append_tokens(self, record: Tokens) -> None:
         context = self._table.context
-        context.token_store.append_runs(record, self._log_indexes)
+        if record.delay_cause:
+            context.token_store.add_wait_cause(self._log_indexes, record.delay_cause)
+        context.token_store.append_runs(record, self._log_indexes, record.proposed_at)
         if self.is_leading:
             context.metrics.delivered_token_count += len(record.token_ids) // 4
             for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
@@ -207,6 +221,11 @@ class Segment:
         return lambda _: action() if self._lost_leadership_count == lost_leadership_count else None
 
     def _cut_entry(self) -> None:
+        unix_time = self.convert_to_unix_time(self._table.context.clock.monotonic())
+        for record in self._records:
+            if type(record) is Tokens:
+                record.proposed_at, record.delay_cause = unix_time, self._delay_cause
+                self._delay_cause = StallCause.WORKER_DELAY
         self._entries.append(encode_records(self._records))
         self._records, self._size_bytes = [], 0
 

@@ -23,6 +23,7 @@ from nobleflow.streams.records import (
     Unread,
     decode_records,
 )
+from nobleflow.streams.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
 
@@ -56,6 +57,7 @@ class StreamState:
 
     __slots__ = (
         "_unread_at",
+        "accepted_at",
         "assignments",
         "end",
         "epoch",
@@ -71,6 +73,7 @@ class StreamState:
     def __init__(self, opening: Open, store: TokenStore) -> None:
         self.opening = opening
         self.info: StreamInfo | None = None
+        self.accepted_at = 0.0
         self.is_acknowledged = self.is_closed_by_caller = False
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
@@ -101,6 +104,8 @@ class StreamState:
     def build_summary(self, settlement: Settled | None = None, *, includes_prompt: bool = False) -> StreamSummary:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
+        summary.first_token_seconds = measure_first_token(self.token_log.row, self.accepted_at)
+        summary.longest_stall = describe_longest_stall(self.token_log.row, self.assignments)
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
         if includes_prompt and self.opening.request.keeps_prompt:
@@ -114,6 +119,7 @@ class StreamState:
         match record:
             case Accept():
                 opening, request = self.opening, self.opening.request
+                self.accepted_at = record.accepted_at
                 self.info = StreamInfo(
                     opening.receipt,
                     request.wallet_id,
@@ -134,6 +140,7 @@ class StreamState:
                     Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
                 )
             case Unread():
+                record_reader_departure(self.token_log.row, record)
                 self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
                 self.is_acknowledged &= not self.opening.request.is_background
             case End():

@@ -55,8 +55,11 @@ class _Subscription:
     token_count: int
     """The stream's, at the last individual renewal."""
 
+    def get_renewal_time(self) -> float:
+        return self.grant.renewed_at if self.grant else self.renewed_at
+
     def is_expired(self, read_at: float) -> bool:
-        return (self.grant.renewed_at if self.grant else self.renewed_at) + _READER_LEASE_SECONDS < read_at
+        return self.get_renewal_time() + _READER_LEASE_SECONDS < read_at
 
     def revoke_grant(self) -> None:
         if self.grant:
@@ -64,7 +67,16 @@ class _Subscription:
 
 
 class Subscriptions:
-    __slots__ = ("_context", "_live_readers", "_outbox", "_state", "_subscriptions", "has_leases", "vocabulary")
+    __slots__ = (
+        "_context",
+        "_live_readers",
+        "_outbox",
+        "_state",
+        "_subscriptions",
+        "has_leases",
+        "lost_at",
+        "vocabulary",
+    )
 
     def __init__(self, context: LeaderContext, state: StreamState) -> None:
         self._context = context
@@ -75,6 +87,8 @@ class Subscriptions:
         """As the token store has them."""
         self.has_leases = False
         """Whether a reader is in another process."""
+        self.lost_at = context.clock.monotonic() if state.info else None
+        """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
         self.vocabulary: Vocabulary | None = None
 
     @property
@@ -136,8 +150,9 @@ class Subscriptions:
         if previous is None or previous.is_live != is_live:
             self._update_readers()
 
-    def remove_reader(self, reader_id: int) -> None:
+    def remove_reader(self, reader_id: int, lost_at: float | None = None) -> None:
         if subscription := self._subscriptions.pop(reader_id, None):
+            self.lost_at = lost_at
             subscription.revoke_grant()
             self._update_readers()
 
@@ -145,7 +160,7 @@ class Subscriptions:
         """Remove the expired readers. The others must state their offset, because no later run may reveal a loss."""
         for reader_id, subscription in list(self._subscriptions.items()) if self.has_leases else ():
             if subscription.is_expired(read_at):
-                self.remove_reader(reader_id)
+                self.remove_reader(reader_id, subscription.get_renewal_time())
             elif subscription.token_count != self._state.token_count:
                 subscription.revoke_grant()
 
