@@ -1,12 +1,13 @@
 """Memberships that exchange messages in simulated time."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 
 from nobleflow.cluster.interface import ProcessInfo, ProcessLoad
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
+from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.protocol.identifiers import ProcessId, build_process_id
 from tests.simulation.cluster.events import START_UNIX_TIME, EventQueue
 
@@ -21,6 +22,7 @@ class SimulatedProcess:
         self.cluster = cluster
         self.info = info
         self.clock_skew_seconds = clock_skew_seconds
+        self.pools: dict[str, PoolLoad] = {}
         self.refusals: set[str] = set()
         self.linked_boots: set[ProcessInfo] = set()
         self.membership = Membership(
@@ -49,6 +51,7 @@ class SimulatedProcess:
             self.cluster.transmit(self, peer.info.peer_address, deliver)
 
     def introduce_to(self, address: str) -> None:
+        self.cluster.introduction_count += 1
         self.cluster.transmit(self, address, self._open_link)
 
     def save_members(self, members: list[ProcessInfo]) -> None:
@@ -60,7 +63,7 @@ class SimulatedProcess:
     def run_tick(self) -> None:
         if self.cluster.processes.get(self.info.peer_address) is self:
             # The load carries the time of its publication, from which a reader derives its staleness.
-            self.membership.publish_load(ProcessLoad(stream_count=round(self.cluster.now * 1000)))
+            self.membership.publish_load(ProcessLoad(True, True, round(self.cluster.now * 1000), self.pools))
             self.membership.check_timeouts()
             self.cluster.schedule(TICK_SECONDS, self.run_tick)
 
@@ -76,6 +79,7 @@ class GossipCluster(EventQueue):
         self.random = Random(seed)
         self.seeds = ["r0:0", "r1:0"]
         self.loss_ratio = 0.0
+        self.introduction_count = 0
         self.isolated_router_ids: set[str] = set()
         self.processes: dict[str, SimulatedProcess] = {}
         self.saved_members: dict[str, list[ProcessInfo]] = {}
@@ -107,9 +111,9 @@ class GossipCluster(EventQueue):
             for process in self.processes.values()
         )
 
-    def list_staleness_seconds(self) -> list[float]:
+    def list_staleness_seconds(self, observers: Sequence[SimulatedProcess] = ()) -> list[float]:
         return [
             self.now - peer.load.stream_count / 1000
-            for process in self.processes.values()
+            for process in observers or self.processes.values()
             for peer in process.membership.list_peers()
         ]

@@ -2,6 +2,7 @@ import zlib
 
 import pytest
 
+from nobleflow.cluster.pool_load import PoolLoad
 from tests.unit.cluster.gossip_simulation import RETENTION_SECONDS, GossipCluster
 
 
@@ -116,3 +117,54 @@ def test_duplicate_router_id_is_refused_until_the_first_is_dead() -> None:
     del cluster.processes["r2:0"]
     cluster.advance_time(4)
     assert cluster.is_converged()
+
+
+def test_silent_failure_is_noticed_within_two_seconds_and_probed_by_few() -> None:
+    cluster = start_converged_cluster(64, 2)
+    del cluster.processes["r9:0"], cluster.processes["r9:1"]
+    cluster.advance_time(2)
+    assert cluster.is_converged()
+    cluster.introduction_count = 0
+    cluster.advance_time(2)
+    assert 0 < cluster.introduction_count < len(cluster.processes) / 2
+
+
+def test_loss_of_a_third_of_the_routers_marks_no_live_process_dead() -> None:
+    cluster = start_converged_cluster(96)
+    for index in range(2, 96, 3):
+        del cluster.processes[f"r{index}:0"]
+    live_router_ids = {process.info.router_id for process in cluster.processes.values()}
+    for _ in range(60):
+        cluster.advance_time(0.05)
+        assert not any(
+            live_router_ids & process.list_router_ids(is_alive=False) for process in cluster.processes.values()
+        )
+    assert cluster.is_converged()
+
+
+def test_only_free_slot_and_the_fleet_totals_reach_every_process() -> None:
+    cluster = start_converged_cluster(32)
+    owner, *others = cluster.processes.values()
+    for process in others:
+        process.pools = {"full": PoolLoad(2, 0, 0)}
+    owner.pools = {"full": PoolLoad(3, 1, 0), "empty": PoolLoad(0, 0, 0)}
+    cluster.advance_time(0.6)
+    for membership in (process.membership for process in others):
+        peer = membership.get_peer(owner.info.process_id)
+        assert peer.load.pools == owner.pools
+        assert membership.list_peers_with_slots("full") == membership.list_serving_peers("empty") == [peer]
+        assert membership.sum_peer_loads("full") == PoolLoad(63, 1, 0)
+        assert not membership.list_peers_with_slots("unknown")
+        assert not membership.list_serving_peers("unknown")
+
+
+def test_announcement_reaches_every_other_process_once() -> None:
+    cluster = start_converged_cluster(16, 2)
+    sender, *others = cluster.processes.values()
+    payloads = {process: [] for process in cluster.processes.values()}
+    for process, received in payloads.items():
+        process.membership.subscribe_to_topic("topic", received.append)
+    sender.membership.announce_to_peers("topic", b"news")
+    sender.membership.announce_to_peers("topic of a later release", b"ignored")
+    cluster.advance_time(1)
+    assert payloads == {sender: [], **{process: [b"news"] for process in others}}
