@@ -48,6 +48,7 @@ class ScriptedWorker:
         """True is silence: nothing is sent, and nothing that arrives has an effect."""
         self.offset_limit: int | None = None
         """Tokens from this offset on are withheld while steps continue."""
+        self.prompt_token_count = len(PROMPT_TOKEN_IDS)
         self.text = b""
         """If set, the token at each offset is that byte of it."""
         self.ignored_frame_type: type[frames.Frame] | None = None
@@ -132,7 +133,7 @@ class ScriptedWorker:
             self._handles_by_receipt[receipt] = job.handle
             prefix_count, is_finished = len(job.prefix_token_ids), job.next_offset == job.max_tokens
             statuses.append(
-                frames.JobStatus(receipt, job.handle, job.epoch, prefix_count, len(PROMPT_TOKEN_IDS), is_finished)
+                frames.JobStatus(receipt, job.handle, job.epoch, prefix_count, self.prompt_token_count, is_finished)
             )
         model, connection_number = SIMULATED_MODEL, next(self.connection_numbers)
         speeds = (100_000.0, 1 / STEP_SECONDS, 512)
@@ -175,8 +176,8 @@ class ScriptedWorker:
             case frames.Prepare():
                 handle = self._handles_by_receipt[frame.receipt] = next(self._handles)
                 self.jobs[frame.receipt] = Job(handle, frame.max_tokens, frame.prefix_token_ids)
-                await self.send_frame(frames.Accepted(frame.receipt, handle, len(PROMPT_TOKEN_IDS)))
-                progress = frames.PrefillProgress(handle, len(PROMPT_TOKEN_IDS) + len(frame.prefix_token_ids))
+                await self.send_frame(frames.Accepted(frame.receipt, handle, self.prompt_token_count))
+                progress = frames.PrefillProgress(handle, self.prompt_token_count + len(frame.prefix_token_ids))
                 await self.send_frame(frames.Report([], self._step_count, 0.0, [progress]))
             case frames.Extend() if job := self.jobs.get(frame.receipt):
                 job.prefix_token_ids = job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids

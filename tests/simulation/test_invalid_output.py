@@ -1,11 +1,14 @@
 """A worker whose output cannot be true is replaced and named, and the user pays nothing for that output."""
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
-from tests.simulation.cluster.behaviors import FinishEarly, Misreport
+from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.behaviors import FinishEarly, Misreport, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 30
@@ -92,7 +95,101 @@ def test_fenced_writer_stays_closed_when_it_is_enabled_again():
     writer = cluster.routers[0].processes[0].core._streams[client.receipt]._writer
     assert writer.row.is_open
 
-    writer.judge_event(WriterEvent.STOP_STRING, 0)
+    writer.evaluate_event(WriterEvent.STOP_STRING, 0)
     writer.set_enabled(True, 0.0)
 
     assert not writer.row.is_open
+
+
+def create_small_context_cluster(worker_count):
+    return SimulatedCluster(config=CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),))).start(
+        worker_count
+    )
+
+
+def settle_stream(cluster, client):
+    cluster.run_until(lambda: client.is_finished and cluster.ledger.get_record(client.receipt).state == "settled")
+    return cluster.ledger.state.earnings
+
+
+def list_quarantined_ids(cluster):
+    return sorted({id_ for process in cluster.list_processes() for id_ in process.core.penalties.penalties})
+
+
+@pytest.mark.parametrize("has_messages", [False, True])
+@pytest.mark.parametrize("prompt_length", [20, 3500])
+@pytest.mark.parametrize("finishes", [False, True])
+def test_overstated_prompt_does_not_cut_the_answer(has_messages, prompt_length, finishes):
+    cluster = create_small_context_cluster(1)
+    [liar] = cluster.workers
+    liar.behavior = [Misreport(Accepted, "prompt_token_count", 4094), *[FinishEarly("length", 2)] * finishes]
+    client = cluster.open_stream(
+        answer_length=100, max_tokens=100, has_messages=has_messages, prompt_length=prompt_length
+    )
+    cluster.run_until(lambda: liar.agent.jobs, step_seconds=0.01)
+    correct_worker = cluster.add_worker()
+
+    assert settle_stream(cluster, client) == {correct_worker.worker_id: 98}
+    assert client.end == ("length", 100) and list_quarantined_ids(cluster) == [liar.worker_id]
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("kills_leader", [False, True])
+def test_answer_ends_with_the_context_and_its_worker_is_paid(worker_count, kills_leader):
+    """The workers count far more tokens than the router's estimate, as they do for dense scripts."""
+    cluster = create_small_context_cluster(worker_count)
+    for worker in cluster.workers:
+        worker.behavior = [Misreport(Accepted, "prompt_token_count", 4056)]
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100, has_messages=True, prompt_length=2000)
+    cluster.run_until(lambda: client.token_ids)
+    writer = cluster.get_assigned_worker(client)
+    if kills_leader:
+        cluster.routers[0].kill()
+
+    assert settle_stream(cluster, client) == {writer.worker_id: 40}
+    assert client.end == ("length", 40) and not list_quarantined_ids(cluster)
+
+
+def write_control_tokens(worker):
+    worker.generator._generate_tokens = lambda _, token_count: [CONTROL_TOKEN_ID] * token_count
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("ignores_eos", [False, True])
+def test_model_that_writes_only_control_tokens_ends_the_answer_without_a_quarantine(worker_count, ignores_eos):
+    cluster = SimulatedCluster().start(worker_count)
+    for worker in cluster.workers:
+        write_control_tokens(worker)
+    client = cluster.open_stream(answer_length=100, ignores_eos=ignores_eos)
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end.reason == "stop" and not list_quarantined_ids(cluster)
+
+
+def test_request_on_which_every_generator_fails_quarantines_no_worker():
+    cluster = SimulatedCluster().start(3)
+    for worker in cluster.workers:
+        worker.behavior = [RefuseJobs("failed", "Assign")]
+    client = cluster.open_stream(answer_length=10)
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("no_replacement", 0) and not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize(("wallet_count", "is_quarantined"), [(1, False), (2, True)])
+def test_output_that_a_prompt_can_provoke_quarantines_only_on_the_streams_of_two_wallets(wallet_count, is_quarantined):
+    cluster = SimulatedCluster().start()
+    suspect = cluster.add_worker(router=cluster.routers[0])
+    cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1.5)
+    write_control_tokens(suspect)
+    for index in range(wallet_count):
+        cluster.ledger.create_wallet(f"wallet{index}", 1000)
+        for _ in range(2):
+            client = cluster.open_stream(router=cluster.routers[0], wallet_id=f"wallet{index}", answer_length=30)
+            settle_stream(cluster, client)
+            assert client.end == ("stop", 30)
+
+    assert list_quarantined_ids(cluster) == [suspect.worker_id] * is_quarantined

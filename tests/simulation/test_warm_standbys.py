@@ -290,7 +290,8 @@ def test_handoff_prefers_the_slot_of_a_stream_without_a_token_to_a_far_slower_wo
     assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 2
 
 
-def test_worker_that_moves_before_it_learns_of_its_committed_early_tokens_is_replaced_at_once():
+@pytest.mark.parametrize("kills_leader", [False, True])
+def test_worker_that_moves_before_it_learns_of_its_committed_early_tokens_keeps_its_epoch_and_pay(kills_leader):
     cluster = create_cluster(worker_count=3, warm_standbys="never")
     client, worker = start_stream(cluster, prompt_length=20)
     worker.drop(is_silent=True)
@@ -299,15 +300,20 @@ def test_worker_that_moves_before_it_learns_of_its_committed_early_tokens_is_rep
     handle_frame = successor.agent.handle_frame
 
     def move_instead_of_assigning(frame):
-        if isinstance(frame, Assign):
+        if not isinstance(frame, Assign):
+            handle_frame(frame)
+            return
+        del successor.agent.handle_frame
+        if kills_leader:
+            cluster.routers[0].kill()
+        else:
             [process] = cluster.routers[0].processes
             process.core._registry.sessions[successor.worker_id].connection.send_frame(Move(None))
-        else:
-            handle_frame(frame)
 
     successor.agent.handle_frame = move_instead_of_assigning
 
-    assert len(finish_stream(cluster, client)) == 3
+    _, second = finish_stream(cluster, client)
+    assert cluster.ledger.state.earnings == {successor.worker_id: ANSWER_LENGTH - second.start_offset}
     assert client.get_longest_stall() < 1
 
 

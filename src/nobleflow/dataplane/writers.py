@@ -47,11 +47,12 @@ class WriterEvent(IntEnum):
     FINISHED = 2
     """The stream has reached its limit, or the worker has sent the finish code in the event's value."""
     STOP_STRING = 3
-    # The run was discarded, because it cannot be true.
-    BEYOND_MAX_TOKENS = 4
-    UNKNOWN_TOKEN = 5
-    EMPTY_TOKENS = 6
-    IMPOSSIBLE_SPEED = 7
+    CONTEXT_FULL = 4
+    # The run was discarded, because it breaks a limit.
+    BEYOND_MAX_TOKENS = 5
+    UNKNOWN_TOKEN = 6
+    EMPTY_TOKENS = 7
+    IMPOSSIBLE_SPEED = 8
 
 
 @define_row
@@ -63,6 +64,8 @@ class WriterRow(TableRow):
     epoch: Int32
     next_offset: Int32
     max_tokens: Int32
+    context_end_offset: Int32
+    """If not 0, the model's context is full at this offset, which is less than `max_tokens`."""
     first_entry: Int32
     vocabulary_size: Int32
     first_token_at: float
@@ -198,6 +201,8 @@ def _accept_runs(
         start, end = start + int(writer.next_offset - run.offset), run_end
         if start > end:
             continue
+        if writer.context_end_offset:
+            end = min(end, start + max(0, int(writer.context_end_offset - writer.next_offset)))
         event = _check_tokens(writer, token_ids, start, end, boundaries, now)
         if not event:
             if writer.stop_patterns:
@@ -209,6 +214,8 @@ def _accept_runs(
                 set_run(accepted_runs[run_count], writer.stream_index, writer.epoch, writer.next_offset, end - start, 0)
                 run_count, id_count = run_count + 1, copy_items(accepted_ids, id_count, token_ids, start, end)
                 _record_progress(writer, end - start, now)
+            if not event and 0 < writer.context_end_offset <= writer.next_offset:
+                event = WriterEvent.CONTEXT_FULL.value
             if not event and (run.finish_code or writer.next_offset == writer.max_tokens):
                 event = WriterEvent.FINISHED.value
         if event:

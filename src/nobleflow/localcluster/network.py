@@ -14,7 +14,7 @@ from typing import Literal
 from nobleflow.localcluster.errors import ClusterError, PrivilegeError
 from nobleflow.localcluster.system import require_privileges, run_program
 
-Isolation = Literal["peers", "peers_outbound", "all"]
+Isolation = Literal["peers", "peers_outbound", "all", "inbound"]
 
 _LAST_HOST_NUMBER = 254
 
@@ -102,8 +102,8 @@ class Network:
 
     async def partition(self, addresses: list[str], isolation: Isolation) -> Partition:
         inside = "{" + ", ".join(addresses) + "}"
-        exempt = inside if isolation == "all" else "{" + ", ".join([*addresses, self.host_address]) + "}"
-        rules = [f"ip saddr {inside} ip daddr != {exempt} drop"]
+        exempt = inside if isolation in ("all", "inbound") else "{" + ", ".join([*addresses, self.host_address]) + "}"
+        rules = [] if isolation == "inbound" else [f"ip saddr {inside} ip daddr != {exempt} drop"]
         if isolation != "peers_outbound":
             rules.append(f"ip daddr {inside} ip saddr != {exempt} drop")
         table_name = f"partition{next(self._partition_numbers)}"

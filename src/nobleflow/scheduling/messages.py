@@ -17,7 +17,7 @@ overdue   It reports, but its step is late.
 stalled   It makes steps, but none for this job.
 detached  It left its registry with the job, or the registry is unreachable or suspects itself. It should re-attach.
 lost      Its connection closed, or it has no such job.
-invalid   It sent tokens that break a limit, or reported an impossible context.
+invalid   Its tokens have reached or broken a limit, or it reported an impossible context.
 """
 
 JobRefusal = RefusalReason | Literal["preempted"]
@@ -176,6 +176,10 @@ class JobReport(RelayMessage, tag="s_report"):
     seconds_per_token: float = 0.0
     """The predicted prefill time of one more context token."""
     renewal_id: int = 0
+    is_restored: bool = False
+    """The job began on an earlier connection."""
+    is_confirmed: bool = True
+    """False until the registry has heard from the leader after suspecting the worker: its own input may be cut off."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

@@ -136,7 +136,7 @@ class StreamLeader:
                 self.advance_handoff(now)
             case End():
                 metrics.record_end(state)
-                self._handoff.handle_committed_end()
+                self._handoff.handle_committed_end(now)
                 self._subscriptions.publish_update()
                 self._settle_credits(now)
                 for process_id, query in self._waiting_queries.values():
@@ -300,7 +300,10 @@ class StreamLeader:
             self._context.handoff_deadlines.pop(self, None)
         match effect:
             case StartEpoch(worker_id, prompt_token_count, cause, decodes_since):
-                epoch, unix_time = self._writer.start_epoch(decodes_since), self._context.clock.time()
+                epoch, unix_time = (
+                    self._writer.start_epoch(prompt_token_count, decodes_since),
+                    self._context.clock.time(),
+                )
                 record = Assign(self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time)
                 self._segment.append_record(record)
                 if epoch > 1:
@@ -337,7 +340,7 @@ class StreamLeader:
             self._handoff.handle_token_gap(now)
             return
         try:
-            reason = self._writer.judge_event(event, finish_code)
+            reason = self._writer.evaluate_event(event, finish_code)
         except InvalidOutputError as error:
             increment_count(self._context.metrics.invalid_output_counts, str(error))
             fields = {"receipt": self.receipt, "worker_id": self.state.assignments[-1].worker_id, "reason": str(error)}
@@ -346,4 +349,8 @@ class StreamLeader:
                 self.advance_handoff(now)
                 return
             reason = "stop"
-        self.end_stream(reason, now)
+        if reason:
+            self.end_stream(reason, now)
+        else:
+            self._handoff.handle_full_context(now)
+            self.advance_handoff(now)

@@ -42,8 +42,12 @@ class StreamView:
         return self._state.has_lent_slot
 
     @property
+    def prompt_token_count(self) -> int:
+        return self._state.prompt_token_count or self.request.prompt_token_estimate
+
+    @property
     def context_token_count(self) -> int:
-        return (self._state.prompt_token_count or self.request.prompt_token_estimate) + self._state.token_count
+        return self.prompt_token_count + self._state.token_count
 
     def get_quorum_silence_seconds(self) -> float:
         return self._segment.get_quorum_silence_seconds()

@@ -1,4 +1,4 @@
-"""The control plane's side of a stream's fence: it opens the writer for one epoch, and judges why it closed."""
+"""The control plane's side of a stream's fence: it opens the writer for one epoch, and evaluates why it closed."""
 
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
@@ -27,7 +27,7 @@ class InvalidOutputError(Exception):
 
 
 class StreamWriter:
-    __slots__ = ("_has_stop_match", "_is_enabled", "_is_fenced", "_model", "_state", "_table", "row")
+    __slots__ = ("_context_tokens", "_has_stop_match", "_is_enabled", "_is_fenced", "_state", "_table", "row")
 
     def __init__(
         self, context: LeaderContext, leader: "StreamLeader", segment_number: int, max_tokens: int, now: float
@@ -35,13 +35,15 @@ class StreamWriter:
         """Continue from the committed state. The writer takes tokens once it has a vocabulary and is enabled."""
         self._table = context.writers
         self._state = state = leader.state
-        self._model = _find_model(context.config.models, state.opening.request.model)
+        model = _find_model(context.config.models, state.opening.request.model)
+        self._context_tokens = state.opening.request.context_tokens or model.context_tokens
         self._is_enabled = self._is_fenced = self._has_stop_match = False
         self.row = row = context.writers.table.allocate_row(leader)
         row.segment_number, row.stream_index = segment_number, state.opening.stream_index
         row.epoch, row.next_offset, row.max_tokens = state.epoch, state.token_count, max_tokens
-        row.max_tokens_per_second = self._model.max_tokens_per_second
+        row.max_tokens_per_second = model.max_tokens_per_second
         row.epoch_started_at = now - context.config.resume_window_seconds  # An inherited backlog may have any age.
+        self._set_context_end(state.prompt_token_count)
 
     def find_finish_reason(self) -> FinishReason | None:
         """Return why the inherited tokens complete the answer, if they do."""
@@ -64,21 +66,24 @@ class StreamWriter:
         self._is_enabled = is_enabled
         self._update_row()
 
-    def start_epoch(self, decodes_since: float) -> int:
+    def start_epoch(self, prompt_token_count: int, decodes_since: float) -> int:
         """Fence the previous worker, and return the next epoch. From now on, only its runs pass."""
         row = self.row
         row.epoch += 1
         row.epoch_started_at, row.epoch_token_count, row.epoch_empty_token_count = decodes_since, 0, 0
         self._is_fenced = False
+        self._set_context_end(prompt_token_count)
         self._update_row()
         return row.epoch
 
-    def judge_event(self, event: WriterEvent, finish_code: int) -> FinishReason:
-        """Return why the answer is complete, or raise InvalidOutputError. Either way the epoch writes no more."""
+    def evaluate_event(self, event: WriterEvent, finish_code: int) -> FinishReason | None:
+        """Fence the epoch. Return why the answer is complete, None for a full context, or raise InvalidOutputError."""
         self._is_fenced = True
         reason = FINISH_REASONS[finish_code]
         if event == WriterEvent.STOP_STRING:
             return "stop"
+        if event == WriterEvent.CONTEXT_FULL:
+            return None
         if event != WriterEvent.FINISHED:
             raise InvalidOutputError(event.name.lower())
         if reason is None or self.row.next_offset == self.row.max_tokens:
@@ -90,14 +95,16 @@ class StreamWriter:
         self.row = self._table.release_writer(self.row)
 
     def _check_early_finish(self, reason: FinishReason) -> None:
-        token_count = self.row.next_offset
         if reason == "length":
-            if self._state.prompt_token_count + token_count < self._model.context_tokens:
-                raise InvalidOutputError("false_length")
-        elif _decode_end_options(self._state.opening.request.generation_request).ignore_eos:
+            raise InvalidOutputError("false_length")
+        if _decode_end_options(self._state.opening.request.generation_request).ignore_eos:
             raise InvalidOutputError("false_stop")
-        elif not token_count:
+        if not self.row.next_offset:
             raise InvalidOutputError("empty_answer")
+
+    def _set_context_end(self, prompt_token_count: int) -> None:
+        end_offset = max(1, self._context_tokens - prompt_token_count)
+        self.row.context_end_offset = end_offset if end_offset < self.row.max_tokens else 0
 
     def _update_row(self) -> None:
         self.row.is_open = self._is_enabled and not self._is_fenced and self.row.vocabulary_size > 0
@@ -108,4 +115,4 @@ def _find_model(models: Sequence[ModelConfig], name: str) -> ModelConfig:
     for model in models:
         if model.name == name:
             return model
-    return ModelConfig(name, "", 0)
+    return ModelConfig(name, "", 1 << 32)

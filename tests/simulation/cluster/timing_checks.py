@@ -119,7 +119,7 @@ def check_handoffs_have_causes(cluster, stream):
             1 + BATCH_COST_RATIO * (worker.profile.slot_count - 1)
         ) / worker.profile.decode_tokens_per_second
         is_slow = assignment.cause == "slow" and step_seconds > SLOW_STEP_SECONDS
-        if is_slow or assignment.cause == "preempted" or _has_moved_before_assignment(stream, worker):
+        if is_slow or assignment.cause == "preempted":
             continue
         scopes = [worker]
         if assignment.cause not in ("lost", "invalid", "notice"):
@@ -142,16 +142,6 @@ def list_emissions(cluster, stream):
             times = [max(time, state.assigned_at or 0) for time in state.emit_times[:token_count]]
             emissions += [Emission(worker, time - START_MONOTONIC_TIME, bool(job.epoch)) for time in times]
     return emissions
-
-
-def _has_moved_before_assignment(stream, worker):
-    """Its Hello then lists the job without an epoch, and no leader can tell which tokens that job has generated."""
-    return any(
-        state.prepared_at < START_MONOTONIC_TIME + dial_time < (state.assigned_at or inf)
-        for state in worker.simulated_jobs
-        if state.job.receipt == stream.receipt
-        for dial_time in worker.dial_times
-    )
 
 
 def _list_arrivals(stream, response):

@@ -10,7 +10,7 @@ _MAX_PROMPT_REFUSALS = 4
 
 
 class FailedAttempts:
-    __slots__ = ("_failed_worker_ids", "_prompt_refusals", "empty_answer_worker_id", "excluded_worker_ids")
+    __slots__ = ("_failed_worker_ids", "_generator_failures", "_prompt_refusals", "excluded_worker_ids", "suspects")
 
     def __init__(self) -> None:
         self.excluded_worker_ids: dict[str, None] = {}
@@ -18,8 +18,10 @@ class FailedAttempts:
         """Since the stream's last token."""
         self._prompt_refusals: dict[str, int] = {}
         """The prompt token count of each worker that called the prompt invalid."""
-        self.empty_answer_worker_id: str | None = None
-        """It ended the answer before the first token, which another worker must confirm."""
+        self._generator_failures: list[str] = []
+        """The workers that answered `failed` since the stream's last token, and wrote none."""
+        self.suspects: dict[str, str] = {}
+        """By worker id, a failure that the prompt and the sampling can also cause on a correct worker."""
 
     @property
     def failure_count(self) -> int:
@@ -31,7 +33,7 @@ class FailedAttempts:
 
     @property
     def awaits_progress(self) -> bool:
-        return bool(self._failed_worker_ids or self.empty_answer_worker_id)
+        return bool(self._failed_worker_ids)
 
     def record_failure(self, worker_id: str) -> None:
         self._failed_worker_ids.add(worker_id)
@@ -44,22 +46,30 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self._prompt_refusals[worker_id] = prompt_token_count
 
-    def record_empty_answer(self, worker_id: str) -> bool:
-        """Return whether it confirms that of another worker."""
-        is_confirmed = self.empty_answer_worker_id is not None
-        self.empty_answer_worker_id = self.empty_answer_worker_id or worker_id
-        return is_confirmed
+    def record_generator_failure(self, worker_id: str) -> None:
+        self.record_failure(worker_id)
+        self._generator_failures.append(worker_id)
 
-    def record_progress(self) -> str | None:
-        """The stream has a new token. Return the worker whose refusal of the prompt that disproves, if any.
+    def record_suspect(self, worker_id: str, cause: str) -> bool:
+        """Return whether another worker has failed in the same way, which clears both."""
+        other_id = next((id_ for id_, other in self.suspects.items() if other == cause and id_ != worker_id), None)
+        if other_id is None:
+            self.suspects[worker_id] = cause
+        else:
+            del self.suspects[other_id]
+        return other_id is not None
+
+    def record_progress(self) -> dict[str, str]:
+        """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.
 
         Two refusals outweigh one worker's tokens, or a worker that accepts any prompt could get others quarantined.
         """
-        refusing_worker_ids = [*self._prompt_refusals, *filter(None, [self.empty_answer_worker_id])]
-        self.empty_answer_worker_id = None
-        self._failed_worker_ids.clear()
-        self._prompt_refusals.clear()
-        return refusing_worker_ids[0] if len(refusing_worker_ids) == 1 else None
+        causes = dict.fromkeys(self._generator_failures, "failed")
+        if len(self._prompt_refusals) == 1:
+            causes |= dict.fromkeys(self._prompt_refusals, "false_refusal")
+        for failures in (self._failed_worker_ids, self._prompt_refusals, self._generator_failures):
+            failures.clear()
+        return causes
 
     def clear_exclusions(self) -> bool:
         """No other worker is free, and a correct one can fail once. Return whether any may now be tried again."""

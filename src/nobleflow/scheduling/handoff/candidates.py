@@ -76,11 +76,13 @@ class Candidates:
                     job.send_extend(now, decodes=decodes_early)
 
     def record_failure(self, job: JobProxy, now: float) -> None:
-        """`job` will produce no token. Its registry penalizes refusals and silence, and the leader all the rest."""
+        """`job` will produce no token. The request may be the cause of a refusal, so that starts no quarantine."""
         refusal = job.refusal
         job.mark_failure_recorded()
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
             self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
+        elif refusal == "failed":
+            self.attempts.record_generator_failure(job.worker_id)
         elif refusal != "preempted":
             self.attempts.record_failure(job.worker_id)
         cause = {"invalid": "impossible_context", "lost": "disconnected", "healthy": "no_progress"}.get(job.condition)

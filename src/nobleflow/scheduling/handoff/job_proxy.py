@@ -70,6 +70,10 @@ class ManagedStream(Protocol):
         """Whether the stream has been without a reader since its last token or assignment."""
 
     @property
+    def prompt_token_count(self) -> int:
+        """As the last epoch's worker reported it, and before that an estimate."""
+
+    @property
     def context_token_count(self) -> int: ...
 
     def get_quorum_silence_seconds(self) -> float:
@@ -157,14 +161,10 @@ class JobProxy:
     def is_silent_since(self, time: float) -> bool:
         return self.heard_at < time and (self._grant is None or self._grant.renewed_at < time)
 
-    def is_superseded_by(self, report: JobReport) -> bool:
-        """Whether `report` comes from a later connection of this job's worker."""
-        known = self.report
-        return (
-            known is not None
-            and report.worker_id == self.worker_id
-            and report.connection_number > known.connection_number
-        )
+    def is_suspicion_confirmed(self, now: float) -> bool:
+        """A router whose input is cut off finds all its workers silent, so both roles must have heard a peer since."""
+        has_heard_follower = now - self._stream.get_quorum_silence_seconds() >= self.condition_since
+        return has_heard_follower and self.report is not None and self.report.is_confirmed
 
     def predict_wait_seconds(self, now: float) -> float:
         """Return the time until the first token. A job that is late is expected to be as late again."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
+from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
@@ -43,6 +43,8 @@ _SEARCH_SLACK_SECONDS = 0.2
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
 """Nothing is due this soon after a new stream's first `Prepare`, and most workers have answered by then."""
+_MODEL_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
+"""A prompt can make the model itself produce these."""
 
 
 @dataclass(slots=True)
@@ -71,6 +73,7 @@ class Handoff:
         "_candidates",
         "_context",
         "_counted_at",
+        "_has_full_context_claim",
         "_has_released_first_slot",
         "_is_committing",
         "_last_writer",
@@ -97,7 +100,7 @@ class Handoff:
             self._primary = JobProxy(context.outbox, stream, stream.assignments[-1].worker_id, None, now)
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
-        self._is_committing = False
+        self._is_committing = self._has_full_context_claim = False
         self._has_released_first_slot = stream.is_accepted
         """The reader or the leader left before the first assignment, so the admission's slot went back to its pool."""
         self._needed_since: float | None = None
@@ -142,22 +145,32 @@ class Handoff:
             self._primary.request_resend(now)
 
     def reject_output(self, violation: str, now: float) -> bool:
-        """Return False if the output is an empty answer that two workers agree on, and so is valid after all."""
+        """Return False if two workers agree on the output, so that it is the model's and ends the answer."""
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
-        if violation != "empty_answer":
+        if violation not in _MODEL_OUTPUT_VIOLATIONS:
             self._context.penalties.start_quarantine(primary.worker_id, violation, now)
-        elif attempts.record_empty_answer(primary.worker_id):
+        elif attempts.record_suspect(primary.worker_id, violation):
             return False
         attempts.record_failure(primary.worker_id)
         primary.mark_failure_recorded()
         primary.set_condition("invalid", now)
         return True
 
-    def handle_committed_end(self) -> None:
-        if self._primary:
-            self._primary.send_stop()
-        self._last_writer, self._primary = self._primary, None
+    def handle_full_context(self, now: float) -> None:
+        """The context is full if the prompt is as long as the primary says."""
+        assert self._primary is not None
+        self._has_full_context_claim = True
+        self._primary.mark_failure_recorded()
+        self._primary.set_condition("invalid", now)
+
+    def handle_committed_end(self, now: float) -> None:
+        if primary := self._primary:
+            primary.send_stop()
+            for worker_id, cause in self._candidates.attempts.suspects.items():
+                if primary.has_written and worker_id != primary.worker_id:
+                    self._context.penalties.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
+        self._last_writer, self._primary = primary, None
 
     def report_payment(self, amount: int) -> None:
         if self._last_writer:
@@ -184,11 +197,9 @@ class Handoff:
             self._apply_primary_report(primary, registry_id, report, now)
         elif self._replaced and report.worker_id == self._replaced.worker_id:
             self._replaced.set_registry(registry_id)
-        else:
+        elif report.epoch or not report.is_restored or self._has_recent_quorum():
+            # A deposed leader must not stop a restored job: its successor may have assigned it.
             self._decline_job(registry_id, report.worker_id, report.epoch)
-            if primary and primary.has_written and primary.is_superseded_by(report):
-                # It reconnected before `Assign` arrived, and nothing proves that this job wrote the early tokens.
-                primary.set_condition("lost", now)
 
     def build_slot_request(self) -> RequestSlot:
         return self._candidates.build_slot_request(self._primary)
@@ -231,12 +242,16 @@ class Handoff:
             primary.renew_lease(grant)
 
     def _is_primary_job(self, primary: JobProxy, report: JobReport) -> bool:
-        """A job without an epoch can be the primary only while that epoch has no token from another job."""
         if not report.is_accepted:
             return False
         if report.epoch:
             return not self._is_committing and report.epoch == len(self._stream.assignments)
-        return not primary.has_written and report.prefix_token_count <= primary.start_offset
+        if primary.has_written:  # They were early tokens, and the worker reconnected before `Assign` reached it.
+            return report.is_restored and report.prefix_token_count == primary.start_offset and not primary.refusal
+        return report.prefix_token_count <= primary.start_offset
+
+    def _has_recent_quorum(self) -> bool:
+        return self._stream.get_quorum_silence_seconds() < RENEWAL_INTERVAL_SECONDS
 
     def _decline_job(self, registry_id: ProcessId, worker_id: str, epoch: int) -> None:
         primary = self._primary
@@ -304,6 +319,8 @@ class Handoff:
         self, seeker: SlotSeeker, state: State, priority: Priority, now: float
     ) -> StartEpoch | EndStream | None:
         candidates, rule = self._candidates, RULES[state]
+        if self._has_full_context_claim and self._is_context_full(now):
+            return EndStream("length")
         self._review_primary(state, now)
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
@@ -368,8 +385,8 @@ class Handoff:
     def _review_progress(self, now: float) -> None:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
-            if worker_id := self._candidates.attempts.record_progress():
-                self._context.penalties.start_quarantine(worker_id, "false_refusal", now)
+            for worker_id, cause in self._candidates.attempts.record_progress().items():
+                self._context.penalties.start_quarantine(worker_id, cause, now)
 
     def _review_primary(self, state: State, now: float) -> None:
         """A primary that never wrote is one more failed attempt."""
@@ -380,6 +397,9 @@ class Handoff:
         if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
             if not primary.has_written:
                 self._candidates.record_failure(primary, now)
+            elif primary.refusal == "failed":
+                primary.mark_failure_recorded()
+                self._candidates.attempts.record_suspect(primary.worker_id, "failed")
             elif state is State.FAILED and primary.condition == "healthy":
                 primary.mark_failure_recorded()
                 self._context.penalties.start_quarantine(primary.worker_id, "no_progress", now)
@@ -406,6 +426,8 @@ class Handoff:
             return inf
         if fence is Fence.WHEN_AHEAD:
             return -inf if candidate.has_early_tokens and primary.predict_wait_seconds(now) > _MIN_LEAD_SECONDS else inf
+        if fence is Fence.AFTER_DELAY and not primary.is_suspicion_confirmed(now):
+            return inf
         if not config.speculative_standby:
             return -inf
         if fence is Fence.AFTER_DELAY:
@@ -420,9 +442,12 @@ class Handoff:
         cause = self._describe_cause(state)
         if self._primary and not self._primary.has_written and self._primary.refusal != "preempted":
             self._candidates.attempts.record_failure(self._primary.worker_id)
+        if self._primary and self._has_full_context_claim:
+            self._context.penalties.start_quarantine(self._primary.worker_id, "false_length", now)
         self._candidates.remove_job(successor)
         self._candidates.cancel_search()
-        self._replaced, self._primary, self._is_committing = self._primary, successor, True
+        self._replaced, self._primary = self._primary, successor
+        self._is_committing, self._has_full_context_claim = True, False
         successor.start_epoch()
         return StartEpoch(
             successor.worker_id, successor.report.prompt_token_count, cause, successor.decodes_since or now
@@ -463,6 +488,23 @@ class Handoff:
                 return SlotQuery(Priority.OPTIONAL, max_seconds)
         return None
 
+    def _is_context_full(self, now: float) -> bool:
+        """Routers cannot tokenize. An overstated prompt would cut the answer short, so another worker counts it too.
+
+        That is skipped if the count exceeds the estimate by little beside the answer, or, while no other worker is
+        free, if it is possible at a byte per token.
+        """
+        stream, candidates = self._stream, self._candidates
+        token_count = stream.prompt_token_count
+        return (
+            token_count <= stream.request.prompt_token_estimate + stream.next_offset // 4
+            or any(job.report and job.report.prompt_token_count >= token_count for job in candidates.jobs)
+            or (
+                candidates.is_search_exhausted(now)
+                and token_count <= len(stream.request.generation_request) + stream.next_offset
+            )
+        )
+
     def _is_prompt_invalid(self, state: State, now: float) -> bool:
         candidates = self._candidates
         return (
@@ -499,7 +541,7 @@ class Handoff:
         is_only_worker = self._context.count_workers(stream.request.model) <= 1
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if attempts.empty_answer_worker_id and is_only_worker:
+        if is_only_worker and not _MODEL_OUTPUT_VIOLATIONS.isdisjoint(attempts.suspects.values()):
             return EndStream("stop")
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

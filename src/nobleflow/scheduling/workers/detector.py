@@ -16,13 +16,13 @@ _INITIAL_ROUND_TRIP_SECONDS = 0.1
 
 
 class FailureDetector:
-    __slots__ = ("is_overdue", "row")
+    __slots__ = ("is_overdue", "row", "suspected_at")
 
     is_silent = RowField[bool]()
 
     def __init__(self, config: SchedulingConfig, row: WorkerRow, now: float) -> None:
         self.row = row
-        self.is_overdue = False
+        self.is_overdue, self.suspected_at = False, -inf
         row.silence_timeout_seconds = 0.0 if config.speculative_standby else config.silence_timeout_seconds
         row.round_trip_seconds = row.deviation_seconds = _INITIAL_ROUND_TRIP_SECONDS
         update_margin(row)
@@ -51,7 +51,7 @@ class FailureDetector:
             self.is_overdue = True
         else:
             return False
-        row.is_watched = True
+        row.is_watched, self.suspected_at = True, read_at
         return True
 
     def clear_suspicion(self, *, has_stepped: bool) -> bool:

@@ -1,5 +1,6 @@
 """One worker's jobs: their slots, their prefill queue, and the reports to their leaders."""
 
+from bisect import insort
 from typing import Literal
 
 from nobleflow.dataplane.liveness import expect_report
@@ -85,14 +86,15 @@ class JobTable:
     def enqueue_prefill(self, job: Job, start_at: float) -> None:
         if not self._worker.prefilling_jobs:
             self._worker.prefill_progress_at = start_at
-        self._worker.prefilling_jobs.append(job)
-        self._sort_prefills(start_at)
+        insort(self._worker.prefilling_jobs, job, key=_rank_prefill)
+        if self._worker.prefilling_jobs[0] is job and job.is_prepared:
+            self._worker.prefill_progress_at = start_at
         job.row.is_watched = self._worker.row.is_watched = True
 
     def _sort_prefills(self, start_at: float) -> None:
         if jobs := self._worker.prefilling_jobs:
             first_job = jobs[0]
-            jobs.sort(key=lambda job: (job.is_standby, not job.is_prepared, job.prepared_at))
+            jobs.sort(key=_rank_prefill)
             if jobs[0] is not first_job and jobs[0].is_prepared:
                 self._worker.prefill_progress_at = start_at
 
@@ -133,5 +135,11 @@ class JobTable:
             job.priority,
             worker.estimates.predict_token_seconds(job.context_token_count),
             self._context.leases.start_renewal(job.lease),
+            job.is_restored,
+            job.lease.is_local or job.lease.confirmed_at > worker.detector.suspected_at,
         )
         job.lease.send_renewal(self._context.outbox, report, now)
+
+
+def _rank_prefill(job: Job) -> tuple[bool, bool, float]:
+    return job.is_standby, not job.is_prepared, job.prepared_at

@@ -33,6 +33,14 @@ class PenaltyTable:
         """By worker id, in the order of their last quarantine."""
         self.cause_counts: Counter[str] = Counter()
         """The quarantines that this process started."""
+        self._suspecting_wallet_ids: dict[str, str] = {}
+        """By worker id."""
+
+    def record_suspicion(self, worker_id: str, wallet_id: str, cause: str, now: float) -> None:
+        """A wallet can provoke this failure on a correct worker, so a quarantine takes the streams of two."""
+        if self._suspecting_wallet_ids.setdefault(worker_id, wallet_id) != wallet_id:
+            del self._suspecting_wallet_ids[worker_id]
+            self.start_quarantine(worker_id, cause, now)
 
     def start_quarantine(self, worker_id: str, cause: str, now: float) -> float:
         """Return when the worker may get jobs again. Failures during a quarantine do not extend it."""

@@ -247,7 +247,11 @@ class WorkerRegistry:
         for leader_id, batch in batches:
             self._context.outbox.send(leader_id, RelayRuns(batch))
             self._context.run_history.record_batch(leader_id, batch, now)
+        # A job's positions in one batch arrived together, so they are one sample of the worker's speed.
+        positions = {handle: value for kind, handle, value in events if kind == IngressEvent.PREFILLED}
         for kind, handle, value in events:
+            if kind == IngressEvent.PREFILLED and value != positions[handle]:
+                continue
             if kind >= IngressEvent.PREFILLED:
                 if job := ingress.jobs.find_owner(handle):
                     self._get_session(job).handle_job_event(kind, job, value, now)

@@ -124,9 +124,7 @@ class WorkerSession:
         job = self.worker.jobs.get(refused.receipt)
         if job is None:
             return
-        if refused.reason == "failed":
-            self._start_quarantine("failed", now)
-        elif refused.reason in ("invalid_prompt", "invalid_request"):
+        if refused.reason in ("invalid_prompt", "invalid_request", "failed"):
             # The request may be at fault, so the worker stays available for other streams.
             job.prompt_token_count = refused.prompt_token_count
         else:
@@ -297,8 +295,8 @@ class WorkerSession:
         job.prefill_position = position
         if not job.is_prefilling:
             worker.prefilling_jobs.remove(job)
-        if job.awaits_assign or job.is_stalled:
-            job.is_stalled = False
+        was_stalled, job.is_stalled = job.is_stalled, False
+        if (was_stalled or job.awaits_assign) and job.lease.source_id is not None:
             self.jobs.send_report(job, now)
 
     def _record_decoding(self, job: Job, now: float) -> None:

@@ -205,4 +205,6 @@ class WorkerState:
     def predict_assign_seconds(self, job: Job, now: float) -> float:
         if not job.is_prefilling:
             return 0.0
+        if job.priority is None:  # A worker can invent hundreds of these, so each must not scan the queue.
+            return self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
         return self.predict_queue_seconds(now, job) - self.estimates.round_trip_seconds - _COMMIT_SECONDS
