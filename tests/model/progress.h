@@ -50,7 +50,8 @@ inline bool can_commit(State state, ProcessSet connected, int index) {
   if (!propose_entry(state, index, 0)) return false;
   for (int peer = 0; peer < process_count; peer++) {
     if (!contains(connected, peer)) continue;
-    receive_latest_term(state, peer, index);
+    answer_heartbeat(state, peer, index);
+    receive_confirmed_term(state, peer);
     catch_up(state, peer, index);
     receive_present_log(state, peer, index, leader.log.length);
   }

@@ -72,12 +72,13 @@ void add_actions(std::vector<Action>& actions, int index) {
     };
     add_exchange("receives the vote request of ", receive_vote_request);
     add_exchange("learns the term of ", receive_term_report);
-    add_exchange("learns that no term is later than that of ", receive_latest_term);
+    add_exchange("answers a heartbeat of ", answer_heartbeat);
     add_exchange("catches up with ", catch_up);
   }
   add_action("campaigns", [=](State& state) {
     return state.processes[index].term % TERMS_PER_GENERATION + 1 < max_term_count && start_campaign(state, index);
   });
+  add_action("learns that its term is the latest", [=](State& state) { return receive_confirmed_term(state, index); });
   add_action("wins", [=](State& state) { return win_election(state, index); });
   add_action("loses its disk", [=](State& state) { return lose_disk(state, index); });
   add_action("can write again", [=](State& state) { return repair_disk(state, index); });
@@ -103,6 +104,7 @@ void normalize_state(State& state) {
   for (int index = 0; index < process_count; index++) {
     Process& process = state.processes[index];
     if (process.has_copy && !state.has_adopted_term(index)) process.has_voted = 1;
+    if (state.has_adopted_term(index)) process.is_term_confirmed = 0;
     if (process.lost_generation <= process.generation && !contains(state.failing, index)) process.lost_generation = 0;
     for (int generation = 0; generation <= max_generation; generation++) {
       if (generation < process.generation + process.has_copy && weakening != Weakening::forget_departure)

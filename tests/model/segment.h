@@ -85,6 +85,7 @@ struct Leadership {
 struct Process : Disk, Leadership {
   u8 has_voted, is_recovering, has_resigned;
   ProcessSet reporters;
+  u8 is_term_confirmed;  // A leader has sent this boot its word that no term after the present one has been won.
   // For each generation, one bit for each term in which a proposal of it named the present boot.
   u8 naming_terms[GENERATION_CAPACITY];
   // For the assumption: the process has lost synced state, which included this generation.
@@ -133,13 +134,13 @@ inline void step_down(Process& process) { static_cast<Leadership&>(process) = {}
 inline void raise_term(Process& process, int term) {
   if (term <= process.term) return;
   process.term = term;
-  process.has_voted = 0;
+  process.has_voted = process.is_term_confirmed = 0;
   step_down(process);
 }
 
 inline void finish_recovery(State& state, int index) {
   Process& process = state.processes[index];
-  process.is_recovering = process.reporters = 0;
+  process.is_recovering = process.reporters = process.is_term_confirmed = 0;
   if (!contains(state.failing, index) && process.generation >= process.lost_generation)
     process.is_lossy = process.lost_generation = 0;
 }
@@ -170,7 +171,7 @@ inline void adopt_configuration(State& state, int index, int generation) {
   bool keeps_leading = process.role == LEADER && is_proposer && contains(configuration.members, index);
   if (!keeps_leading) step_down(process);
   process.generation = generation;
-  process.is_recovering = process.reporters = process.resigned_followers = 0;
+  process.is_recovering = process.reporters = process.is_term_confirmed = process.resigned_followers = 0;
   process.has_copy = process.has_voted = contains(configuration.members, index);
   process.term = get_first_term(generation);
   if (!process.has_copy) process.log = {};
@@ -334,7 +335,10 @@ inline bool win_election(State& state, int index) {
   return true;
 }
 
-inline void forget_resignation(Process& leader, int index) {
+// A leader that holds a resignation knows that no later term has been won, so its term stands for both reports.
+inline void hear_recovering_boot(State& state, int index, Process& leader) {
+  Process& process = state.processes[index];
+  process.is_term_confirmed |= leader.resigned_followers && process.term == leader.term;
   if (weakening != Weakening::resignation_covers_later_boots) leader.resigned_followers &= ~(1 << index);
 }
 
@@ -343,19 +347,23 @@ inline bool receive_term_report(State& state, int index, int peer_index) {
   if (!state.are_peers(index, peer_index) || state.has_adopted_term(index)) return false;
   raise_term(process, state.processes[peer_index].term);
   process.reporters |= 1 << peer_index;
-  if (weakening != Weakening::resignation_survives_term_report) forget_resignation(state.processes[peer_index], index);
   process.has_voted |= state.has_adopted_term(index);
+  if (weakening != Weakening::resignation_survives_term_report)
+    hear_recovering_boot(state, index, state.processes[peer_index]);
   return true;
 }
 
-// A leader that holds a resignation knows that no later term has been won, so its term stands for both reports.
-inline bool receive_latest_term(State& state, int index, int leader_index) {
-  Process &process = state.processes[index], &leader = state.processes[leader_index];
-  if (!leader.resigned_followers || weakening == Weakening::leader_ignores_resignation) return false;
+inline bool answer_heartbeat(State& state, int index, int leader_index) {
   if (state.has_adopted_term(index) || !receive_present_log(state, index, leader_index, 0)) return false;
+  hear_recovering_boot(state, index, state.processes[leader_index]);
+  return true;
+}
+
+inline bool receive_confirmed_term(State& state, int index) {
+  Process& process = state.processes[index];
+  if (!process.is_term_confirmed || weakening == Weakening::leader_ignores_resignation) return false;
   process.reporters = state.get_members(index) & ~(1 << index);
   process.has_voted = 1;
-  forget_resignation(leader, index);
   return true;
 }
 
@@ -363,7 +371,7 @@ inline bool catch_up(State& state, int index, int leader_index) {
   Process& leader = state.processes[leader_index];
   if (!state.processes[index].is_recovering || !state.has_adopted_term(index)) return false;
   if (!receive_present_log(state, index, leader_index, leader.log.length)) return false;
-  forget_resignation(leader, index);
+  hear_recovering_boot(state, index, leader);
   if (!contains(state.failing, index)) finish_recovery(state, index);
   return true;
 }

@@ -23,7 +23,7 @@ from nobleflow.protocol.identifiers import (
     parse_receipt,
 )
 from nobleflow.protocol.ledger import ListWorkerAccounts, ReleaseSegment
-from nobleflow.router.cluster_status import build_cluster_status
+from nobleflow.router.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.peer_calls import (
     ForceCloseSegment,
@@ -31,15 +31,18 @@ from nobleflow.router.peer_calls import (
     InspectSegment,
     ListWorkers,
     PeerCaller,
-    SegmentCopy,
     StartDrain,
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
+from nobleflow.router.segment_copies import SegmentCopy, SegmentFaults, find_segment_faults, select_best_copy
 from nobleflow.router.worker_list import build_worker_page
 from nobleflow.scheduling.workers.penalties import PenaltyTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000
+LEADER_WAIT_SECONDS = 4.0
+"""A segment is closed by force only after this long without a leader, which covers an election past a hung disk."""
+_LEADER_POLL_SECONDS = 0.5
 
 
 class AdminApi:
@@ -94,7 +97,21 @@ class AdminApi:
         processes = [self._context.process, *(peer.info for peer in peers if not peer.is_retired)]
         statuses = await self._collect_statuses([info.process_id for info in processes])
         reports = list(zip(processes, statuses, strict=True))
-        return build_json_response(build_cluster_status(self._context.process.router_id, reports))
+        faults = await self._find_segment_faults(reports)
+        return build_json_response(build_cluster_status(self._context.process.router_id, reports, faults))
+
+    async def _find_segment_faults(self, reports: list[ProcessReport]) -> SegmentFaults:
+        """Ask again about each fault, because a segment opens and expires at different times on its members."""
+        states = {info.process_id: status.segments.copy_states for info, status in reports if status}
+        first = find_segment_faults(states)
+        if not (suspect_ids := first.unavailable_ids | first.degraded_ids):
+            return first
+        answers = await self._caller.call_processes(list(states), GetStatus(list(suspect_ids)))
+        for process_id, answer in zip(states, answers, strict=True):
+            if isinstance(answer, ProcessStatus):
+                states[process_id] = answer.segments.copy_states
+        second = find_segment_faults(states)
+        return SegmentFaults(first.unavailable_ids & second.unavailable_ids, first.degraded_ids & second.degraded_ids)
 
     async def _list_workers(self, request: Request) -> Response:
         authorize_admin(request)
@@ -146,16 +163,17 @@ class AdminApi:
     async def _force_close_segment(self, request: Request) -> Response:
         authorize_admin(request)
         segment_id = _parse_segment_id(request.path_parameters["segment"])
-        answers = await self._collect_copies(segment_id)
-        copies = {member_id: copy for member_id, copy in answers.items() if copy}
-        if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
-            return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
-        positions = {member_id: copy.log_position for member_id, copy in copies.items() if copy.log_position}
-        # An election needs two members that are not recovering, or all of them.
-        if sum(copy.phase == "active" for copy in copies.values()) >= 2 or (len(copies) == len(answers) and positions):
-            raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
-        if positions:
-            best_id = max(positions, key=positions.__getitem__)
+        deadline = time.monotonic() + LEADER_WAIT_SECONDS
+        while True:
+            copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
+            if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
+                return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
+            if any(copy.is_leader for copy in copies.values()):
+                raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
+            if time.monotonic() >= deadline:
+                break
+            await asyncio.sleep(_LEADER_POLL_SECONDS)
+        if (best_id := select_best_copy(copies)) is not None:
             if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:
                 raise RequestError("unavailable", "the member with the best copy did not answer")
             return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))

@@ -6,13 +6,16 @@ from collections.abc import Sequence
 from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
+from nobleflow.router.segment_copies import SegmentFaults
 from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
 
 ProcessReport = tuple[ProcessInfo, ProcessStatus | None]
 """The status is None for a process that is dead or did not answer."""
 
 
-def build_cluster_status(answering_router_id: str, reports: Sequence[ProcessReport]) -> ClusterStatus:
+def build_cluster_status(
+    answering_router_id: str, reports: Sequence[ProcessReport], faults: SegmentFaults
+) -> ClusterStatus:
     ordered_reports = sorted(reports, key=lambda report: (report[0].router_id, report[0].process_id))
     routers = [
         _build_router_status(list(router_reports))
@@ -27,8 +30,8 @@ def build_cluster_status(answering_router_id: str, reports: Sequence[ProcessRepo
         handoff_count=sum(sum(status.streams.handoff_counts.values()) for status in statuses),
         pending_settlement_count=sum(status.streams.pending_settlement_count for status in statuses),
         ledger_outage_seconds=round(max(status.runtime.ledger_outage_seconds for status in statuses), 3),
-        unavailable_segment_count=len({key for status in statuses for key in status.segments.unavailable_ids}),
-        degraded_segment_count=len({key for status in statuses for key in status.segments.degraded_ids}),
+        unavailable_segment_count=len(faults.unavailable_ids),
+        degraded_segment_count=len(faults.degraded_ids),
         missing_copy_count=sum(status.journal.missing_item_count for status in statuses),
     )
     counts = [sum(column) for column in zip(*(status.streams.stall.bucket_counts for status in statuses), strict=True)]

@@ -3,6 +3,7 @@
 from itertools import islice
 
 from nobleflow.cluster.reachability import Reachability
+from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
@@ -44,15 +45,15 @@ class Drain:
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
-        if not any(peer.load.accepts_segments for peer in self._reachability.list_remote_peers()):
+        if not self._count_other_routers():
             return True  # All routers stop together, so none can take anything over.
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
     def advance(self, now: float) -> None:
-        # A segment that is already short of a member could not recover from this process's restart.
-        if self._table.journal.is_repairing():
+        # A segment that is already short of a member would wait for this process's restart.
+        if self._table.journal.is_repairing() and self._count_other_routers() >= REPLICA_COUNT - 1:
             self._needed_until = max(self._needed_until, now + _ELECTION_SECONDS)
         self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
@@ -66,6 +67,11 @@ class Drain:
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
             self._registry.move_workers(_MOVES_PER_TICK, now)
             self._move_readers(now)
+
+    def _count_other_routers(self) -> int:
+        """Count those that can hold a segment."""
+        peers = self._reachability.list_remote_peers()
+        return len({peer.info.router_id for peer in peers if peer.load.accepts_segments})
 
     def _move_readers(self, now: float) -> None:
         readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]

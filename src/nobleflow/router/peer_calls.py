@@ -7,16 +7,16 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from nobleflow.api.operations import WorkerConnectionStatus
-from nobleflow.journal.interface import LogPosition, SegmentPhase
-from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.router.process_status import ProcessStatus
+from nobleflow.router.segment_copies import SegmentCopy
 
 CALL_TIMEOUT_SECONDS = 1.0
 
 
 class GetStatus(Struct, tag=True):
-    pass
+    queried_segment_ids: list[SegmentId] = []
+    """The status names those of them that have been deleted."""
 
 
 class StartDrain(Struct, tag=True):
@@ -29,18 +29,6 @@ class InspectSegment(Struct, tag=True):
 
 class ForceCloseSegment(Struct, tag=True):
     segment_id: SegmentId
-
-
-class SegmentCopy(Struct, tag=True):
-    """What one member holds of a segment. The answer to both segment requests."""
-
-    phase: SegmentPhase
-    is_leader: bool
-    log_position: LogPosition | None
-    """The greatest is the best copy."""
-    configuration: VoterConfiguration | None
-    holder_ids: list[ProcessId]
-    """The processes that hold the segment or have held it."""
 
 
 class ListWorkers(Struct, tag=True):

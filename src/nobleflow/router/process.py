@@ -25,7 +25,7 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
-from nobleflow.protocol.identifiers import build_process_id
+from nobleflow.protocol.identifiers import SegmentId, build_process_id
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.router.admin import AdminApi
 from nobleflow.router.config import RouterConfig
@@ -38,10 +38,10 @@ from nobleflow.router.huge_pages import maintain_huge_pages
 from nobleflow.router.peer_calls import (
     Answer,
     ForceCloseSegment,
+    GetStatus,
     InspectSegment,
     ListWorkers,
     Request,
-    SegmentCopy,
     StartDrain,
 )
 from nobleflow.router.process_status import (
@@ -53,6 +53,7 @@ from nobleflow.router.process_status import (
 )
 from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
 from nobleflow.router.security import load_security
+from nobleflow.router.segment_copies import describe_copy
 from nobleflow.router.supervisor import EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
 
@@ -184,6 +185,7 @@ class RouterProcess:
         await self._drain_requested.wait()
         is_drained = await self._drain(workers)
         is_drained &= await self._finish_responses()
+        self._core.journal.resign()
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
@@ -197,6 +199,7 @@ class RouterProcess:
             retirement.result()
             return EXIT_RETIRED
         is_drained = await self._drain(None)
+        self._core.journal.resign()
         await asyncio.sleep(FINAL_SEND_SECONDS)
         return 0 if is_drained else 1
 
@@ -252,18 +255,13 @@ class RouterProcess:
             logger.warning("segment force-closed", extra={"segment_id": request.segment_id})
             self._core.force_close_segment(request.segment_id)
         if isinstance(request, InspectSegment | ForceCloseSegment):
-            segment_id = request.segment_id
-            is_leader = journal.get_leader(segment_id) == self._info.process_id
-            position, holder_ids = journal.get_log_position(segment_id), list(journal.list_holders(segment_id))
-            return SegmentCopy(
-                journal.get_phase(segment_id), is_leader, position, journal.get_configuration(segment_id), holder_ids
-            )
+            return describe_copy(journal, request.segment_id)
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()
             os.kill(os.getppid(), signal.SIGTERM)
-        return self._build_status()
+        return self._build_status(request.queried_segment_ids if isinstance(request, GetStatus) else [])
 
-    def _build_status(self) -> ProcessStatus:
+    def _build_status(self, queried_segment_ids: list[SegmentId]) -> ProcessStatus:
         failed_checks = self._core.list_failed_checks()
         if self._drain_requested.is_set() and DRAIN_CHECK not in failed_checks:
             failed_checks.append(DRAIN_CHECK)
@@ -274,7 +272,9 @@ class RouterProcess:
             load=self._core.get_load(),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),
-            segments=build_segment_health(self._core.journal, self._info.process_id, self._driver.membership),
+            segments=build_segment_health(
+                self._core.journal, self._info.process_id, self._driver.membership, queried_segment_ids
+            ),
             runtime=RuntimeMetrics(
                 cpu_utilization=self._driver.cpu_utilization,
                 cpu_seconds=time.process_time(),

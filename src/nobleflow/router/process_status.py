@@ -1,6 +1,7 @@
 """What one process reports for /readyz, /metrics and /admin/status."""
 
 import mmap
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec import Struct
@@ -10,6 +11,7 @@ from nobleflow.journal.journal import Journal
 from nobleflow.journal.statistics import JournalStatistics
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.router.segment_copies import CopyState, list_copy_states
 from nobleflow.streams.metrics import StreamMetrics
 
 DRAIN_CHECK = "not_draining"
@@ -34,10 +36,9 @@ class RuntimeMetrics(Struct, kw_only=True):
 
 
 class SegmentHealth(Struct):
-    unavailable_ids: list[SegmentId]
-    """Open segments without a leader."""
+    copy_states: dict[SegmentId, CopyState]
     degraded_ids: list[SegmentId]
-    """Open or closed segments that fewer than three live routers hold."""
+    """Open or closed segments that have fewer than three live routers as members, by this process's own view."""
 
 
 class ProcessStatus(Struct, kw_only=True, tag=True):
@@ -51,14 +52,15 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     runtime: RuntimeMetrics
 
 
-def build_segment_health(journal: Journal, process_id: ProcessId, membership: MembershipView) -> SegmentHealth:
+def build_segment_health(
+    journal: Journal, process_id: ProcessId, membership: MembershipView, queried_ids: Iterable[SegmentId]
+) -> SegmentHealth:
     alive_ids = {process_id, *(peer.info.process_id for peer in membership.list_peers() if peer.is_alive)}
-    open_ids = journal.list_open_segments()
     return SegmentHealth(
-        [segment_id for segment_id in open_ids if not journal.count_serving_members(segment_id)],
+        list_copy_states(journal, queried_ids),
         [
             segment_id
-            for segment_id in open_ids + journal.list_closed_segments()
+            for segment_id in journal.list_open_segments() + journal.list_closed_segments()
             if count_routers(alive_ids.intersection(journal.find_members(segment_id))) < REPLICA_COUNT
         ],
     )

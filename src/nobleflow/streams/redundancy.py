@@ -63,12 +63,13 @@ class RedundancyController:
             return
         kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
-        # With the third member down, the segment could not recover from the restart of a second one.
+        # With the third member down, the segment would wait for the restart of a second one.
         is_urgent = is_draining or not retained_voter.load.accepts_segments
         if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
             return
         added = self._select_holder(segment_id, [self._info, retained_voter.info])
-        may_vacate = removed_id is not None and (is_urgent or self._has_failed(removed_id, VACATE_AFTER_SECONDS))
+        # Two voters, of which one is about to leave, could not use the third if it returned first.
+        may_vacate = removed_id is not None and not is_urgent and self._has_failed(removed_id, VACATE_AFTER_SECONDS)
         if added or may_vacate:
             fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added and added.process_id}
             logger.info("segment changes its members", extra=fields)

@@ -11,6 +11,7 @@ from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.faults import FaultInjector
+from tests.simulation.cluster.lasting_faults import run_lasting_faults
 from tests.simulation.cluster.limits import randomize_limits
 from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
 from tests.simulation.cluster.timing_checks import (
@@ -139,6 +140,7 @@ SCENARIOS = {
     "workers": run_workers,
     "overload": run_overload,
     "attrition": run_attrition,
+    "lasting": run_lasting_faults,
 }
 
 

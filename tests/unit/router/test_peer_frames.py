@@ -8,7 +8,8 @@ from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.router.driver import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
-from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply, SegmentCopy
+from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply
+from nobleflow.router.segment_copies import SegmentCopy
 
 HEARTBEATS = Heartbeats(bytes(8), bytes(8), bytes(8), bytes(4), {"": bytes(16)})
 FRAMES = [
@@ -16,7 +17,7 @@ FRAMES = [
     Gossip(HEARTBEATS),
     MemberRecords([ProcessInfo(1, "router", 3, "zone", "host:1", "http://host", "ws://host")], HEARTBEATS),
     PeerCall(1, InspectSegment(bytes(27))),
-    PeerReply(1, SegmentCopy("active", True, LogPosition(1, 2), VoterConfiguration(1, (1, 2)), [1, 2, 3])),
+    PeerReply(1, SegmentCopy("active", True, True, LogPosition(1, 2), VoterConfiguration(1, (1, 2)), [1, 2, 3])),
 ]
 
 
