@@ -42,8 +42,8 @@ class JournalObserver(Protocol):
 
 
 class JournalPort(Protocol):
-    def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
-        """Start a segment that this process leads, at once, in term 1."""
+    def open_segment(self, followers: tuple[Member, Member], unix_time: float) -> SegmentId:
+        """Start a segment that this process leads, at once, in term 1. `unix_time` only becomes part of its id."""
 
     def propose_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         """Append an entry. Allowed only between the start of leadership and `stop_leading`."""

@@ -48,7 +48,6 @@ class Journal:
     ) -> None:
         """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release."""
         running_clock = RunningClock(clock)
-        self._clock = clock
         self._context = context = Context(
             member=member,
             config=config,
@@ -73,13 +72,13 @@ class Journal:
         self._heartbeat_time = 0.0
         self._last_segment_id: SegmentId | None = None
 
-    def open_segment(self, followers: tuple[Member, Member]) -> SegmentId:
+    def open_segment(self, followers: tuple[Member, Member], unix_time: float = 0) -> SegmentId:
         self._context.clock.advance_time()
         opener, (first, second) = self._context.member, followers
         member_ids = opener.process_id, first.process_id, second.process_id
         assert len(set(member_ids)) == 3, f"{member_ids=} must be distinct"
         boot_ids = opener.boot_id, first.boot_id, second.boot_id
-        segment_id = build_segment_id(member_ids, self._clock.time(), self._context.random, self._last_segment_id)
+        segment_id = build_segment_id(member_ids, unix_time, self._context.random, self._last_segment_id)
         self._last_segment_id = segment_id
         replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_configuration(segment_id))
         replica.lead_first_term()

@@ -13,6 +13,7 @@ from nobleflow.ledger.call_queue import Call, CallQueue, Lane
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
+    MAX_UNIX_SECONDS,
     CountResult,
     CreateWallets,
     GetReceipts,
@@ -120,7 +121,8 @@ class LedgerClient:
         self._submit(self._queue.settlements, operation, _replace_error(callback, CountResult(0)))
 
     def get_receipt_time(self) -> float:
-        return time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
+        unix_time = time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
+        return min(unix_time, MAX_UNIX_SECONDS)
 
     def get_outage_seconds(self) -> float:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since

@@ -13,6 +13,7 @@ MAX_CREDITS = 10**18
 """Bounds the sum of all deposits, so that no balance or total overflows a signed 64-bit integer."""
 MAX_TOKEN_COUNT = 2**31 - 1
 MAX_BULK_ITEMS = 5000
+MAX_UNIX_SECONDS = 2**32 - 1
 IDEMPOTENCY_KEY_LIFETIME_SECONDS = 3600
 """A key is remembered for at least this long after the request that bound it."""
 
@@ -23,7 +24,7 @@ TokenCount = Annotated[int, Meta(ge=0, le=MAX_TOKEN_COUNT)]
 RequestHash = Annotated[bytes, Meta(max_length=64)]
 ConcurrencyLimit = Annotated[int, Meta(ge=0, le=2**31 - 1)]
 Amount = Annotated[int, Meta(ge=1, le=MAX_CREDITS)]
-UnixSeconds = Annotated[int, Meta(ge=0, lt=2**32)]
+UnixSeconds = Annotated[int, Meta(ge=0, le=MAX_UNIX_SECONDS)]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_BULK_ITEMS)]
 Sequence = Annotated[int, Meta(ge=0, le=2**62)]
 Label = Annotated[str, Meta(pattern=r"\A[^\x00]{1,128}\Z")]

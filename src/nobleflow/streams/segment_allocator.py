@@ -75,7 +75,8 @@ class SegmentAllocator:
         opened = self._open_segments.get(pair_index)
         if opened is None or not opened.segment.accepts_streams:
             followers = self._follower_pairs[pair_index]
-            segment = self._table.get_segment(self._table.journal.open_segment(followers))
+            unix_time = self._table.context.ledger.get_receipt_time()
+            segment = self._table.get_segment(self._table.journal.open_segment(followers, unix_time))
             segment.start_accepting_streams()
             expires_at = now + self._table.context.config.segment_duration_seconds
             opened = self._open_segments[pair_index] = _OpenSegment(segment, set(followers), expires_at, count())

@@ -1,0 +1,53 @@
+"""No wrong Unix clock of a router or the ledger affects money or blocks service, also after its correction."""
+
+import time
+
+import pytest
+
+from tests.integration.probe import build_done
+
+HOUR_SECONDS = 3600
+YEAR_SECONDS = 365 * 86400
+
+
+async def restart_with_clock_offsets(cluster, offsets):
+    """`offsets` has the seconds for each node to restart."""
+    for node, offset_seconds in offsets.items():
+        command = node.command
+        node.command = ["faketime", "-m", "--exclude-monotonic", "-f", f"{offset_seconds:+}", *command]
+        await cluster.restart(node)
+        node.command = command
+    await cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize(
+    ("router_offset_seconds", "ledger_offset_seconds"),
+    [(-2 * HOUR_SECONDS, 0), (-YEAR_SECONDS, -YEAR_SECONDS), (YEAR_SECONDS, YEAR_SECONDS)],
+)
+async def test_each_key_is_charged_once_before_during_and_after_a_clock_error(
+    probe, router_offset_seconds, ledger_offset_seconds
+):
+    cluster, (wrong_router, correct_router, _) = probe.cluster, probe.cluster.routers
+    [ledger] = cluster.ledger_nodes
+    await probe.add_scripted_worker(correct_router)
+    streams = {}
+
+    async def send_new_and_earlier_keys(new_key):
+        for key in [new_key, *streams]:
+            for router in (wrong_router, correct_router):
+                stream = probe.create_stream(10, router=router, idempotency_key=key)
+                assert (await stream.wait_for_end(), stream.failures) == (build_done(10), [])
+                assert streams.setdefault(key, stream).receipt == stream.receipt
+
+    await send_new_and_earlier_keys("before")
+    await restart_with_clock_offsets(cluster, {wrong_router: router_offset_seconds})
+    await send_new_and_earlier_keys("router")
+    [info] = await cluster.ledger_client.get_receipts([streams["router"].receipt])
+    assert abs(info.created_at - time.time()) < HOUR_SECONDS
+    for key in ("ledger", "restarted-ledger"):  # Each start makes a retention pass.
+        await restart_with_clock_offsets(cluster, {ledger: ledger_offset_seconds})
+        await send_new_and_earlier_keys(key)
+    await restart_with_clock_offsets(cluster, {wrong_router: 0, ledger: 0})
+    await send_new_and_earlier_keys("after")
+
+    await probe.verify_streams(*streams.values())
