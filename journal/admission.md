@@ -53,6 +53,18 @@ read of the wallet, one at a time for all of them. With 100 clients on an empty 
 | Intent only | 3,764 | 185 | 5,061 |
 | With the read | 31 | 1.8 | 74, all in the first burst |
 
+**Many empty wallets.** That memory begins with a wallet's first refusal, which needs a slot. 140 empty wallets that started
+together took turns in 12 slots, each once on every router, and another wallet got 429 for 3 s.
+
+| Option | Outcome |
+|---|---|
+| Read every wallet before its hold | A ledger round trip more for each request, and a third more ledger operations. |
+| Read unless the wallet has just paid here | Built. Every first request was slower, and wallets that had spent one credit each could repeat the burst. |
+| **Limit the holds without a read** | Chosen: 3% of the streams that the process leads, and one more unless it refused a wallet in the last second. |
+
+At the peak that allows 28 holds in a process that has about 8, so it costs nothing. On a running cluster the 140 wallets
+got 120 answers of 429 before, and now 402 for all; in the simulator they hold three slots once.
+
 ## Fairness
 
 A running stream is never preempted: acceptance is a promise of capacity, and its worker would lose its pay. So

@@ -93,6 +93,18 @@ async def test_flooding_wallet_does_not_shut_out_another(
     assert flood_outcomes.most_common(1)[0][0] == refusal
 
 
+async def test_many_empty_wallets_that_start_together_take_no_slot(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=3)
+    empty_probes = await asyncio.gather(*(start_probe(probe.cluster, balance=2) for _ in range(140)))
+    for router in probe.cluster.routers:
+        await probe.create_stream(1, router=router).wait_for_end()
+
+    refusals = asyncio.gather(*(send_request(empty, index, 300) for index, empty in enumerate(empty_probes)))
+    outcomes = await asyncio.gather(*(send_request(probe, index, 2) for index in range(3)))
+
+    assert (Counter(outcomes), Counter(await refusals)) == ({"done": 3}, {"402": 140})
+
+
 async def test_refused_prompts_are_not_stored(start_probe: ProbeFactory) -> None:
     probe = await start_probe(worker_count=1, balance=0)
     await asyncio.sleep(1)

@@ -246,6 +246,20 @@ def test_empty_wallet_holds_no_slot_and_stores_no_prompt():
     assert len(cluster.ledger.state.receipts) == row_count + 20
 
 
+@pytest.mark.parametrize(("slot_count", "delay_seconds"), [(2, 0), (1, 0.05)])
+def test_many_empty_wallets_that_start_together_do_not_shut_out_another(slot_count, delay_seconds):
+    cluster = create_cluster(worker_count=3, slot_count=slot_count)
+    for index in range(140):
+        cluster.ledger.create_wallet(f"empty{index}", 2)
+        RequestLoops(cluster, 1, 0.1, wallet_id=f"empty{index}", answer_length=1)
+    cluster.advance_time(delay_seconds)
+
+    clients = send_in_sequence(cluster, 3)
+
+    assert count_outcomes(clients) == {"stop": 3}
+    assert len(cluster.ledger.state.receipts) == len(clients) + len(cluster.routers)
+
+
 def test_jobs_that_workers_invent_do_not_count_as_load():
     cluster = create_cluster(worker_count=1, slot_count=4)
     segment_id = build_segment_id((1 << 8, 2 << 8, 3 << 8), 0, Random(0))

@@ -66,7 +66,9 @@ def test_later_request_does_not_take_a_held_slot():
 
 def test_repeats_beyond_the_limit_are_refused_without_the_ledger():
     cluster = create_cluster()
-    open_pending_request(cluster)
+    running_client = cluster.open_stream(router=cluster.routers[0], answer_length=100)
+    cluster.run_until(lambda: running_client.receipt)
+    cluster.ledger.outage_started_at = cluster.events.now
     clients = [
         cluster.open_stream(router=cluster.routers[0], answer_length=10, idempotency_key=f"key{index}")
         for index in range(MAX_KEY_LOOKUPS_PER_WALLET + 3)

@@ -1,6 +1,6 @@
 """Carries each request for a new stream to its acceptance or refusal. See journal/admission.md.
 
-    refuse from memory -> hold a slot -> commit INTENT -> reserve credits -> propose OPEN and ACCEPT
+    refuse from memory -> read a doubtful wallet -> hold a slot -> commit INTENT -> reserve -> propose OPEN and ACCEPT
 
 Each step costs more than the one before, and only the last stores the prompt. A request that fails at any step, or
 whose client leaves, keeps nothing: no slot, no credits and no idempotency key.
@@ -35,7 +35,7 @@ _LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
     "concurrency_limit": ("concurrency_limit", "the wallet has reached its limit of open streams"),
     "unauthorized": ("unauthorized", "the API key is revoked or its wallet does not exist"),
     "invalid": ("invalid", "the ledger refused the request's values"),
-    "too_old": ("unavailable", "the request reached the ledger too late, or this router's clock is wrong"),
+    "too_old": ("unavailable", "the ledger has expired or released the request's segment"),
     "withdrawn": ("unavailable", "this router lost the journal's quorum"),
 }
 _WALLET_REFUSALS = ("insufficient_balance", "concurrency_limit", "unauthorized")
@@ -83,7 +83,7 @@ class Admission:
         holds.listener = self
 
     def admit_request(self, request: NewStream, reader: Reader) -> None:
-        if request.wallet_id in self._precheck.refused_wallet_ids and self._check_process() is None:
+        if self._needs_precheck(request) and self._check_process() is None:
             self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
         else:
             self._hold_slot(request, reader, is_prechecked=False)
@@ -101,9 +101,17 @@ class Admission:
 
     # The steps.
 
+    def _needs_precheck(self, request: NewStream) -> bool:
+        if request.wallet_id in self._precheck.refused_wallet_ids:
+            return True
+        now = self._context.clock.monotonic()
+        if len(self.pending_requests) < self._precheck.get_unchecked_hold_limit(len(self._context.streams), now):
+            return False
+        return not self._holds.is_denial_certain(request.model, request.wallet_id, now)
+
     def _receive_precheck(self, request: NewStream, reader: Reader, refusal: ReserveStatus | None) -> None:
         if refusal is not None:
-            self._precheck.refused_wallet_ids.add(request.wallet_id, self._context.clock.monotonic())
+            self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
             self._refuse_new_request(request, reader, RequestError(*_LEDGER_REFUSALS[refusal]))
         elif not reader.is_closed:
             self._hold_slot(request, reader, is_prechecked=True)
@@ -164,7 +172,7 @@ class Admission:
             request.request_hash,
             request.replaces_idempotency_key,
             model=request.model,
-            created_at=int(self._context.clock.time()),
+            created_at=int(self._context.ledger.get_receipt_time()),
         )
         self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))
 
@@ -179,8 +187,10 @@ class Admission:
         # The ledger stores its answer, so a refusal is final before its record commits.
         self._remove_request(pending)
         pending.segment.append_record(Reject(pending.intent.stream_index))
+        if result.status == "too_old":  # The segment may be dated by this router's clock, before the ledger answered.
+            pending.segment.stop_accepting_streams()
         if result.status in _WALLET_REFUSALS:
-            self._precheck.refused_wallet_ids.add(pending.request.wallet_id, now)
+            self._precheck.record_refusal(pending.request.wallet_id, now)
             if (
                 result.status != "unauthorized"
                 and may_follow_cancellation(pending.request)
@@ -196,7 +206,9 @@ class Admission:
             self._abort_request(pending)
         elif slot := self._holds.take_slot(receipt):
             del self.pending_requests[receipt]
-            opening = Open(pending.intent.stream_index, receipt, int(context.clock.time()), pending.request)
+            opening = Open(
+                pending.intent.stream_index, receipt, int(context.ledger.get_receipt_time()), pending.request
+            )
             leader = pending.segment.accept_stream(opening, pending.reserved_credits)
             leader.propose_acceptance(*slot, pending.reader.bind_stream(receipt, context.outbox.local_id, now), now)
 

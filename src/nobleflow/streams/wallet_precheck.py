@@ -1,7 +1,7 @@
-"""Refuses the requests of a wallet that the ledger has just refused, without a slot, a record or a ledger row.
+"""Refuses the requests that a wallet cannot pay for, without a slot, a record or a ledger row.
 
-The remembered refusal is never the answer, because a deposit or a settlement may have followed it. It only makes the
-wallet's requests wait for one read of the wallet, which all requests that arrived before that read share.
+What is remembered of a wallet is never the answer, because a deposit or a settlement may have followed. It only decides
+whether the wallet's requests wait for one read of the wallet, which all requests that arrived before that read share.
 
 OpenAI's clients stop an answer by closing it, and may send the next request at once, to any router. So if only open
 reservations stand in the way of such a request, it waits for as long as a cancellation takes.
@@ -9,6 +9,7 @@ reservations stand in the way of such a request, it waits for as long as a cance
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from nobleflow.protocol.clock import Clock
@@ -19,6 +20,10 @@ from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 
 _REFUSAL_MEMORY_SECONDS = 30.0
 MAX_RELEASE_WAIT_SECONDS = CANCELLATION_DELAY_SECONDS + 0.75
+_UNCHECKED_HOLDS_PER_STREAM = 0.03
+"""Limits the slots that wallets of unknown balance can hold, relative to the streams that this process leads."""
+_CALM_SECONDS = 1.0
+"""After this long without a refusal, one further request needs no read, so that an idle process makes none."""
 _RECHECK_INTERVAL_SECONDS = 0.2
 _MAX_WAITING_REQUESTS_PER_WALLET = 4
 
@@ -36,10 +41,18 @@ class WalletPrecheck:
         self._ledger = ledger
         self._clock = clock
         self.refused_wallet_ids: ExpiringSet[str] = ExpiringSet(_REFUSAL_MEMORY_SECONDS)
+        self._last_refusal_at = -inf
         self._queued_checks: dict[str, list[_Check]] = {}
         """For each wallet with a read in flight, the requests that arrived after it was sent."""
         self._waiting_checks: dict[str, list[_Check]] = {}
         self._next_recheck_at = 0.0
+
+    def record_refusal(self, wallet_id: str, now: float) -> None:
+        self.refused_wallet_ids.add(wallet_id, now)
+        self._last_refusal_at = now
+
+    def get_unchecked_hold_limit(self, stream_count: int, now: float) -> int:
+        return int(_UNCHECKED_HOLDS_PER_STREAM * stream_count) + (now > self._last_refusal_at + _CALM_SECONDS)
 
     def check_request(self, request: NewStream, callback: PrecheckCallback) -> None:
         """Call back with the refusal that a reservation would get, or None."""
