@@ -171,3 +171,7 @@ hidden the interruptions, because it excused every worker that had held an epoch
 
 The same check had two workers per router list 256 invented jobs each. Those counted as load, 3% of the load is kept for
 handoffs, and 40 of 40 requests got 429 beside an idle worker. A restored job now counts only once a leader confirms it.
+
+## Limits that remain
+A process lets 16 requests of lighter wallets wait at a time. While one wallet fills the fleet, all others share the one
+slot that was kept. With 140 empty wallets flooding 12 slots, others got some 429s for 3 s.

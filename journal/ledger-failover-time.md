@@ -62,3 +62,30 @@ cores, no lock was revoked and no replication connection timed out.
 - `shared_buffers` was blamed for the slow first start. It changes PostgreSQL's start by under 0.1 s. The 14 to 16 s go
   to starting Python four times in sequence, `initdb`, the clone, and Patroni's fixed sleeps of 1 and 2 s. A further 5 s
   did go away: Patroni's built-in clone connects before the promotion, fails and sleeps, so we supply the command.
+
+## Every trial
+
+`python -m benchmarks.ledger_failover`, as root: 8,000 operations/s through the real client, five trials per fault,
+PostgreSQL 18.6, Patroni 4.1.6 and etcd 3.4.16. The three nodes ran in network namespaces on one 32-core AMD EPYC machine
+and shared one disk with other work. The outage is the longest gap between acknowledged reservations. No trial lost or
+doubled an operation, and none caused more than one failover.
+
+| Fault | Outage of each trial, s | Return until in sync, s | Load average at the end |
+|---|---|---|---|
+| Primary: SIGKILL | 0.9, 1.1, 1.1, 1.2, 1.2 | 10 to 13 | 27 |
+| Primary: pause | 1.5, 1.7, 1.7, 1.7, 1.8 | 6 to 14 | 27 |
+| Primary: partition | 1.6, 1.6, 1.6, 1.7, 1.7 | 8 to 15 | 27 |
+| Primary: power loss | 1.7, 1.7, 1.9, 2.0, 2.2 | 11 to 15 | 97 |
+| Primary: pause that ends during the failover | 1.5, 1.7, 1.8, 1.9, 2.0 | 6 to 7 | 179 |
+| Primary: SIGTERM | 1.0, 1.5, 1.6, 2.1, 2.2 | 7 to 13 | 140 |
+| Primary: SIGKILL, returns empty | 1.3, 1.4, 1.6, 1.8, 2.1 | 10 to 12 | 179 |
+| Primary: SIGKILL, returns with an old disk | 1.1, 1.2, 1.4, 2.1, 2.9 | 9 to 27 | 166 |
+| Standby: SIGKILL | 0.3, 0.3, 0.4, 0.4, 0.5 | 7 to 11 | 193 |
+| Standby: pause | 1.2, 1.3, 1.3, 1.3, 1.3 | 3 | 26 |
+| Standby: partition | 1.3, 1.3, 1.4, 1.5, 1.5 | 3 to 6 | 28 |
+| Standby: power loss | 1.3, 1.3, 1.3, 1.4, 1.5 | 7 to 10 | 41 |
+| All three: SIGKILL and immediate restart | 6.5, 6.6, 7.4, 7.6, 9.1 | 9 to 13 | 40 |
+
+While a node caught up, gaps were at most 0.3 s at a load average below 50, and at most 3.0 s above it. The databases held
+at most 600,000 receipts; a rewind or a clone of a larger one takes longer. Three idle nodes use about 0.36 cores in all.
+`benchmarks/ledger_fault_soak.py` checks recovery from overlapping random faults.

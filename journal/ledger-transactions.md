@@ -99,3 +99,47 @@ never gave up a link, trusting TCP's timeout. A test with a stalled proxy, which
 left a router without a ledger for good. A link that is silent for 6 s is now replaced.
 
 Every response carries the number of revocations, so routers fetch them only when it changes, and never poll.
+
+## Every run
+
+```sh
+chrt --rr 1 python -m benchmarks.ledger_throughput DIR --rates 8000 16000 16000 16000 24000 32000 --seconds 15 [--standbys 2]
+```
+
+The load is open-loop, from 64 clients, over 1,000,000 wallets of which one takes 20%. At least 20 million receipts are
+stored, in 168 partitions. Every reservation has a new idempotency key and settles 10 to 20 s later. The benchmark ends with an
+audit and compares the wallets with what the clients settled.
+
+Each row is from two 8-core AMD EPYC virtual machines with PostgreSQL 18 and Python 3.11. The clients, the service and
+all databases shared one machine and one disk, which held only 5 million receipts per copy in the runs with standbys. Each
+cell lists every run of 15 s. The service's cores include its writer processes.
+
+| Operations/s | Synchronous standbys | p50, ms | p99, ms | Service, cores | Primary, cores | Each standby, cores |
+|---|---|---|---|---|---|---|
+| 8,000 (the peak) | 0 | 36 to 42 | 68, 89 | 0.6 | 0.9 | |
+| 16,000 | 0 | 37 to 45 | 56, 57, 59, 59, 72, 86 | 1.2 | 1.7 | |
+| 24,000 | 0 | 45 to 91 | 81, 156 | 1.4 | 2.2 | |
+| Maximum: 26,500 and 29,300 | 0 | | | 1.3 | 2.3 | |
+| 8,000 | 2 | 39 to 40 | 127, 135 | 0.7 | 1.0 | 0.24 |
+| 16,000 | 2 | 41 to 46 | 144, 151, 151, 160, 169, 170 | 1.2 | 1.9 | 0.36 |
+| Maximum: 23,100 and 24,000 | 2 | | | 1.3 | 2.1 | 0.5 |
+
+At twice the peak, p99 is within the goal of 100 ms without standbys, and above it with them. These runs used
+schema 1. Schema 2 [measured](ledger-schema-2.md#cost) the same at 16,000 operations/s, and 11% less at the
+maximum. The next table is from a 32-core machine that other jobs shared.
+
+| Other work | Measured |
+|---|---|
+| One operation on an idle SQLite ledger | 5 ms |
+| SQLite service at 2,000 operations/s | 0.21 cores |
+| Creating 1,000,000 funded wallets | 16 s (SQLite), 22 s (PostgreSQL) |
+| Audit of 20 to 23 million receipts | 17 to 27 s |
+| `volunteer self-dealing` | 200,000 receipts/s; for a day of the peak, run it on a restored backup |
+| `receipt list --worker-id` without a match | 7 to 10 million receipts/s |
+| Migration to schema 2, with 1,000,000 deposits | 3 to 4 s, during which new requests wait |
+| Export | 24,000 receipts/s |
+| Deleting an hour of 12 million receipts | 34 s; the slowest concurrent batch took 150 ms |
+
+An audit or a `pg_dump` blocks no write, but holds a snapshot, so writes slow down the longer it runs. During a 27 s audit
+at about the peak, the median batch went from 19 to 25 ms. In a run where the audit had real-time priority too, p99 was
+863 ms. A week of the peak is 2.4 billion receipts, which was not tested; at that size, audit a restored backup.

@@ -55,10 +55,34 @@ and Vercel's all accept an HTTP client or a `fetch`, so the resume happens there
 | **`sequence_number` in chat chunks too, and a GET** | Chosen. One rule covers both encodings, for about 22 bytes per chunk. |
 
 - The end of a body proves nothing behind a proxy, so only an encoding's last event ends a stream.
-- The added key turns off cancel-on-close, so the transport cancels explicitly. Otherwise a Stop button would lock the
-  reservation for the resume window.
 - A paused router and a long non-streaming answer look the same. Sending white space first would fix the status at 200,
-  and `fetch` hides 1xx responses. So the request attaches to the next router every 10 s, with the same key.
+  and `fetch` hides 1xx responses. So after 10 s a second request visits the other routers, while the first stays open.
+
+## The transport's key
+The transport added an `Idempotency-Key` to each request, and routers took it for the application's. That turned off what
+made the plain SDK safe. With `timeout=2` and an answer of 150 tokens, each of the SDK's retries got a new key: 402, or 450
+credits reserved. A stream that was closed before its first event stayed reserved, as did any abandoned non-streaming request.
+
+| Option | Outcome |
+|---|---|
+| No key for non-streaming requests | Not built. Identical concurrent requests of over 10 s would attach to each other's answers. |
+| A route that cancels by key | Not built. Both transports would need a timer to wait for the SDK's retry, and a process that exits cancels nothing. |
+| Every close cancels | Not built. The transport also closes connections that it will resume, and so does a proxy. |
+| **`Nobleflow-Attempt: N` marks a generated key. A close cancels until the first token is sent, and later the transport cancels by the receipt.** | Chosen. A repeat whose stream was cancelled meanwhile starts anew, as a plain SDK's does. |
+
+The first version gave such a request the 3 s to return that a keyless one gets. Under a router's pause, every
+non-streaming answer was then cancelled and written again: billed correctly, but wasted. Now only a close shortens its window.
+
+The SDK tells a transport nothing about a call except its retry count. So the transport remembers the keys of calls that
+timed out, by request, and a retry takes one. The same retries tripled `retry_timeout_seconds=5` to 17 s. Python now raises
+the SDK's own `APIConnectionError`, which it does not retry. The JavaScript SDK retries any error, so those retries fail at
+once from memory, and its own backoff of about 1.4 s remains. A made-up 503 with `X-Should-Retry: false` would have changed
+the exception that applications catch.
+
+## Optional tools
+Open WebUI 0.12.4 sends its built-in tools with every message, without a `tool_choice`, so its first request was refused.
+Text is a valid answer to such a request. Ignoring tools by default would still hide from an agent's developer that they
+never work. So it is a setting of the model, which the refusal names.
 
 ## Planned restarts
 A default answer of 2,000 tokens takes 50 s, and the drain ended at 30 s. Raising that one timeout would also let a

@@ -16,7 +16,14 @@ election takes about 0.6 s in all of them. The rest was timers in series:
 ## Decisions
 **Clients hedge after 1.2 s.** Routers promise a byte every second and send one every half second. A shorter idle timeout
 would be as quick, but it drops a working connection whenever the client's own network hiccups. With a hedge, a false alarm
-costs one request. Requests for new streams are not hedged: a slow acceptance means overload, and would hold a second slot.
+costs one request.
+
+**New requests are hedged too.** At first they were not, because a slow acceptance means overload and a second request
+holds a second slot. But a request to a router without power then waits out its 6 s timeout. In a run that lost a zone of
+three routers out of nine, first tokens had a p99 of 8.8 s. The key makes both requests one stream, and the second slot is
+held only until the ledger says so. Two rules protect an overloaded cluster: the budget below, and that a hedge's 4xx never
+wins and ends the hedging. It may be refused only because the first attempt holds the last slot or the whole balance.
+Each router but the last gets 1.2 s to answer a hedge. The gain in a zone's loss has not been measured.
 
 **Only hedges that do not win are budgeted.** The usual budget, a tenth of all requests, does not fit: a client keeps all
 its streams on one router, so a pause needs a hedge for each of them at once. A hedge that wins replaces a reconnection

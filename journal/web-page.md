@@ -13,7 +13,9 @@ request that the router had accepted. A cancellation waited 6 s for a paused rou
 | Where? | `sessionStorage`, per API key, like the credentials. | `localStorage`, which leaves prompts on a shared computer and lets two tabs write one conversation. |
 | Cancel | Detach first, since nothing is charged without a reader; then cancel, hedged after 0.25 s; then read what was charged. Before the acceptance, wait for the receipt. | Aborting the request, which cannot tell whether it was accepted. |
 | Why was it refused? | After 2 s of retries, ask `/v1/service`. `overloaded` covers both busy and absent workers, and `unavailable` both the ledger and the quorum. | Matching the text of error messages. |
-| Which other routers? | The page's own router lists them. | A list in the link of `nobleflow dev`, which production never has. |
+| Which other routers? | The page's own router lists them, also those that are down, and the page asks again every 5 s. | A list in the link of `nobleflow dev`, which production never has. Only live routers left a page that opened during an outage with none. |
+| The balance | Read every 5 s while the tab is visible, with the held credits apart. | Only the available credits, which told a user whose other tab was answering to deposit. |
+| Following the answer | Until the user scrolls up. | While the end is within 60 pixels, which a growing input field ends on a phone. |
 | Rendering | Build the new nodes, and patch the old ones to match, so text nodes and the selection survive. | Replacing the answer for each token. |
 
 ## Verification
