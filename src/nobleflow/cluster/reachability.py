@@ -24,11 +24,13 @@ class Probe(RelayMessage, tag="c_probe"):
 
 
 class Reachability:
-    def __init__(self, outbox: Outbox, membership: MembershipView, is_failing: Callable[[ProcessId], bool]) -> None:
-        """Peers for which `is_failing` holds are probed too, so the result is known when a local leader steps down."""
+    def __init__(
+        self, outbox: Outbox, membership: MembershipView, list_failing_ids: Callable[[], list[ProcessId]]
+    ) -> None:
+        """Failing peers are probed too, so the result is known when a local leader steps down."""
         self._outbox = outbox
         self._membership = membership
-        self._is_failing = is_failing
+        self._list_failing_ids = list_failing_ids
         self._watched_until: dict[ProcessId, float] = {}
         self._unanswered_since: dict[ProcessId, float] = {}
         self._surveyed_peers: list[ProcessInfo] = []
@@ -89,7 +91,7 @@ class Reachability:
             return
         self._next_probe_at = now + PROBE_INTERVAL_SECONDS
         self._watched_until = {key: time for key, time in self._watched_until.items() if time > now}
-        failing_peers = [peer for peer in self._membership.list_peers() if self._is_failing(peer.info.process_id)]
+        failing_peers = [peer for peer in map(self._membership.get_peer, self._list_failing_ids()) if peer]
         if len({peer.info.router_id for peer in failing_peers if peer.is_alive}) > 1:
             self._extend_survey()
         elif now > self._survey_until:

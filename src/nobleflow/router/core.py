@@ -114,7 +114,7 @@ class RouterCore:
         self._outbox = outbox = Outbox(
             info.process_id, self._ticks.request_flush, self._ticks.request_proposal, self._find_members
         )
-        self._reachability = Reachability(outbox, membership, lambda peer_id: self.journal.is_peer_failing(peer_id))
+        self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
         self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random, info.boot_id)
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(

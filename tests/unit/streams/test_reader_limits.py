@@ -37,7 +37,7 @@ class Process:
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
         self._outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members)
-        reachability = Reachability(self._outbox, FakeMembership(), lambda _: False)
+        reachability = Reachability(self._outbox, FakeMembership(), list)
         clock = SimpleNamespace(monotonic=lambda: self.now)
         self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0), boot_id=1)
         self._streams: dict[str, StreamInfo] = {}
