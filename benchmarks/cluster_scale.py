@@ -38,6 +38,7 @@ class ScaleRun:
     def run_phase(self, name, seconds):
         cluster, samples = self.cluster, Counter()
         cluster.network.counts.clear()
+        cluster.network.frame_counts.clear()
         self.load.counts.clear()
         cores = [process.core for process in cluster.list_processes() if process.machine.is_running]
         busiest_ratio = 0.0
@@ -54,7 +55,12 @@ class ScaleRun:
         totals = {**samples, **cluster.network.counts, "tokens": self.load.counts["tokens"]}
         rates = {key: round(total / len(cores) / seconds, 1) for key, total in totals.items()}
         requests = {key: self.load.counts[key] for key in ("accepted", "rejected", "interrupted")}
-        print(json.dumps({"phase": name, **rates, "busiest_ratio": round(busiest_ratio, 2), **requests}), flush=True)
+        frames = {
+            kind.__name__: round(count / len(cores) / seconds)
+            for kind, count in cluster.network.frame_counts.most_common(10)
+        }
+        result = {"phase": name, **rates, "busiest_ratio": round(busiest_ratio, 2), **requests}
+        print(json.dumps({**result, "frames_by_first_message": frames}), flush=True)
         gc.collect()
 
     def start_storm(self):

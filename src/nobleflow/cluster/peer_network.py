@@ -17,7 +17,8 @@ from nobleflow.cluster.messages import MemberRecord
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
-PEER_SERVICE = "peer/2"
+PEER_SERVICE = "peer/3"
+"""Changing it rules out a rolling upgrade. router/peer_frames.py lists what a release may add instead."""
 IDLE_TIMEOUT_SECONDS = 10.0
 RECONNECT_DELAY_SECONDS = 0.1
 

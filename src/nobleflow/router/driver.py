@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-import msgspec
-
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
@@ -23,6 +21,7 @@ from nobleflow.router.core import PeerMessage, RouterCore
 from nobleflow.router.data_directory import read_members, write_members
 from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
+from nobleflow.router.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.retirement import RetiringMembership
 from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
@@ -30,16 +29,6 @@ from nobleflow.router.vocabulary_files import VocabularyFiles
 UTILIZATION_INTERVAL_SECONDS = 0.25
 MIN_DEFERRED_CLIENT_COUNT = 256
 """With fewer connections, a tick would rarely have a second request to share warm caches (journal/http-server.md)."""
-
-
-class CoreBatch(msgspec.Struct, array_like=True, gc=False, tag="core"):
-    messages: list[PeerMessage]
-
-
-PeerFrame = CoreBatch | MembershipMessage | PeerCall | PeerReply
-
-encode_peer_frame = msgspec.msgpack.Encoder().encode
-decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
 
 class Driver:

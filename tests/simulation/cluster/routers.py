@@ -13,7 +13,7 @@ from nobleflow.cluster.peer_network import IDLE_TIMEOUT_SECONDS
 from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS, RouterCore
-from nobleflow.router.driver import CoreBatch, decode_peer_frame, encode_peer_frame
+from nobleflow.router.peer_frames import CoreBatch, decode_peer_frame, encode_peer_frame
 from tests.simulation.cluster.client_sockets import SimulatedConnectionTable, SimulatedSocket
 from tests.simulation.cluster.event_loop import SimulatedEventLoop
 from tests.simulation.cluster.events import Machine
@@ -34,6 +34,8 @@ class PeerNetwork:
         """One-way pairs of router ids. A pair is repeated when partitions overlap."""
         self.counts = Counter()
         """The frames and bytes that all processes have sent, and the links that they would have dialed."""
+        self.frame_counts = Counter()
+        """By the type of their first message."""
         self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
 
     def send(self, sender, receiver_id, receive):
@@ -178,6 +180,7 @@ class RouterProcess:
 
     def send_membership_message(self, process_id, message):
         payload, counts = encode_peer_frame(message), self.cluster.network.counts
+        self.cluster.network.frame_counts[type(message.messages[0] if isinstance(message, CoreBatch) else message)] += 1
         counts["frames"] += 1
         counts["bytes"] += len(payload)
         counts["dials"] += not self.has_link_to(process_id)

@@ -85,9 +85,13 @@ class SteadyLoad:
         worker.drop(is_silent=self.random.random() < SILENT_DROP_SHARE)
         return [client for client in clients if client and client.token_time]
 
-    def finish_requests(self):
+    def wait_for_progress(self):
+        """Return once every accepted stream has ended or delivered another token, so that no stall is still open."""
+        clients, now = list(self.clients.values()), self.cluster.events.now
         self.requests_per_second = 0
-        self.cluster.run_until(lambda: all(client.is_finished for client in self.clients.values()), 200, 1)
+        self.cluster.run_until(
+            lambda: all(item.is_away or item.is_finished or (item.token_time or 0) > now for item in clients)
+        )
 
     def draw_lognormal(self, median, sigma, minimum, maximum):
         return min(max(self.random.lognormvariate(log(median), sigma), minimum), maximum)
@@ -102,7 +106,7 @@ class StallClient:
     def __init__(self, load, request):
         self.receipt = self.token_time = None
         self.longest_stall_seconds = 0.0
-        self.is_finished = self.is_rejected = False
+        self.is_finished = self.is_rejected = self.is_away = False
         self._load = load
         self._events = load.cluster.events
         self._request = request
@@ -138,6 +142,7 @@ class StallClient:
             self._close()
         elif self._leave_offset is not None and self._cursor >= self._leave_offset:
             self._leave_offset = self.token_time = None
+            self.is_away = True
             self.reconnect(self._load.draw_lognormal(1.5, 1, 0.1, 20))
 
     def reconnect(self, delay_seconds=RETRY_SECONDS):
@@ -148,7 +153,7 @@ class StallClient:
         process = None
         while process is None or not process.machine.is_running:
             process = self._load.random.choice(list(self._load.cluster.network.processes.values()))
-        self.connection = _Connection(self, process)
+        self.connection, self.is_away = _Connection(self, process), False
         self._received_at = self._events.now
         request = self._request
         data = request.encode_read(self.receipt, self._cursor) if self.receipt else request.encode_creation(0)

@@ -7,8 +7,8 @@ from nobleflow.cluster.messages import Gossip, Heartbeats, MemberRecords
 from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.voter_configuration import VoterConfiguration
-from nobleflow.router.driver import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply
+from nobleflow.router.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.segment_copies import SegmentCopy
 
 HEARTBEATS = Heartbeats(bytes(8), bytes(8), bytes(8), bytes(4), {"": bytes(16)})
