@@ -9,7 +9,7 @@ OTHER_WALLET_ID = "other"
 POOR_WALLET_ID = "nearly-empty"
 
 
-def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None):
+def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1):
     """Return a running cluster without workers. A shape is a number of routers and of processes in each."""
     config = config or CoreConfig(
         resume_window_seconds=random.choice([2, 5]),
@@ -28,7 +28,11 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
     )
     router_count, process_count = random.choice(shapes)
     cluster = SimulatedCluster(
-        seed=random.getrandbits(64), router_count=router_count, process_count=process_count, config=config
+        seed=random.getrandbits(64),
+        router_count=router_count,
+        process_count=process_count,
+        zone_count=zone_count,
+        config=config,
     )
     cluster.min_flush_seconds = random.choice([0.001, 0.001, 0.01, 0.03])
     cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
