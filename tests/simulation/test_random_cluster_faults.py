@@ -11,7 +11,14 @@ from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import leader, service
 from tests.simulation.cluster.scenario import run_scenario
 
-SEED_COUNTS = {"faults": (16, 25), "busy": (1, 1), "workers": (2, 12), "overload": (1, 4), "attrition": (2, 5)}
+SEED_COUNTS = {
+    "faults": (16, 25),
+    "busy": (1, 1),
+    "workers": (2, 12),
+    "clients": (2, 20),
+    "overload": (1, 4),
+    "attrition": (2, 5),
+}
 """For each kind of scenario, the number of tests and of seeds in each."""
 
 

@@ -9,6 +9,7 @@ from random import Random
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
+from tests.simulation.cluster.client_actions import run_client_actions
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.lasting_faults import run_lasting_faults
@@ -20,6 +21,7 @@ from tests.simulation.cluster.timing_checks import (
     check_interruption_has_cause,
     check_latency,
     check_unreceived_is_free,
+    check_waiting_reader_is_not_billed,
 )
 from tests.simulation.cluster.workloads import OTHER_WALLET_ID, add_small_worker, build_cluster, start_random_client
 
@@ -138,6 +140,7 @@ SCENARIOS = {
     "faults": run_faults,
     "busy": run_busy,
     "workers": run_workers,
+    "clients": run_client_actions,
     "overload": run_overload,
     "attrition": run_attrition,
     "lasting": run_lasting_faults,
@@ -155,6 +158,7 @@ def _finish_run(cluster):
     counts = Counter(client.error.code for client in cluster.clients if client.error)
     for stream in cluster.checker.check_final_state():
         check_billing_follows_reader(cluster, stream)
+        check_waiting_reader_is_not_billed(cluster, stream)
         check_unreceived_is_free(cluster, stream)
         check_interruption_has_cause(cluster, stream)
         check_handoffs_have_causes(cluster, stream)

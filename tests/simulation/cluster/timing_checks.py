@@ -75,6 +75,21 @@ def check_billing_follows_reader(cluster, stream):
     assert emitted_at <= closed_at + READER_LEASE_SECONDS, f"{stream.receipt}: {emitted_at=} is after {closed_at=}"
 
 
+def check_waiting_reader_is_not_billed(cluster, stream):
+    """While a reader gets only keepalives, its worker's tokens do not pile up to be charged after it has left."""
+    responses = [response for response in stream.list_responses() if response.is_event_stream]
+    if stream.request.is_background or not responses or not all(isinstance(r, NativeResponse) for r in responses):
+        return
+    last = max(responses, key=lambda response: response.closed_at)
+    times = [
+        emission.time
+        for emission in list_emissions(cluster, stream)[max(response.cursor for response in responses) + 1 :]
+        if last.started_at < emission.time < min(last.closed_at, last.paused_at, last.process.killed_at)
+        and not cluster.fault_log.has_fault([emission.worker])
+    ]
+    assert not times or times[-1] - times[0] <= READER_LEASE_SECONDS, f"{stream.receipt}: {len(times)} piled up"
+
+
 def check_unreceived_is_free(cluster, stream):
     """A caller that got neither text nor a receipt pays nothing.
 
