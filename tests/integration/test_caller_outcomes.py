@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import resource
 
 import aiohttp
 import pytest
 
+from nobleflow.localcluster.process_tree import list_processes
 from tests.integration.commands import run_json_command
-from tests.integration.probe import Response
+from tests.integration.probe import ENDLESS, Response
 from tests.support import wait_until
 
 BODIES = {
@@ -38,6 +40,12 @@ async def start_whole_answer(probe, worker, path):
     [receipt] = await wait_until(lambda: worker.jobs)
     await wait_until(has_committed_tokens)
     return request, receipt
+
+
+def set_file_size_limit(router, size_bytes):
+    """At a limit of 0, every write to a file fails with EFBIG."""
+    for process in list_processes(router.pid):
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
 
 
 async def test_whole_answer_is_not_sent_by_a_leader_that_cannot_commit_its_end(start_probe):
@@ -89,6 +97,27 @@ async def test_whole_answer_that_was_cancelled_during_a_pause_of_its_router_is_r
 
     assert (await request).get_error() == (503, "unavailable")
     await probe.verify_balance(charged_count=0)
+
+
+@pytest.mark.parametrize("failing_index", [0, 1], ids=["leader", "follower"])
+async def test_reader_is_dismissed_and_not_billed_while_only_one_member_can_write(probe, failing_index):
+    routers = probe.cluster.routers
+    await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    await probe.cluster.kill(routers[2:])
+    await stream.wait_for_new_tokens()
+
+    set_file_size_limit(routers[failing_index], 0)
+    await wait_until(lambda: stream.failures, timeout_seconds=10)
+    await stream.disconnect()
+    set_file_size_limit(routers[failing_index], resource.RLIM_INFINITY)
+    await probe.cluster.restart(routers[2])
+
+    assert stream.failures[0] == "router-0: event unavailable"
+    await probe.send_request("POST", f"/v1/streams/{stream.receipt}/cancel")
+    tokens_per_second = 50
+    charged_count = (await probe.wait_for_settlement(stream.receipt))["charged"]
+    assert charged_count - len(stream.token_ids) <= 0.4 * tokens_per_second
 
 
 async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(probe):

@@ -12,6 +12,7 @@ from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.client_actions import run_client_actions
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.faults import FaultInjector
+from tests.simulation.cluster.large_clusters import run_large_cluster
 from tests.simulation.cluster.lasting_faults import run_lasting_faults
 from tests.simulation.cluster.limits import randomize_limits
 from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
@@ -141,6 +142,7 @@ SCENARIOS = {
     "busy": run_busy,
     "workers": run_workers,
     "clients": run_client_actions,
+    "large": run_large_cluster,
     "overload": run_overload,
     "attrition": run_attrition,
     "lasting": run_lasting_faults,
