@@ -49,7 +49,8 @@ class MembershipView(Protocol):
     def list_peers(self) -> Sequence[Peer]:
         """Return every other known process, those of this router and the dead ones included.
 
-        They are in the ring's order from this process on, so the nearest are at both ends. The call is O(1).
+        They are in the ring's order from this process on, so the nearest are at both ends. The call is O(1), and
+        returns the same object until a process joins, dies, returns or is forgotten.
         """
 
     def list_neighbors(self) -> Sequence[Peer]:

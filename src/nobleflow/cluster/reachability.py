@@ -118,5 +118,9 @@ class Reachability:
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""
         remote_ids = [member_id for member_id in member_ids if member_id != self._outbox.local_id]
-        self._watched_until.update(dict.fromkeys(remote_ids, self._read_at + _WATCH_SECONDS))
+        for member_id in remote_ids:
+            is_new = member_id not in self._watched_until
+            if is_new and (peer := self._membership.get_peer(member_id)) and not peer.is_alive:
+                self._unanswered_since[member_id] = -inf  # Gossip's verdict holds until a probe is answered.
+            self._watched_until[member_id] = self._read_at + _WATCH_SECONDS
         return list(filter(self._is_unreachable, remote_ids))

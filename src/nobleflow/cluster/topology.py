@@ -1,7 +1,7 @@
 """Which processes exchange frames: neighbors in every tick, and gossip targets in turn. See journal/cells.md."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -35,6 +35,20 @@ def build_topology(info: ProcessInfo, members: Mapping[ProcessId, PeerType]) -> 
     alive_peers = [members[process_id] for process_id in _list_successors(alive_ids, info.process_id)]
     indexes = {round(len(alive_peers) ** (step / GOSSIP_TARGET_COUNT)) - 1 for step in range(GOSSIP_TARGET_COUNT)}
     return Topology(peers, alive_peers, neighbors, sorted(indexes) if alive_peers else [])
+
+
+def list_nearest_peers(peers: Sequence[PeerType], origin_ids: Iterable[ProcessId]) -> list[PeerType]:
+    """Order the live ones of `Topology.peers` by their distance from the first of `origin_ids` that is among `peers`.
+
+    Without one, the origin is this process.
+    """
+    indexes = {peer.info.process_id: index for index, peer in enumerate(peers)}
+    origin = next((indexes[key] for key in origin_ids if key in indexes), -1)
+    ring_size = len(peers) + 1
+    order = sorted(
+        range(len(peers)), key=lambda index: min((index - origin) % ring_size, (origin - index) % ring_size + 0.5)
+    )
+    return [peers[index] for index in order if peers[index].is_alive]
 
 
 def build_ring(infos: Iterable[ProcessInfo]) -> list[ProcessId]:

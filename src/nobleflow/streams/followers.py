@@ -1,12 +1,14 @@
 """Chooses the two followers of a new segment, and the replacement of a member that has failed."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from hashlib import blake2s
 from itertools import chain
 from operator import attrgetter
 
 from nobleflow.cluster.interface import Peer, ProcessInfo
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+_NEAREST_CANDIDATE_COUNT = 3
 
 
 def select_follower_pairs(
@@ -47,18 +49,18 @@ def _select_pair(
 def select_replacement(
     segment_id: SegmentId,
     holders: Sequence[ProcessInfo],
-    candidates: Sequence[ProcessInfo],
+    candidates: Iterable[ProcessInfo],
     former_ids: Collection[ProcessId],
 ) -> ProcessInfo | None:
-    """Return a process of another router than those of `holders`, if there is one.
+    """Return a process of another router than those of `holders`, if there is one. `candidates` has the nearest first.
 
-    A former member comes first, because it may still have the data, and then another zone. Rendezvous hashing spreads
-    the rest of the copying over the cluster, and gives every holder the same answer.
+    A former member comes first, because it may still have the data, and then another zone. The segment id spreads the
+    copying over the nearest of the rest, and gives every holder the same answer.
     """
     router_ids, zones = {holder.router_id for holder in holders}, {holder.zone for holder in holders}
-
-    def rank_candidate(info: ProcessInfo) -> tuple[bool, bool, bytes]:
-        digest = blake2s(segment_id + info.process_id.to_bytes(5)).digest()
-        return info.process_id in former_ids, info.zone not in zones, digest
-
-    return max((info for info in candidates if info.router_id not in router_ids), key=rank_candidate, default=None)
+    by_rank: dict[tuple[bool, bool], list[ProcessInfo]] = {}
+    for info in candidates:
+        if info.router_id not in router_ids:
+            by_rank.setdefault((info.process_id in former_ids, info.zone not in zones), []).append(info)
+    nearest = by_rank[max(by_rank)][:_NEAREST_CANDIDATE_COUNT] if by_rank else []
+    return max(nearest, key=lambda info: blake2s(segment_id + info.process_id.to_bytes(5)).digest(), default=None)

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Sequence
 
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
+from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
@@ -31,6 +32,11 @@ class RedundancyController:
         """Counted in reviews, so that a stall of this process is not held against others."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
+        self._peers: Sequence[Peer] = ()
+        self._failing_ids: set[ProcessId] = set()
+        self._health_changed_at = 0.0
+        self._redundant_ids: set[SegmentId] = set()
+        """The closed segments that need no review until a peer's health changes."""
 
     def review_segments(self, now: float, *, is_draining: bool) -> None:
         if now < self._review_at:
@@ -41,14 +47,22 @@ class RedundancyController:
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._review_open_segment(segment_id, retained_ids, is_draining)
-        for segment_id in self._journal.list_closed_segments():
+        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS:
+            self._redundant_ids.clear()
+        closed_ids = set(self._journal.list_closed_segments())
+        self._redundant_ids &= closed_ids
+        for segment_id in sorted(closed_ids - self._redundant_ids):
             self._review_closed_segment(segment_id)
 
     def _update_health(self) -> None:
+        peers, failing_ids = self._membership.list_peers(), set(self._journal.list_failing_peers())
+        if peers is self._peers and failing_ids == self._failing_ids:
+            return
+        self._peers, self._failing_ids, self._health_changed_at = peers, failing_ids, self._running_seconds
         health = {}
-        for peer in self._membership.list_peers():
+        for peer in peers:
             process_id = peer.info.process_id
-            is_failing = not peer.is_alive or self._journal.is_peer_failing(process_id)
+            is_failing = not peer.is_alive or process_id in failing_ids
             was_failing, since = self._health.get(process_id, (None, 0.0))
             health[process_id] = is_failing, since if is_failing == was_failing else self._running_seconds
         self._health = health
@@ -67,7 +81,7 @@ class RedundancyController:
         is_urgent = is_draining or not retained_voter.load.accepts_segments
         if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
             return
-        added = self._select_holder(segment_id, [self._info, retained_voter.info])
+        added = self._select_holder(segment_id, [self._info, retained_voter.info], self._info.process_id)
         # Two voters, of which one is about to leave, could not use the third if it returned first.
         may_vacate = removed_id is not None and not is_urgent and self._has_failed(removed_id, VACATE_AFTER_SECONDS)
         if added or may_vacate:
@@ -81,13 +95,17 @@ class RedundancyController:
             key for key in self._journal.find_members(segment_id) if not self._has_failed(key, REPLACE_AFTER_SECONDS)
         ]
         if count_routers(holder_ids) >= REPLICA_COUNT:
+            self._redundant_ids.add(segment_id)
             return
         holders = [self._info, *(peer.info for peer in map(self._membership.get_peer, holder_ids) if peer)]
-        added = self._select_holder(segment_id, holders)
+        added = self._select_holder(segment_id, holders, holder_ids[0])
         if added and self._journal.get_phase(segment_id) == "closed":
             self._journal.add_holder(segment_id, added.process_id)
 
-    def _select_holder(self, segment_id: SegmentId, holders: Sequence[ProcessInfo]) -> Member | None:
+    def _select_holder(
+        self, segment_id: SegmentId, holders: Sequence[ProcessInfo], origin_id: ProcessId
+    ) -> Member | None:
+        """Stay near `origin_id` on the ring, where frames go anyway, and where a lookup asks first."""
         former_ids = self._journal.list_holders(segment_id)
 
         def is_candidate(peer: Peer) -> bool:
@@ -95,6 +113,6 @@ class RedundancyController:
             is_stable = peer.info.process_id in former_ids or self._running_seconds - since >= CANDIDATE_AFTER_SECONDS
             return not is_failing and is_stable and peer.load.accepts_segments
 
-        candidates = [peer.info for peer in self._membership.list_peers() if is_candidate(peer)]
+        candidates = [peer.info for peer in list_nearest_peers(self._peers, [origin_id]) if is_candidate(peer)]
         info = select_replacement(segment_id, holders, candidates, former_ids)
         return Member(info.process_id, info.boot_id) if info else None

@@ -1,6 +1,7 @@
 """Faults that last and add up. A stream must advance while its segment has a quorum, and be `unavailable` otherwise."""
 
 from functools import partial
+from math import inf
 
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core_config import CoreConfig
@@ -49,6 +50,7 @@ class LastingFaults:
         self._random = cluster.random
         self._lossy_router = self._random.choice(cluster.routers)
         self._start_times = {}
+        self._end_times = {}
         self._changed_at = 0.0
         self._strikes_at_proposal = False
         self.repairs = {}
@@ -73,18 +75,20 @@ class LastingFaults:
 
     def repair_router(self, router):
         self.longest_fault_seconds = self.get_longest_fault_seconds()
-        self._changed_at = self._cluster.events.now
+        self._end_times[router] = self._changed_at = self._cluster.events.now
         self.unreachable_routers.discard(router)
-        del self._start_times[router]
         self.repairs.pop(router)()
 
     def get_longest_fault_seconds(self):
         now = self._cluster.events.now
-        return max(self.longest_fault_seconds, now - min(self._start_times.values(), default=now))
+        return max(self.longest_fault_seconds, now - min(map(self._start_times.get, self.repairs), default=now))
 
     def _start_fault(self, router, repair, *, is_reachable=False):
         self.repairs[router] = repair
-        self._start_times[router] = self._changed_at = self._cluster.events.now
+        now = self._changed_at = self._cluster.events.now
+        # Peers cannot tell two faults apart that follow each other closely.
+        if now > self._end_times.get(router, -inf) + DETECTION_SECONDS:
+            self._start_times[router] = now
         if not is_reachable:
             self.unreachable_routers.add(router)
 
