@@ -69,6 +69,18 @@ class Process:
         if segment_id == self.segment_id and self.proposal_times:
             self.latencies.append(time.monotonic() - self.proposal_times.popleft())
 
+    def build_snapshot(self, segment_id: bytes) -> list[bytes]:
+        return [b"%d" % self.entry_counts.get(segment_id, 0), *[ITEM] * 1000]
+
+    def restore_snapshot(self, segment_id: bytes, parts: list[bytes]) -> None:
+        self.entry_counts[segment_id] = int(parts[0])
+
+    def inspect_items(self, segment_id: bytes, items: object) -> None:
+        pass
+
+    def fetch_dependencies(self) -> int:
+        return 0
+
     def stop_leading(self, segment_id: bytes) -> None:
         if segment_id == self.segment_id:
             self.segment_id = None

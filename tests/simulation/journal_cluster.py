@@ -103,7 +103,29 @@ class Node:
 
     def read_archive(self, segment_id: SegmentId) -> list[bytes | None]:
         item_count = len(self.cluster.committed[segment_id])
-        return [self.journal.read_archive_item(segment_id, index) for index in range(item_count)]
+        return [self.read_item(segment_id, index) for index in range(item_count)]
+
+    def read_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
+        results: list[bytes | None] = []
+        self.journal.read_archive_item(segment_id, item_index, results.append)
+        while not results:
+            self.journal.handle_storage_completion(self.storage.complete_operations("read"))
+        return results[0]
+
+    def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
+        """The parts spell an index into `cluster.states`, so that only the archive holds the applied payloads."""
+        self.cluster.states.append(self.list_applied(segment_id).copy())
+        return [bytes([digit]) for digit in b"%06d" % (len(self.cluster.states) - 1)]
+
+    def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
+        assert segment_id not in self.led_segment_ids
+        self.applied[segment_id] = self.cluster.states[int(b"".join(parts))].copy()
+
+    def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
+        pass
+
+    def fetch_dependencies(self) -> int:
+        return 0
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         assert segment_id in self.journal.list_open_segments(), f"{self} applied an entry after release_segment"
@@ -141,6 +163,8 @@ class JournalCluster:
         self.now = 0.0
         self.packets: list[Packet] = []
         self.committed: dict[SegmentId, list[bytes]] = {}
+        self.commit_times: dict[tuple[SegmentId, int], float] = {}
+        self.states: list[list[bytes]] = []
         self.release_times: dict[SegmentId, float] = {}
         self.added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
         self.takeover_count = 0
@@ -193,6 +217,7 @@ class JournalCluster:
         committed = self.committed[segment_id]
         if position == len(committed):
             committed.append(payload)
+            self.commit_times[segment_id, position] = self.now
         assert committed[position] == payload or not self.checks_agreement, (
             f"two entries committed at {position=}: {committed[position][:20]!r} and {payload[:20]!r}"
         )

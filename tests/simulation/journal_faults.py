@@ -3,6 +3,7 @@
 import logging
 import sys
 from collections.abc import Callable
+from unittest.mock import patch
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.replica import Replica
@@ -38,6 +39,9 @@ class FaultRun:
         """For each committed index, the entry's term and the term of the member that first knew it committed."""
         self.cut_links: set[tuple[Node, Node]] = set()
         self.repairs: list[tuple[float, Callable[[], object]]] = []
+        self.seed = seed
+        self.deletions: dict[tuple[SegmentId, int], bool] = {}
+        """Whether each requested deletion of an item was confirmed."""
         self.entry_count = 0
         self.loss_ratio = random.choice([0, 0.02, 0.2])
         self.delay_ratio = random.choice([0, 0.02, 0.2])
@@ -49,6 +53,16 @@ class FaultRun:
         cluster.is_dropped = lambda packet: (packet.sender, packet.receiver) in self.cut_links
 
     def run(self) -> None:
+        """Two thirds of the seeds compact so eagerly that most faults meet a snapshot or its transfer."""
+        interval_seconds, entry_count = [(20.0, 128), (0.3, 0), (2.0, 3)][self.seed // 2 % 3]
+        with (
+            patch("nobleflow.journal.compaction.SNAPSHOT_INTERVAL_SECONDS", interval_seconds),
+            patch("nobleflow.journal.segment_log.RECENT_ENTRY_COUNT", entry_count),
+            patch("nobleflow.journal.snapshot_transfer.MAX_REPLY_BYTES", 4),
+        ):
+            self._run_faults()
+
+    def _run_faults(self) -> None:
         cluster = self.cluster
         while cluster.now < FAULT_SECONDS:
             self._run_workload()
@@ -95,6 +109,7 @@ class FaultRun:
             return
         if len(cluster.committed) - len(cluster.release_times) < MAX_OPEN_SEGMENTS and random.random() < 0.05:
             node.open_segment(*random.sample([other for other in cluster.nodes if other is not node], 2))
+        self._delete_items(node)
         for segment_id in node.led_segment_ids:
             choice = random.random()
             if choice < 0.01:
@@ -106,7 +121,7 @@ class FaultRun:
                 self._change_configuration(node, segment_id)
             elif choice < 0.7 and segment_id not in self.closing_segment_ids:
                 self.entry_count += 1
-                node.journal.propose_entry(segment_id, b"%d " % self.entry_count + bytes(random.randrange(100)))
+                node.journal.propose_entry(segment_id, b"<entry %d>" % self.entry_count + bytes(random.randrange(100)))
 
     def _change_configuration(self, leader: Node, segment_id: SegmentId) -> None:
         """Replace or remove any member, also a healthy one, which is the harder case."""
@@ -118,6 +133,30 @@ class FaultRun:
             candidates = [node.member for node in self.cluster.nodes if node.process_id not in member_ids]
             added = self.random.choice(candidates + [None] * (len(member_ids) == 3))
             leader.journal.propose_configuration(segment_id, retained_id, added)
+
+    def _delete_items(self, node: Node) -> None:
+        for segment_id, applied in node.applied.items():
+            if applied and self.random.random() < 0.005:
+                self.deletions.setdefault((segment_id, self.random.randrange(len(applied))), False)
+        for key, is_confirmed in self.deletions.items():
+            if not is_confirmed and node.journal.get_phase(key[0]) in ("active", "closed"):
+                self.deletions[key] = node.journal.delete_archive_item(*key)
+
+    def _has_items(self, node: Node, segment_id: SegmentId, item_count: int) -> bool:
+        """Return whether each item is readable, or is gone because it was deleted or has outlived its retention."""
+        for index, payload in enumerate(self.cluster.committed[segment_id][:item_count]):
+            match node.journal.get_item_state(segment_id, index):
+                case "deleted":
+                    assert (segment_id, index) in self.deletions, f"{node} deleted {index=} without a request"
+                case "expired":
+                    age_seconds = self.cluster.now - self.cluster.commit_times[segment_id, index]
+                    assert age_seconds >= self.cluster.config.retention_seconds - 1e-6, f"{index=} expired early"
+                case _:
+                    item = node.read_item(segment_id, index)
+                    assert item in (None, payload)
+                    if item is None or self.deletions.get((segment_id, index)):
+                        return False
+        return True
 
     def _inject_fault(self, node: Node) -> None:
         random = self.random
@@ -194,8 +233,10 @@ class FaultRun:
                 ) not in self.configurations
             case "closed" | "deleted" as phase:
                 store = node.journal._store
-                is_durable = not store._pending.has_catalog and "archive" not in node.storage.batches
-                return is_durable and (phase == "deleted" or None not in node.read_archive(segment_id))
+                is_durable = not store.writer.has_urgent_write() and "archive" not in node.storage.batches
+                return is_durable and (
+                    phase == "deleted" or self._has_items(node, segment_id, len(self.cluster.committed[segment_id]))
+                )
             case "unknown" if configuration := node.journal.get_configuration(segment_id):
                 is_latest = (segment_id, configuration.generation + 1) not in self.configurations
                 return is_latest and not node.journal._store.is_releasing(segment_id)
@@ -236,7 +277,7 @@ class FaultRun:
             assert log.has_entry(index, committed[index][0]), f"the leader of term={log.term} lacks {index=}"
 
     def _has_converged(self) -> bool:
-        """Every segment is closed, every member serves all its entries, and no log record is left on any disk."""
+        """Every segment is closed, every member serves all its entries, and no disk holds anything else."""
         cluster = self.cluster
         if self.repairs:
             return False
@@ -244,14 +285,17 @@ class FaultRun:
             for node in cluster.list_members(segment_id):
                 phase = node.journal.get_phase(segment_id)
                 if phase == "closed":
-                    items = node.read_archive(segment_id)
-                    assert all(item in (None, expected) for item, expected in zip(items, committed, strict=True))
-                    if None in items:
+                    if not self._has_items(node, segment_id, len(committed)):
                         return False
                 elif phase != "deleted" and not self._is_forgotten(segment_id):
                     return False
         log_sizes = [len(data) for node in cluster.nodes for name, data in node.disk.files.items() if ".log" in name]
-        return max(log_sizes) < 50
+        files = [item for node in cluster.nodes for item in node.disk.files.items()]
+        deleted = [
+            cluster.committed[key][index] for (key, index), is_confirmed in self.deletions.items() if is_confirmed
+        ]
+        has_remains = any(".snapshot" in name or any(item in data for item in deleted) for name, data in files)
+        return max(log_sizes) < 50 and not has_remains
 
     def _describe_phases(self) -> list[list[str]]:
         return [

@@ -5,13 +5,13 @@ from functools import partial
 from random import Random
 
 from nobleflow.journal.storage import (
-    AllocateFile,
     DeleteFile,
-    ReloadFile,
+    ReadFile,
     ReplaceFile,
     StorageCompletion,
     StorageOperation,
     StorageQueue,
+    TruncateFile,
     WriteFile,
 )
 
@@ -50,16 +50,19 @@ class MemoryDisk:
             data = self.files[random.choice(names)]
             data[random.randrange(len(data))] ^= 1 << random.randrange(8)
 
+    def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
+        return bytes(self.files.get(name, b"")[offset : offset + size_bytes])
+
     def run_operation(self, operation: StorageOperation) -> None:
         match operation:
-            case AllocateFile(name):
-                self.files.setdefault(name, bytearray())  # The zeros are left out to save memory.
             case WriteFile(name, offset, data):
                 content = self.files.setdefault(name, bytearray())
                 content += bytes(max(offset - len(content), 0))
                 content[offset : offset + len(data)] = data
-            case ReplaceFile(name, data):
-                self.files[name] = bytearray(data)
+            case ReplaceFile(name, build_content):
+                self.files[name] = bytearray(build_content())
+            case TruncateFile(name, size_bytes):
+                del self.files.setdefault(name, bytearray())[size_bytes:]
             case DeleteFile(name):
                 self.files.pop(name, None)
 
@@ -71,32 +74,37 @@ class MemoryStorage:
         self.disk = disk
         self.batches: dict[StorageQueue, list[StorageOperation]] = {}
         self._on_submit = on_submit
+        self._has_started = False
 
     def list_files(self) -> dict[str, int]:
         return {name: len(data) for name, data in self.disk.files.items()}
 
     def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
-        return bytes(self.disk.files.get(name, b"")[offset : offset + size_bytes])
+        assert not self._has_started, "only the startup may wait for the disk"
+        return self.disk.read_file(name, offset, size_bytes)
 
     def get_free_bytes(self) -> int:
         return self.disk.free_bytes
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         assert queue not in self.batches, f"{queue=} already has a batch in flight"
-        self.batches[queue] = operations
+        self.batches[queue], self._has_started = operations, True
         if self.disk.is_hung:
             self.disk.waiting_submissions.append(partial(self._on_submit, queue))
         else:
             self._on_submit(queue)
 
     def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
+        contents = []
         for operation in self.batches.pop(queue):
-            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReloadFile):
+            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReadFile):
                 return StorageCompletion(queue, "[Errno 28] No space left on device")
-            if self.disk.is_failing and not isinstance(operation, ReloadFile):
+            if self.disk.is_failing and not isinstance(operation, ReadFile):
                 return StorageCompletion(queue, "[Errno 5] Input/output error")
             self.disk.run_operation(operation)
-        return StorageCompletion(queue)
+            if isinstance(operation, ReadFile):
+                contents.append(self.disk.read_file(operation.name, operation.offset, operation.size_bytes))
+        return StorageCompletion(queue, contents=tuple(contents))
 
     def crash(self, random: Random) -> None:
         """Lose power: each batch stops at a random operation, and a write in progress keeps a random range."""

@@ -114,7 +114,7 @@ def test_search_time_before_the_commit_of_accept_does_not_count_toward_the_inter
     client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
     cluster.run_until(cluster.ledger.count_open_reservations, step_seconds=0.0005)
     for router in cluster.routers:
-        router.write_seconds = 1.0
+        router.write_seconds = 1.6  # A write takes at least a fifth of this.
     cluster.workers[0].drop()
     lost_at = cluster.events.now
     cluster.run_until(lambda: client.receipt)
@@ -300,8 +300,8 @@ def test_reader_moves_to_another_member_when_the_local_archive_is_damaged():
     reader.response.set_paused(True)
     cluster.advance_time(0.1)
     assert reader.accepted_at and not reader.token_ids
-    core._dispatcher._read_archive.cache_clear()
-    core.journal.read_archive_item = lambda segment_id, item_index: None
+    core._dispatcher._ended_streams._cached_copies.clear()
+    core.journal.read_archive_item = lambda segment_id, item_index, callback: callback(None)
     reader.response.set_paused(False)
 
     cluster.run_until(lambda: reader.is_finished, timeout_seconds=1)

@@ -101,7 +101,7 @@ def test_member_that_missed_the_close_fetches_the_archive(cluster: JournalCluste
 
     cluster.run_until(lambda: node.journal.get_phase(segment_id) == "closed")
     assert node.read_archive(segment_id) == [*PAYLOADS, b"missed"]
-    assert [node.journal.read_archive_item(segment_id, index) for index in (8, 9, 10)] == [None, b"", None]
+    assert [node.read_item(segment_id, index) for index in (8, 9, 10)] == [None, b"", None]
     assert node.released_segment_ids == [segment_id]
 
 
@@ -122,7 +122,7 @@ def test_members_with_different_corrupt_items_repair_each_other(cluster: Journal
     for index, node in enumerate([first, second]):
         data = get_archive_file(node)
         data[data.index(PAYLOADS[index])] ^= 1
-        assert node.journal.read_archive_item(segment_id, index) is None
+        assert node.read_item(segment_id, index) is None
 
     cluster.run_until(lambda: first.read_archive(segment_id) == second.read_archive(segment_id) == PAYLOADS)
     cluster.advance_time(0.1)

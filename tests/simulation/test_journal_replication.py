@@ -203,7 +203,7 @@ def test_leader_stays_when_no_follower_can_take_over() -> None:
 
 
 def test_send_window_bounds_what_a_slow_follower_receives() -> None:
-    cluster = JournalCluster(config=JournalConfig(journal_window_bytes=10_000))
+    cluster = JournalCluster(config=JournalConfig(journal_window_bytes=10_000, journal_buffer_bytes=200_000))
     segment_id = start_segment(cluster)
     leader, follower, _ = cluster.nodes
     follower.stalled_queues.add("log")
@@ -212,7 +212,9 @@ def test_send_window_bounds_what_a_slow_follower_receives() -> None:
 
     position = follower.journal.get_log_position(segment_id)
     assert position is not None and position.last_index <= 12
-    assert not leader.journal._replicas[segment_id].log._cache
+    for index in range(100):
+        cluster.commit_entry(segment_id, bytes([index]) * 5000)
+    assert sum(len(entry.payload) for entry in leader.journal._replicas[segment_id].log._entries) <= 200_000
     cluster.assert_convergence(segment_id)
 
 
@@ -271,8 +273,10 @@ def test_corrupt_entry_is_never_replicated_and_is_repaired() -> None:
     data[data.index(b"second")] ^= 1
 
     cluster.assert_convergence(segment_id)
-    assert leader.journal.get_statistics().corruption_count == 1
     assert lagging.list_applied(segment_id) == [b"first", b"second", b"after the faults"]
+    leader.restart()
+    assert leader.journal.get_statistics().corruption_count == 1
+    cluster.run_until(lambda: leader.list_applied(segment_id) == lagging.list_applied(segment_id))
 
 
 def test_messages_of_non_members_are_ignored() -> None:
@@ -339,15 +343,9 @@ def test_scan_restores_records_that_cross_its_buffer(buffer_bytes: int, monkeypa
     assert leader.journal.get_statistics().corruption_count == 0
 
 
-@pytest.mark.parametrize(
-    ("age_seconds", "has_reader", "is_urgent"), [(0, False, True), (80, True, True), (80, False, False)]
-)
-def test_new_leader_replays_for_as_long_as_other_work_took(age_seconds: int, has_reader: bool, is_urgent: bool) -> None:
+def test_new_leader_replays_for_as_long_as_other_work_took() -> None:
     cluster = JournalCluster()
     segment_id = start_segment(cluster)
-    if age_seconds:
-        cluster.advance_time(age_seconds)
-        start_segment(cluster)
     for index in range(5000):
         cluster.nodes[0].journal.propose_entry(segment_id, b"%d" % index)
     cluster.advance_time(1)
@@ -361,10 +359,8 @@ def test_new_leader_replays_for_as_long_as_other_work_took(age_seconds: int, has
     for node in cluster.nodes:
         node.restart()
         node.is_paused = True
-        if has_reader:
-            node.journal.prioritize_replay(segment_id)
         node.journal.flush = partial(count_replaying_flushes, node, node.journal.flush)
     cluster.advance_time(0.1)
     cluster.heal()
 
-    assert (flush_counts[cluster.wait_for_leader(segment_id)] == 1) == is_urgent
+    assert flush_counts[cluster.wait_for_leader(segment_id)] == 1

@@ -2,8 +2,9 @@
 
 import pytest
 
+from nobleflow.journal.archive import MAX_RANGE_BYTES
+from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
 from nobleflow.journal.scrubber import BYTES_PER_SECOND, PASS_INTERVAL_SECONDS
-from nobleflow.journal.storage import MAX_SCRUB_BYTES
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_closing import PAYLOADS, close_segment, fill_segment, get_archive_file
@@ -69,8 +70,7 @@ def test_running_member_repairs_its_log(cluster: JournalCluster, node_index: int
     node = cluster.nodes[node_index]
     data = find_log_file(node, PAYLOADS[2])
     data[data.index(PAYLOADS[2]) - distance_bytes] ^= 1
-    cluster.advance_time(2 * PASS_INTERVAL_SECONDS + 3)
-    assert node.journal.get_statistics().corruption_count == 1
+    cluster.advance_time(SNAPSHOT_INTERVAL_SECONDS + 3)
 
     positions = [node.journal.get_log_position(segment_id) for segment_id in segment_ids]
     node.restart()
@@ -87,8 +87,21 @@ def test_log_repair_does_not_take_the_quorum_of_a_segment_with_a_member_down(clu
     data[data.index(PAYLOADS[2])] ^= 1
     cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
 
-    assert node.journal.get_statistics().corruption_count == 1
     cluster.commit_entry(segment_id, b"still committing")
+    position = node.journal.get_log_position(segment_id)
+    node.restart()
+    assert node.journal.get_log_position(segment_id) == position
+
+
+def test_running_member_replaces_a_damaged_snapshot(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster), cluster.nodes[1]
+    cluster.advance_time(SNAPSHOT_INTERVAL_SECONDS + 3)
+    node.disk.files[segment_id.hex() + ".snapshot"][-1] ^= 1
+    cluster.advance_time(PASS_INTERVAL_SECONDS)
+
+    position = node.journal.get_log_position(segment_id)
+    node.restart()
+    assert node.journal.get_log_position(segment_id) == position
 
 
 def test_item_without_an_intact_copy_is_reported_and_does_not_block_readiness(cluster: JournalCluster) -> None:
@@ -113,7 +126,7 @@ def test_items_without_an_intact_copy_do_not_starve_later_ones(cluster: JournalC
             damage_item(peer, payload)
     node.restart(MemoryDisk())
 
-    cluster.run_until(lambda: node.journal.read_archive_item(segment_id, 599) == payloads[-1])
+    cluster.run_until(lambda: node.read_item(segment_id, 599) == payloads[-1])
 
 
 def test_background_pass_keeps_to_its_rate(cluster: JournalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -127,4 +140,16 @@ def test_background_pass_keeps_to_its_rate(cluster: JournalCluster, monkeypatch:
     cluster.run_until(lambda: sum(read_sizes), PASS_INTERVAL_SECONDS)
     cluster.advance_time(2)
 
-    assert BYTES_PER_SECOND < sum(read_sizes) <= 2 * BYTES_PER_SECOND + MAX_SCRUB_BYTES
+    assert BYTES_PER_SECOND < sum(read_sizes) <= 2 * BYTES_PER_SECOND + MAX_RANGE_BYTES
+
+
+def test_holders_that_are_down_do_not_block_readiness(cluster: JournalCluster) -> None:
+    close_segment(cluster, fill_segment(cluster))
+    node, *peers = cluster.nodes
+    damage_item(node, PAYLOADS[0])
+    for peer in peers:
+        peer.crash()
+    node.restart()
+
+    cluster.run_until(node.journal.is_recovered)
+    assert node.journal.get_statistics().missing_item_count == 1

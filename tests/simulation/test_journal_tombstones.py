@@ -46,7 +46,7 @@ def test_old_open_segment_is_not_expired_and_gets_new_members(cluster: JournalCl
 
     assert third.journal.get_phase(segment_id) == "unknown"
     replace_member(cluster, segment_id, first, third)
-    assert third.read_archive(segment_id) == [b"live"]
+    assert third.list_applied(segment_id) == [b"live"]
 
 
 def test_stale_member_cannot_delete_a_live_segment(cluster: JournalCluster) -> None:
@@ -70,7 +70,7 @@ def test_stale_member_cannot_delete_a_live_segment(cluster: JournalCluster) -> N
     cluster.advance_time(5)
 
     assert [node.journal.get_phase(segment_id) for node in (leader, follower, stale)] == ["active"] * 3
-    assert stale.read_archive(segment_id) == [b"live"]
+    assert stale.list_applied(segment_id) == [b"live"]
 
 
 @pytest.mark.parametrize("skews_seconds", [(86_400, 0), (0, -86_400)], ids=["corrected", "slow"])
@@ -81,7 +81,7 @@ def test_clock_step_of_the_opener_expires_no_segment(cluster: JournalCluster, sk
     opener.clock.skew_seconds = skews_seconds[1]
     segment_id = open_live_segment(opener, *followers)
 
-    assert [node.read_archive(segment_id) for node in members] == [[b"live"]] * 3
+    assert [node.list_applied(segment_id) for node in members] == [[b"live"]] * 3
 
 
 def test_tombstones_take_constant_space_and_survive_the_replacement_of_every_disk(cluster: JournalCluster) -> None:

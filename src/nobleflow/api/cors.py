@@ -30,7 +30,7 @@ def build_preflight_response(request: Request) -> Response:
     """Allow any header. The browser still refuses unless `build_cors_headers` names the origin."""
     requested_headers = request.head.headers.get("access-control-request-headers", "")
     headers = {
-        "Access-Control-Allow-Methods": "GET, POST",
+        "Access-Control-Allow-Methods": "GET, POST, DELETE",
         "Access-Control-Allow-Headers": requested_headers if _HEADER_LIST_PATTERN.fullmatch(requested_headers) else "",
         "Access-Control-Max-Age": "600",
     }

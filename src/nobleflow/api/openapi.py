@@ -116,6 +116,9 @@ _OPERATIONS = (
         json_type=dict, events="Response events.", parameters=("stream", "starting_after"),
     ),
     _Operation(
+        "delete", "/v1/responses/{receipt}", "deleteResponse", "Delete a response", _READ_ERRORS, json_type=dict,
+    ),
+    _Operation(
         "post", "/v1/responses/{receipt}/cancel", "cancelResponse", "Cancel a response", _READ_ERRORS, json_type=dict,
     ),
     _Operation(

@@ -234,7 +234,13 @@ def build_reader_opener(request: Request, receipt: str, wallet_id: str) -> Reade
 
 
 async def query_stream(
-    request: Request, receipt: str, wallet_id: str | None, *, cancels: bool = False, includes_prompt: bool = False
+    request: Request,
+    receipt: str,
+    wallet_id: str | None,
+    *,
+    cancels: bool = False,
+    includes_prompt: bool = False,
+    deletes: bool = False,
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()
@@ -244,7 +250,7 @@ async def query_stream(
             answer.set_result((result, process_id))
 
     request.context.stream_service.query_stream(
-        receipt, wallet_id, receive_answer, cancels=cancels, includes_prompt=includes_prompt
+        receipt, wallet_id, receive_answer, cancels=cancels, includes_prompt=includes_prompt, deletes=deletes
     )
     result, process_id = await answer
     if isinstance(result, RequestError):

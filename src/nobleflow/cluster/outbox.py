@@ -23,7 +23,7 @@ class Outbox:
         self.request_flush = request_flush
         self.request_proposal = request_proposal
         """Has the journal's pending records proposed, and the messages sent, without waiting for the next tick."""
-        self._find_members = find_members
+        self.find_segment_members = find_members
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     def send(self, process_id: ProcessId, message: Struct) -> None:
@@ -36,7 +36,7 @@ class Outbox:
 
     def find_members(self, receipt: str) -> Sequence[ProcessId]:
         """Return the processes that hold the stream. The answer can be outdated, and improves with repetition."""
-        return self._find_members(parse_receipt(receipt).segment_id)
+        return self.find_segment_members(parse_receipt(receipt).segment_id)
 
     def send_to_members(self, receipt: str, message: Struct) -> None:
         for process_id in self.find_members(receipt):

@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from nobleflow.journal.archive_reader import ArchiveReader
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
 from nobleflow.journal.messages import ItemReply, ItemRequest, TombstoneRanges
@@ -12,18 +13,20 @@ TOMBSTONE_INTERVAL_SECONDS = 60.0
 FETCH_TIMEOUT_SECONDS = 1.0
 SILENT_PEER_RETRY_SECONDS = 3.0
 MAX_REQUESTED_ITEMS = 512
-MAX_REPLY_BYTES = 1 << 20
+MAX_TOMBSTONE_BYTES = 1 << 20
 
 
 class AntiEntropy:
     """A member with an empty disk does not know whom to ask, so its peers repeat what they know, unasked."""
 
-    def __init__(self, context: Context, store: ArchiveStore) -> None:
+    def __init__(self, context: Context, store: ArchiveStore, reader: ArchiveReader) -> None:
         self.recent_peer_ids: set[ProcessId] = set()
         """The senders of messages since tombstones were last sent. Machines that have left get none."""
         self._peer_boot_ids: dict[ProcessId, int] = {}
         self._context = context
         self._store = store
+        self._reader = reader
+        self._source_ids: dict[SegmentId, ProcessId] = {}
         self._marker_time = 0.0
         self._tombstone_time = TOMBSTONE_INTERVAL_SECONDS
         self._request_deadline = 0.0
@@ -46,49 +49,49 @@ class AntiEntropy:
         if now >= self._tombstone_time:
             self._tombstone_time = now + TOMBSTONE_INTERVAL_SECONDS
             self._send_tombstones()
-        if self._store.damaged_segment_ids and now >= self._request_deadline and not self._store.is_congested():
-            self._request_items()
+        self._request_items()
 
     def send_marker(self, segment_id: SegmentId) -> None:
         self.send_notice(segment_id, self._context.list_other_holders(segment_id))
 
+    def prefer_source(self, segment_id: SegmentId, peer_id: ProcessId) -> None:
+        """That peer is known to hold the segment's missing items."""
+        self._source_ids = {key: value for key, value in self._source_ids.items() if key in self._store.archives}
+        self._source_ids[segment_id] = peer_id
+        self._request_items()
+
     def receive_request(self, sender: ProcessId, request: ItemRequest) -> None:
-        segment_id = request.segment_id
-        is_complete = self._store.get_phase(segment_id) == "closed"
-        items: list[tuple[int, bytes | None]] = []
-        size_bytes = 0
-        for item_index in request.item_indexes[:MAX_REQUESTED_ITEMS]:
-            if (data := self._store.read_item(segment_id, item_index)) is not None:
-                items.append((item_index, data))
-                size_bytes += len(data)
-            elif is_complete and not self._store.archives[segment_id].has_item(item_index):
-                items.append((item_index, None))
-            if size_bytes >= MAX_REPLY_BYTES:
-                break
-        self._context.send_message(sender, ItemReply(segment_id, items))
+        segment_id, item_indexes = request.segment_id, request.item_indexes[:MAX_REQUESTED_ITEMS]
+
+        def send_reply(items: dict[int, bytes]) -> None:
+            reply = ItemReply(segment_id, list(items.items()), self._store.get_erasures(segment_id))
+            if self._store.get_phase(segment_id) == "closed":
+                archive = self._store.archives[segment_id]
+                reply.items += [(item_index, None) for item_index in item_indexes if not archive.has_item(item_index)]
+            self._context.send_message(sender, reply)
+
+        self._reader.read_items(segment_id, item_indexes, send_reply)
 
     def receive_reply(self, sender: ProcessId, reply: ItemReply) -> None:
         segment_id = reply.segment_id
         if sender == self._requested_peer_id:
             self._request_deadline, self._requested_peer_id = 0.0, None
-        if segment_id not in self._store.damaged_segment_ids:
-            return
-        missing_indexes = self._store.archives[segment_id].missing_indexes
-        refusing_ids = self._store.damaged_segment_ids[segment_id]
-        refusing_ids.add(sender)
-        for item_index, data in reply.items:
-            if item_index in missing_indexes:
-                del missing_indexes[item_index]
-                refusing_ids.clear()
-                self._retry_times.pop((segment_id, sender), None)
-                if data is not None:
+        if (refusing_ids := self._store.damaged_segment_ids.get(segment_id)) is not None:
+            refusing_ids.add(sender)
+            self._store.add_erasures(segment_id, reply.erasures)
+            self._context.observer.inspect_items(segment_id, (data for _, data in reply.items if data))
+            for item_index, data in reply.items:
+                if item_index in self._store.archives[segment_id].missing_indexes:
+                    refusing_ids.clear()
+                    self._retry_times.pop((segment_id, sender), None)
                     self._store.write_item(segment_id, item_index, data)
-        if not missing_indexes:
-            self._store.finish_fetch(segment_id)
+        self._request_items()
 
     def _request_items(self) -> None:
         """Keep one request in flight, for the newest segment that has a peer worth asking."""
         now = self._context.clock.now
+        if not self._store.damaged_segment_ids or now < self._request_deadline or self._store.is_congested():
+            return
         if self._requested_peer_id is not None:
             self._retry_times[self._requested_peer_id] = now + SILENT_PEER_RETRY_SECONDS
             # Once a peer has answered without the items, readiness does not wait for a silent one.
@@ -102,6 +105,8 @@ class AntiEntropy:
                 for peer_id in self._context.list_other_holders(segment_id)
                 if (segment_id, peer_id) not in self._retry_times and peer_id not in self._retry_times
             ]
+            if self._source_ids.get(segment_id) in peer_ids:
+                peer_ids = [self._source_ids[segment_id]]
             if peer_ids:
                 # A request to a dead peer delays all others by its timeout.
                 answering_ids = [peer_id for peer_id in peer_ids if not self._context.peers.is_failing(peer_id)]
@@ -122,8 +127,8 @@ class AntiEntropy:
     def _send_tombstones(self) -> None:
         ranges = self._store.catalog.tombstones.ranges
         for peer_id in sorted(self.recent_peer_ids):
-            for offset in range(0, len(ranges), MAX_REPLY_BYTES):
-                self._context.send_message(peer_id, TombstoneRanges(ranges[offset : offset + MAX_REPLY_BYTES]))
+            for offset in range(0, len(ranges), MAX_TOMBSTONE_BYTES):
+                self._context.send_message(peer_id, TombstoneRanges(ranges[offset : offset + MAX_TOMBSTONE_BYTES]))
         self.recent_peer_ids.clear()
 
     def send_notice(self, segment_id: SegmentId, peer_ids: list[ProcessId]) -> None:

@@ -1,19 +1,27 @@
 """The file that holds one segment's items. It is written while the segment is open and outlives the log."""
 
 import struct
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from zlib import crc32
 
 import msgspec
+import numpy as np
 
-from nobleflow.journal.health import MonitoredStorage
-from nobleflow.journal.records import encode_file_header
-from nobleflow.journal.storage import MAX_SCRUB_BYTES, MAX_SCRUB_COUNT, ReloadFile, WriteFile
+from nobleflow.journal.records import FILE_HEADER_BYTES, encode_file_header
+from nobleflow.journal.storage import StorageOperation, TruncateFile, WriteFile
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SegmentId
 
 ARCHIVE_SUFFIX = ".archive"
+MAX_RANGE_BYTES = 2 << 20
+MAX_RANGE_ITEMS = 512
+"""Bound the time that the event loop takes to verify the result of one read."""
+_MAX_READ_GAP_BYTES = 64 << 10
 
 _SLOT = struct.Struct("<QII")
 """An item's offset, size and checksum. Offset 0 means that there is no such item."""
+_EXPECTED_SLOT = 1, 0, 1
+"""An item that exists and has not arrived. It is stored in the index, so a later boot fetches it too."""
 
 
 class IndexLocation(msgspec.Struct, array_like=True, frozen=True):
@@ -23,99 +31,167 @@ class IndexLocation(msgspec.Struct, array_like=True, frozen=True):
     size_bytes: int
     checksum: int
 
+    def matches_index(self, index: bytes) -> bool:
+        return len(index) == self.size_bytes and crc32(index) == self.checksum
+
+
+@dataclass(slots=True)
+class ItemRange:
+    """A part of the file, with the offset and the index of the items in it."""
+
+    offset: int
+    size_bytes: int
+    items: list[tuple[int, int]]
+
 
 def get_archive_name(segment_id: SegmentId) -> str:
     return segment_id.hex() + ARCHIVE_SUFFIX
 
 
 class Archive:
-    """An append-only file. Bytes stay in memory, and are read from there, until their write has completed."""
+    """Items are appended, and erased in place. Bytes stay in memory until their write has completed."""
 
-    def __init__(self, segment_id: SegmentId, storage: MonitoredStorage) -> None:
+    def __init__(self, segment_id: SegmentId) -> None:
+        self.segment_id = segment_id
         self.name = get_archive_name(segment_id)
         self.written_bytes = 0
         self.buffer = bytearray()
+        self.index = bytearray()
         self.missing_indexes: dict[int, None] = {}
         """The items to fetch from a peer."""
-        self._storage = storage
-        self._index = bytearray()
+        self.erased_indexes: set[int] = set()
+        self._obsolete_ranges: list[ItemRange] = []
+        """To be overwritten with zeros."""
+        self._has_obsolete_tail = False
 
     def get_item_count(self) -> int:
-        return len(self._index) // _SLOT.size
+        return len(self.index) // _SLOT.size
+
+    def get_size_bytes(self) -> int:
+        return self.written_bytes + len(self.buffer)
 
     def has_item(self, item_index: int) -> bool:
+        """Return whether the item is known to exist, even if it is missing or erased."""
         return 0 <= item_index < self.get_item_count() and self._get_slot(item_index)[0] != 0
 
-    def write_item(self, item_index: int, data: bytes) -> None:
-        assert 0 <= item_index < MAX_STREAMS_PER_SEGMENT, f"{item_index=} must be below {MAX_STREAMS_PER_SEGMENT}"
-        self._index += bytes(max(item_index + 1 - self.get_item_count(), 0) * _SLOT.size)
-        _SLOT.pack_into(self._index, item_index * _SLOT.size, self._append_data(data), len(data), crc32(data))
-        self.missing_indexes.pop(item_index, None)
+    def is_readable(self, item_index: int) -> bool:
+        is_unavailable = item_index in self.missing_indexes or item_index in self.erased_indexes
+        return self.has_item(item_index) and not is_unavailable
 
-    def read_item(self, item_index: int) -> bytes | None:
-        """Return the item if it is present and intact. A corrupt item joins `missing_indexes`."""
-        if not self.has_item(item_index) or item_index in self.missing_indexes:
-            return None
-        offset, size_bytes, checksum = self._get_slot(item_index)
-        if offset >= self.written_bytes:
-            start = offset - self.written_bytes
-            return bytes(self.buffer[start : start + size_bytes])
-        data = self._storage.read_file(self.name, offset, size_bytes)
-        if len(data) == size_bytes and crc32(data) == checksum:
-            return data
-        self._storage.record_corruption(self.name, offset)
-        self.missing_indexes[item_index] = None
-        return None
+    def list_item_indexes(self, span: range = range(1, 1 << 63)) -> list[int]:
+        """Return the items whose offsets are in `span`: by default, all that exist."""
+        offsets = np.frombuffer(bytes(self.index), np.uint64)[::2]
+        item_indexes: list[int] = np.flatnonzero((offsets >= span.start) & (offsets < span.stop)).tolist()
+        return item_indexes
+
+    def write_item(self, item_index: int, data: bytes) -> None:
+        if item_index in self.erased_indexes:
+            data = b""
+        self._set_slot(item_index, (self._append_data(data), len(data), crc32(data)))
+
+    def expect_item(self, item_index: int) -> None:
+        if not self.has_item(item_index) and item_index not in self.erased_indexes:
+            self._set_slot(item_index, _EXPECTED_SLOT)
+            self.missing_indexes[item_index] = None
+
+    def remove_item(self, item_index: int) -> None:
+        self._set_slot(item_index, (0, 0, 0))
+
+    def erase_items(self, item_indexes: Iterable[int]) -> None:
+        new_indexes = set(item_indexes) - self.erased_indexes
+        self.erased_indexes |= new_indexes
+        self._obsolete_ranges += self.list_ranges(new_indexes, max_gap_bytes=0)
+        for item_index in new_indexes:
+            self.missing_indexes.pop(item_index, None)
 
     def discard_items(self) -> None:
-        self._index.clear()
+        self._obsolete_ranges += self.list_ranges(self.list_item_indexes(), max_gap_bytes=0)
+        self.index.clear()
         self.missing_indexes.clear()
 
+    def list_ranges(self, item_indexes: Iterable[int], max_gap_bytes: int = _MAX_READ_GAP_BYTES) -> list[ItemRange]:
+        """Group items into short ranges, each of which lies either in the file or in the buffer."""
+        ranges: list[ItemRange] = []
+        slots = sorted((*self._get_slot(index), index) for index in item_indexes if self.has_item(index))
+        for offset, size_bytes, _, item_index in slots:
+            last = ranges[-1] if ranges else None
+            if (
+                last is None
+                or offset - last.offset - last.size_bytes > max_gap_bytes
+                or offset + size_bytes - last.offset > MAX_RANGE_BYTES
+                or len(last.items) == MAX_RANGE_ITEMS
+                or last.offset < self.written_bytes <= offset
+            ):
+                ranges.append(last := ItemRange(offset, 0, []))
+            last.size_bytes = offset + size_bytes - last.offset
+            last.items.append((offset, item_index))
+        return ranges
+
+    def read_buffer(self, item_range: ItemRange) -> bytes | None:
+        """Return the content of the range, or None if it has left the buffer."""
+        start = item_range.offset - self.written_bytes
+        return bytes(self.buffer[start : start + item_range.size_bytes]) if start >= 0 else None
+
+    def verify_range(self, item_range: ItemRange, content: bytes) -> Iterator[tuple[int, bytes | None]]:
+        """Yield the readable items that have not moved since the read. A corrupt one is None, and becomes missing."""
+        item_count = self.get_item_count()
+        for read_offset, item_index in item_range.items:
+            if item_index >= item_count or item_index in self.missing_indexes:
+                continue
+            offset, size_bytes, checksum = self._get_slot(item_index)
+            if offset != read_offset:
+                continue
+            data = content[offset - item_range.offset : offset - item_range.offset + size_bytes]
+            if item_index in self.erased_indexes:
+                if data.strip(b"\0"):  # The process stopped between the catalog's write and the zeros.
+                    self._obsolete_ranges.append(ItemRange(offset, size_bytes, []))
+            elif len(data) == size_bytes and crc32(data) == checksum:
+                yield item_index, data
+            else:
+                self.missing_indexes[item_index] = None
+                yield item_index, None
+
     def write_index(self) -> IndexLocation:
-        return IndexLocation(self._append_data(bytes(self._index)), len(self._index), crc32(self._index))
+        return IndexLocation(self._append_data(bytes(self.index)), len(self.index), crc32(self.index))
 
-    def list_written_ranges(self) -> list[tuple[ReloadFile, list[int]]]:
-        """Split the items on disk into short ranges of the file, and return each with its item indexes."""
-        slots = sorted(
-            (offset, offset + size_bytes, item_index)
-            for item_index, (offset, size_bytes, _) in enumerate(_SLOT.iter_unpack(self._index))
-            if 0 < offset < self.written_bytes
-        )
-        groups: list[list[tuple[int, int, int]]] = []
-        for slot in slots:
-            if not groups or len(groups[-1]) == MAX_SCRUB_COUNT or slot[1] - groups[-1][0][0] > MAX_SCRUB_BYTES:
-                groups.append([])
-            groups[-1].append(slot)
-        return [
-            (ReloadFile(self.name, group[0][0], group[-1][1] - group[0][0]), [slot[2] for slot in group])
-            for group in groups
-        ]
+    def load_index(self, index: bytes, size_bytes: int, file_bytes: int) -> None:
+        """Adopt the first `size_bytes` of the file of an earlier boot."""
+        self.index = bytearray(index)
+        self.written_bytes = size_bytes
+        self.missing_indexes = dict.fromkeys(self.list_item_indexes(range(1, FILE_HEADER_BYTES)))
+        for item_index in self.erased_indexes:
+            self.missing_indexes.pop(item_index, None)
+        self._has_obsolete_tail = file_bytes > size_bytes > 0
 
-    def read_index(self, location: IndexLocation) -> bytes | None:
-        """Return the index as the disk holds it, or None if it is corrupt."""
-        index = self._storage.read_file(self.name, location.offset, location.size_bytes)
-        if len(index) == location.size_bytes and crc32(index) == location.checksum:
-            return index
-        self._storage.record_corruption(self.name, location.offset)
-        return None
+    def build_operations(self) -> list[StorageOperation]:
+        """Return what makes the buffer durable. Call `finish_write` once it has succeeded."""
+        operations: list[StorageOperation] = []
+        if self._has_obsolete_tail:
+            operations.append(TruncateFile(self.name, self.written_bytes))
+        if self.buffer:
+            operations.append(WriteFile(self.name, self.written_bytes, bytes(self.buffer)))
+        return operations
 
-    def load_index(self, location: IndexLocation) -> bool:
-        """Adopt the file of an earlier boot, and return whether its index is intact."""
-        if (index := self.read_index(location)) is None:
-            return False
-        self._index = bytearray(index)
-        self.written_bytes = location.offset + location.size_bytes
-        return True
+    def build_erasing_operations(self) -> list[WriteFile]:
+        return [WriteFile(self.name, item.offset, bytes(item.size_bytes)) for item in self._obsolete_ranges]
 
-    def build_write(self) -> WriteFile:
-        return WriteFile(self.name, self.written_bytes, bytes(self.buffer))
-
-    def finish_write(self, size_bytes: int) -> None:
+    def finish_write(self, size_bytes: int, erasing_operation_count: int) -> None:
         self.buffer = self.buffer[size_bytes:]
         self.written_bytes += size_bytes
+        self._has_obsolete_tail = False
+        del self._obsolete_ranges[:erasing_operation_count]
 
     def _get_slot(self, item_index: int) -> tuple[int, int, int]:
-        return _SLOT.unpack_from(self._index, item_index * _SLOT.size)
+        return _SLOT.unpack_from(self.index, item_index * _SLOT.size)
+
+    def _set_slot(self, item_index: int, slot: tuple[int, int, int]) -> None:
+        assert 0 <= item_index < MAX_STREAMS_PER_SEGMENT, f"{item_index=} must be below {MAX_STREAMS_PER_SEGMENT}"
+        self.index += bytes(max(item_index + 1 - self.get_item_count(), 0) * _SLOT.size)
+        previous_offset, previous_bytes, _ = self._get_slot(item_index)
+        if previous_bytes:
+            self._obsolete_ranges.append(ItemRange(previous_offset, previous_bytes, []))
+        _SLOT.pack_into(self.index, item_index * _SLOT.size, *slot)
+        self.missing_indexes.pop(item_index, None)
 
     def _append_data(self, data: bytes) -> int:
         if not self.written_bytes and not self.buffer:

@@ -3,6 +3,7 @@
 import msgspec
 
 from nobleflow.journal.archive import IndexLocation
+from nobleflow.journal.erasures import Erasures
 from nobleflow.journal.records import (
     FILE_HEADER_BYTES,
     add_checksum,
@@ -36,6 +37,7 @@ class Catalog(msgspec.Struct, array_like=True):
     departures: dict[SegmentId, VoterConfiguration] = {}
     """The open segments that have replaced this member, each with the configuration that it learned last."""
     tombstones: Tombstones = msgspec.field(default_factory=Tombstones)
+    erasures: dict[SegmentId, Erasures] = {}
 
 
 def encode_catalog(catalog: Catalog) -> bytes:

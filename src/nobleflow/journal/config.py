@@ -9,11 +9,14 @@ class JournalConfig(msgspec.Struct, kw_only=True, frozen=True):
     election_timeout_seconds: float = 0.5
     """The silence after which followers replace a leader. A leader without a quorum steps down after twice this."""
     journal_file_bytes: int = 16 << 20
-    """The size to which each file of the write-ahead log is preallocated."""
+    """The size at which the write-ahead log starts a new file."""
     journal_window_bytes: int = 4 << 20
     """The most entry bytes that a follower may leave unacknowledged in one segment."""
     journal_buffer_bytes: int = 16 << 20
-    """The unwritten bytes, of the log or of archives, above which a follower stops taking more."""
+    """The unwritten bytes, of the log or of archives, above which a follower stops taking more.
+
+    A leader keeps as many bytes of a segment's entries for a follower that is behind.
+    """
     journal_slow_write_seconds: float = 0.5
     """A log write that takes longer marks the disk as unhealthy."""
     journal_min_free_bytes: int = 256 << 20

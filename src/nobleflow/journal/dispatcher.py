@@ -5,22 +5,28 @@ import logging
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
+from nobleflow.journal.item_erasure import ItemEraser
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
     ConfigurationNotice,
     ItemReply,
     ItemRequest,
+    ItemsErased,
     JournalMessage,
     Notice,
     ReplicaMessage,
     SegmentClosed,
     SegmentDeleted,
     SegmentQuery,
+    SnapshotOffer,
+    SnapshotReply,
+    SnapshotRequest,
     TermQuery,
     TombstoneRanges,
 )
 from nobleflow.journal.replica import Replica
 from nobleflow.journal.replica_set import ReplicaSet
+from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
 from nobleflow.journal.terms import is_forced_term
 from nobleflow.journal.tombstones import build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
@@ -39,12 +45,18 @@ class MessageDispatcher:
         store: ArchiveStore,
         anti_entropy: AntiEntropy,
         locator: SegmentLocator,
+        snapshot_sender: SnapshotSender,
+        snapshot_receiver: SnapshotReceiver,
+        eraser: ItemEraser,
     ) -> None:
         self._context = context
         self._replicas = replicas
         self._store = store
         self._anti_entropy = anti_entropy
         self._locator = locator
+        self._snapshot_sender = snapshot_sender
+        self._snapshot_receiver = snapshot_receiver
+        self._eraser = eraser
         self._configuration_time = 0.0
         self._leaderless_ids: set[SegmentId] = set()
 
@@ -72,6 +84,9 @@ class MessageDispatcher:
                 self._anti_entropy.receive_request(sender, message)
             case ItemReply():
                 self._anti_entropy.receive_reply(sender, message)
+                self._snapshot_receiver.advance_downloads()
+            case ItemsErased():
+                self._eraser.receive_erasures(sender, message)
 
     def _exchange_configurations(self) -> None:
         """Tell former members where a segment went, and ask everyone about segments that may have gone on elsewhere."""
@@ -116,6 +131,13 @@ class MessageDispatcher:
         elif configuration != known:
             replica.adopt_configuration(configuration)
         replica.receive_message(sender, message)
+        match message:
+            case SnapshotOffer():
+                self._snapshot_receiver.receive_offer(sender, message, replica)
+            case SnapshotRequest():
+                self._snapshot_sender.receive_request(sender, message, replica)
+            case SnapshotReply():
+                self._snapshot_receiver.receive_reply(message, replica)
         self._replicas.apply_eagerly(replica)
 
     def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:

@@ -12,19 +12,20 @@ from queue import SimpleQueue
 from typing import get_args
 
 from nobleflow.journal.storage import (
-    AllocateFile,
     DeleteFile,
-    ReloadFile,
+    ReadFile,
     ReplaceFile,
     StorageCompletion,
     StorageOperation,
     StorageQueue,
+    TruncateFile,
     WriteFile,
 )
 
 _TEMPORARY_FILE_NAME = "replacement.tmp"
 _OPEN_FLAGS = os.O_RDWR | os.O_DSYNC
 _MAX_FOLIO_BYTES = 2 << 20
+_FREE_SPACE_INTERVAL_SECONDS = 0.5
 
 
 class DirectoryLockedError(Exception):
@@ -59,21 +60,25 @@ class FileStorage:
             queue: SimpleQueue() for queue in get_args(StorageQueue)
         }
         self._threads: list[threading.Thread] = []
+        self._stop_event = threading.Event()
+        self._free_bytes = self._measure_free_bytes()
 
     def start(self, loop: asyncio.AbstractEventLoop, handle_completion: Callable[[StorageCompletion], None]) -> None:
-        """Start the writer threads. `handle_completion` runs on `loop`."""
+        """Start the threads. `handle_completion` runs on `loop`."""
 
         def run_batches(queue: StorageQueue) -> None:
             while (operations := self._batches[queue].get()) is not None:
                 loop.call_soon_threadsafe(handle_completion, self._run_batch(queue, operations))
 
-        for queue in self._batches:
-            thread = threading.Thread(target=run_batches, args=[queue], name=f"journal-{queue}", daemon=True)
+        tasks = {f"journal-{queue}": partial(run_batches, queue) for queue in self._batches}
+        for name, task in (tasks | {"journal-space": partial(self._watch_free_space)}).items():
+            thread = threading.Thread(target=task, name=name, daemon=True)
             thread.start()
             self._threads.append(thread)
 
     def stop_writers(self) -> None:
         """Finish the submitted batches. Call it before the event loop is closed. Files stay readable."""
+        self._stop_event.set()
         for batches in self._batches.values():
             batches.put(None)
         for thread in self._threads:
@@ -96,50 +101,64 @@ class FileStorage:
             return b""
 
     def get_free_bytes(self) -> int:
+        return self._free_bytes
+
+    def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
+        self._batches[queue].put(operations)
+
+    def _watch_free_space(self) -> None:
+        while not self._stop_event.wait(_FREE_SPACE_INTERVAL_SECONDS):
+            self._free_bytes = self._measure_free_bytes()
+
+    def _measure_free_bytes(self) -> int:
         try:
             status = os.statvfs(self._directory_fd)
         except OSError:
             return 0
         return status.f_bavail * status.f_frsize
 
-    def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
-        self._batches[queue].put(operations)
-
     def _run_batch(self, queue: StorageQueue, operations: list[StorageOperation]) -> StorageCompletion:
         try:
-            for operation in operations:
-                self._run_operation(operation)
+            contents = tuple(content for content in map(self._run_operation, operations) if content is not None)
         except OSError as error:
             return StorageCompletion(queue, str(error))
-        return StorageCompletion(queue)
+        return StorageCompletion(queue, contents=contents)
 
-    def _run_operation(self, operation: StorageOperation) -> None:
+    def _run_operation(self, operation: StorageOperation) -> bytes | None:
         match operation:
             case WriteFile(name, offset, data):
                 self._write_file(name, offset, data)
-            case AllocateFile(name, size_bytes):
-                os.posix_fallocate(self._open_file(name), 0, size_bytes)
-            case ReplaceFile(name, data):
-                self._delete_file(_TEMPORARY_FILE_NAME)
-                self._write_file(_TEMPORARY_FILE_NAME, 0, data)
-                os.replace(_TEMPORARY_FILE_NAME, name, src_dir_fd=self._directory_fd, dst_dir_fd=self._directory_fd)
-                self._close_file(name)
-                self._file_descriptors[name] = self._file_descriptors.pop(_TEMPORARY_FILE_NAME)
-                os.fsync(self._directory_fd)
+            case ReplaceFile(name, build_content):
+                self._replace_file(name, build_content())
             case DeleteFile(name):
                 self._delete_file(name)
-            case ReloadFile(name, offset, size_bytes):
-                with contextlib.suppress(OSError):
-                    self._reload_file(name, offset, size_bytes)
+            case TruncateFile(name, size_bytes):
+                os.ftruncate(self._open_file(name), size_bytes)
+            case ReadFile(name, offset, size_bytes, bypasses_cache):
+                if bypasses_cache:
+                    self._drop_cached_pages(name, offset, size_bytes)
+                # If another queue deletes the file meanwhile, the journal ignores the result.
+                return self.read_file(name, offset, size_bytes)
+        return None
 
-    def _reload_file(self, name: str, offset: int, size_bytes: int) -> None:
-        # Another queue may close the shared descriptor at any time.
-        with open(name, "rb", buffering=0, opener=partial(os.open, dir_fd=self._directory_fd)) as file:
-            # The kernel keeps the folios that lie only partly in the range.
-            start = offset - offset % _MAX_FOLIO_BYTES
-            end = offset + size_bytes + -(offset + size_bytes) % _MAX_FOLIO_BYTES
-            os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
-            os.pread(file.fileno(), end - start, start)
+    def _drop_cached_pages(self, name: str, offset: int, size_bytes: int) -> None:
+        # The kernel keeps the folios that lie only partly in the range.
+        start = offset - offset % _MAX_FOLIO_BYTES
+        end = offset + size_bytes + -(offset + size_bytes) % _MAX_FOLIO_BYTES
+        with contextlib.suppress(KeyError, OSError):
+            os.posix_fadvise(self._file_descriptors[name], start, end - start, os.POSIX_FADV_DONTNEED)
+
+    def _replace_file(self, name: str, data: bytes) -> None:
+        self._delete_file(_TEMPORARY_FILE_NAME)
+        try:
+            self._write_file(_TEMPORARY_FILE_NAME, 0, data)
+            os.replace(_TEMPORARY_FILE_NAME, name, src_dir_fd=self._directory_fd, dst_dir_fd=self._directory_fd)
+        except OSError:
+            self._delete_file(_TEMPORARY_FILE_NAME)  # It may have filled the disk.
+            raise
+        self._close_file(name)
+        self._file_descriptors[name] = self._file_descriptors.pop(_TEMPORARY_FILE_NAME)
+        os.fsync(self._directory_fd)
 
     def _write_file(self, name: str, offset: int, data: bytes) -> None:
         fd = self._open_file(name)

@@ -1,11 +1,13 @@
 """What the journal offers to the stream layer, and what it asks of it. Entries and archive items are opaque."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 SegmentPhase = Literal["unknown", "recovering", "active", "closed", "deleted"]
+ItemState = Literal["absent", "present", "expired", "deleted"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +28,19 @@ class JournalObserver(Protocol):
     """The replicated state machine. Its methods may call `write_archive_item` and the journal's getters only."""
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
-        """Receive each committed entry once per boot, in order, on every member."""
+        """Receive each committed entry once per boot, in order, unless a restored snapshot covers it."""
+
+    def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
+        """Return the result of the applied entries, without the archive items. Each part must fit in a frame."""
+
+    def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
+        """Replace the segment's state by one that any member built. This process does not lead the segment."""
+
+    def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
+        """Receive items of a peer or an earlier boot, so that whatever else their reading needs can be fetched."""
+
+    def fetch_dependencies(self) -> int:
+        """Continue those fetches, and return how many are incomplete. It is called periodically."""
 
     def start_leading(self, segment_id: SegmentId) -> None:
         """This process took the segment over, or can commit again, and every earlier entry has been applied.
@@ -61,9 +75,6 @@ class JournalPort(Protocol):
         process restarts before the segment is closed. Raises ValueError if `get_log_position` returns None.
         """
 
-    def prioritize_replay(self, segment_id: SegmentId) -> None:
-        """A reader waits for the segment's leader."""
-
     def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
         """Return None unless this member holds a log of the segment with which it could lead."""
 
@@ -73,8 +84,15 @@ class JournalPort(Protocol):
         Each item is written once. Indexes should be dense, because each index up to the highest takes memory.
         """
 
-    def read_archive_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
-        """Return the item, or None if this member does not hold an intact copy."""
+    def get_item_state(self, segment_id: SegmentId, item_index: int) -> ItemState: ...
+
+    def read_archive_item(
+        self, segment_id: SegmentId, item_index: int, callback: Callable[[bytes | None], None]
+    ) -> None:
+        """Call back, possibly at once, with the item, or with None if this member cannot supply an intact copy."""
+
+    def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
+        """Erase the item on all holders, also if it is written later. Return whether two routers have stored that."""
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 

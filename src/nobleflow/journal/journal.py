@@ -6,12 +6,15 @@ from random import Random
 from typing import get_args
 
 from nobleflow.journal.anti_entropy import AntiEntropy
+from nobleflow.journal.archive_reader import ArchiveReader
 from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.compaction import Compactor
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
 from nobleflow.journal.dispatcher import MessageDispatcher
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
-from nobleflow.journal.interface import JournalObserver, LogPosition, Member, SegmentPhase
+from nobleflow.journal.interface import ItemState, JournalObserver, LogPosition, Member, SegmentPhase
+from nobleflow.journal.item_erasure import ItemEraser
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
@@ -20,6 +23,8 @@ from nobleflow.journal.messages import (
 )
 from nobleflow.journal.replica_set import ReplicaSet
 from nobleflow.journal.scrubber import Scrubber
+from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
+from nobleflow.journal.startup import read_catalog
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
@@ -31,7 +36,7 @@ HEARTBEATS_PER_ELECTION_TIMEOUT = 5
 
 
 class Journal:
-    """Implements `JournalPort`. Apart from reads through `storage`, it does no I/O and keeps no timers."""
+    """Implements `JournalPort`. After its startup, it does no I/O and keeps no timers."""
 
     def __init__(
         self,
@@ -48,6 +53,7 @@ class Journal:
     ) -> None:
         """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release."""
         running_clock = RunningClock(clock)
+        self._list_alive_peers = list_alive_peers
         self._context = context = Context(
             member=member,
             config=config,
@@ -62,13 +68,28 @@ class Journal:
         )
         files = storage.list_files()
         self._write_ahead_log = WriteAheadLog(context.storage, files, config.journal_file_bytes, running_clock)
-        self._store = ArchiveStore(context, files, self._write_ahead_log, clock)
-        self._anti_entropy = AntiEntropy(context, self._store)
+        self._store = store = ArchiveStore(context, read_catalog(context.storage, files), self._write_ahead_log, clock)
+        self._reader = ArchiveReader(context.storage, store)
+        self._eraser = ItemEraser(context, store, clock)
+        self._anti_entropy = AntiEntropy(context, store, self._reader)
         self._locator = SegmentLocator(context, list_alive_peers)
-        self._replica_set = ReplicaSet(context, self._store, self._write_ahead_log, clock)
+        self._replica_set = ReplicaSet(context, store, self._write_ahead_log, clock)
+        self._replica_set.restore_replicas(files)
         self._replicas = self._replica_set.by_id
-        self._dispatcher = MessageDispatcher(context, self._replica_set, self._store, self._anti_entropy, self._locator)
-        self._scrubber = Scrubber(context, self._store, self._write_ahead_log, self._replica_set.repair_log)
+        self._compactor = Compactor(context, self._replicas, store, self._write_ahead_log)
+        self._snapshot_sender = SnapshotSender(context, store)
+        self._snapshot_receiver = SnapshotReceiver(context, self._replicas, store, self._anti_entropy, self._compactor)
+        self._dispatcher = MessageDispatcher(
+            context,
+            self._replica_set,
+            store,
+            self._anti_entropy,
+            self._locator,
+            self._snapshot_sender,
+            self._snapshot_receiver,
+            self._eraser,
+        )
+        self._scrubber = Scrubber(context, store)
         self._heartbeat_time = 0.0
         self._last_segment_id: SegmentId | None = None
 
@@ -153,8 +174,16 @@ class Journal:
         assert segment_id in self._replicas, f"segment_id={segment_id.hex()} is not open"
         self._store.write_item(segment_id, item_index, data)
 
-    def read_archive_item(self, segment_id: SegmentId, item_index: int) -> bytes | None:
-        return self._store.read_item(segment_id, item_index)
+    def get_item_state(self, segment_id: SegmentId, item_index: int) -> ItemState:
+        return self._store.get_item_state(segment_id, item_index)
+
+    def read_archive_item(
+        self, segment_id: SegmentId, item_index: int, callback: Callable[[bytes | None], None]
+    ) -> None:
+        self._reader.read_items(segment_id, [item_index], lambda items: callback(items.get(item_index)))
+
+    def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
+        return self._eraser.delete_item(segment_id, item_index)
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
         if (replica := self._replicas.get(segment_id)) is None:
@@ -174,10 +203,6 @@ class Journal:
 
     def can_write_log(self) -> bool:
         return self._context.storage.can_write_log()
-
-    def prioritize_replay(self, segment_id: SegmentId) -> None:
-        if replica := self._replicas.get(segment_id):
-            replica.is_awaited = True
 
     def awaits_election(self) -> bool:
         return any(replica.leader_id is None for replica in self._replicas.values())
@@ -202,7 +227,9 @@ class Journal:
         return self._context.storage.is_healthy()
 
     def is_recovered(self) -> bool:
-        has_archives = self._scrubber.has_verified_archives and not self._store.is_fetching()
+        source_ids = self._store.list_possible_sources()
+        is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers())
+        has_archives = self._scrubber.has_verified_archives and not is_fetching
         return has_archives and all(replica.is_serving() for replica in self._replicas.values())
 
     def list_closed_segments(self) -> list[SegmentId]:
@@ -234,7 +261,7 @@ class Journal:
             archive_bytes=self._store.get_disk_bytes(),
             storage_error_count=self._context.storage.error_count,
             corruption_count=self._context.storage.corruption_count,
-            missing_item_count=self._store.count_missing_items(),
+            missing_item_count=self._store.count_missing_items() + self._context.observer.fetch_dependencies(),
         )
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
@@ -252,9 +279,12 @@ class Journal:
         self._context.clock.advance_time()
         self._context.storage.record_completion(completion)
         if completion.queue == "scrub":
-            self._scrubber.advance()
+            self._scrubber.finish_step(completion.contents[0])
+        elif completion.queue == "read":
+            self._reader.finish_reads(completion.contents)
         elif completion.queue == "archive":
             self._store.finish_write(is_successful=completion.error is None)
+            self._eraser.announce_erasures()
             if any(map(self._replica_set.can_apply, self._replicas.values())):
                 self._context.request_flush()
         elif completion.error is None:
@@ -296,9 +326,14 @@ class Journal:
             if replica.leadership is None:
                 replica.election.check_timeout()
         self._dispatcher.check_timeouts()
+        self._compactor.check_timeouts()
+        self._snapshot_sender.check_timeouts()
+        self._snapshot_receiver.advance_downloads()
+        self._eraser.check_timeouts()
         self._store.check_timeouts()
         self._anti_entropy.check_timeouts()
-        self._scrubber.advance()
+        self._scrubber.start_step()
+        context.observer.fetch_dependencies()
         if self._write_ahead_log.can_start_write():
             context.request_flush()
 

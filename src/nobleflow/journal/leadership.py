@@ -12,6 +12,7 @@ from nobleflow.journal.messages import (
     AppendRejected,
     Entry,
     EntryKind,
+    SnapshotOffer,
     TransferLeadership,
 )
 from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration, encode_configuration
@@ -23,7 +24,7 @@ if TYPE_CHECKING:
 MAX_APPEND_BYTES = 256 << 10
 
 CATCH_UP_WINDOW_BYTES = 1 << 20
-"""Entries are read from disk only while fewer bytes are unacknowledged by that peer, in this and newer segments."""
+"""Committed entries are sent only while fewer bytes are unacknowledged by that peer, in this and newer segments."""
 COMMIT_TIMEOUT_SECONDS = 3.0
 """A leader whose entries wait this long, for any reason, stops serving until it commits again."""
 UNHEALTHY_LEADER_SECONDS = 3.0
@@ -181,17 +182,19 @@ class Leadership:
         for peer_id, progress in self._followers.items():
             if progress.is_probing or progress.acknowledged_index == log.last_index:
                 continue
+            if progress.acknowledged_index < log.evicted_index:
+                if progress.next_index <= log.evicted_index:
+                    self._offer_snapshot(peer_id, progress)
+                continue
             window_bytes = log.get_size_bytes(progress.acknowledged_index, progress.next_index - 1)
             other_bytes = unacknowledged_bytes.get(peer_id, 0)
             entries: list[Entry] = []
             while (index := progress.next_index + len(entries)) <= log.last_index:
                 if window_bytes >= self._context.config.journal_window_bytes:
                     break
-                if other_bytes + window_bytes >= CATCH_UP_WINDOW_BYTES and not log.is_cached(index):
+                if other_bytes + window_bytes >= CATCH_UP_WINDOW_BYTES and index <= self._replica.commit_index:
                     break
-                if (entry := self._replica.read_entry(index)) is None:
-                    return
-                entries.append(entry)
+                entries.append(log.get_entry(index))
                 window_bytes += log.get_size_bytes(index - 1, index)
                 if log.get_size_bytes(progress.next_index - 1, index) >= MAX_APPEND_BYTES:
                     self._send_append(peer_id, progress, entries)
@@ -226,6 +229,9 @@ class Leadership:
             # This member's vote may not become durable, so the election needs both followers.
             self.is_transfer_requested |= self.count_serving_members() == REPLICA_COUNT
             self._context.request_flush()
+
+    def get_replicated_index(self) -> int:
+        return min(progress.acknowledged_index for progress in self._followers.values())
 
     def count_serving_members(self) -> int:
         return 1 + sum(progress.is_serving for progress in self._followers.values())
@@ -281,7 +287,17 @@ class Leadership:
         progress.next_index = progress.acknowledged_index + 1
         progress.is_probing = True
         progress.is_serving = False
-        self._send_append(sender, progress, [])
+        if progress.next_index <= self._log.evicted_index:
+            self._offer_snapshot(sender, progress)
+        else:
+            self._send_append(sender, progress, [])
+
+    def _offer_snapshot(self, peer_id: ProcessId, progress: Progress) -> None:
+        """The follower rejects each heartbeat until it has the snapshot, which repeats the offer."""
+        index = self._log.evicted_index
+        progress.next_index, progress.is_probing, progress.is_serving = index + 1, True, False
+        offer = SnapshotOffer(*self._replica.get_envelope(), index, self._log.get_entry_term(index))
+        self._replica.send_message(peer_id, offer)
 
     def _send_append(self, peer_id: ProcessId, progress: Progress, entries: list[Entry]) -> None:
         previous_index = progress.next_index - 1

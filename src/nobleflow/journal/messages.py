@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from nobleflow.journal.erasures import Erasures
 from nobleflow.journal.voter_configuration import ProcessIdField, VoterConfiguration
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
 
@@ -30,6 +31,27 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     term: Term
     kind: EntryKind
     payload: bytes = b""
+
+
+class LogPrefix(msgspec.Struct, array_like=True):
+    """The committed entries that a snapshot replaces. This is a stored format."""
+
+    last_index: Index
+    terms: list[tuple[Index, Term]]
+    """Each term after the index of its first entry, so that logs can still be compared at every index."""
+
+    def get_entry_term(self, index: int) -> int:
+        return max((term for first_index, term in self.terms if first_index <= index), default=0)
+
+
+class SnapshotManifest(msgspec.Struct, array_like=True):
+    prefix: LogPrefix
+    part_count: Index
+    items: bytes
+    """A bitmap of the archive items that exist."""
+    missing_items: bytes
+    """Those of which the sender has no intact copy."""
+    erasures: Erasures
 
 
 class JournalMessageBase(msgspec.Struct, array_like=True, gc=False):
@@ -110,6 +132,27 @@ class TermReport(ReplicaMessage, tag="jr"):
     querier_boot_id: int
 
 
+class SnapshotOffer(ReplicaMessage, tag="jo"):
+    """The leader cannot send the entries up to this one."""
+
+    evicted_index: Index
+    evicted_term: Term
+
+
+class SnapshotRequest(ReplicaMessage, tag="js"):
+    snapshot_id: Index
+    """0 for the first request."""
+    part_index: Index
+
+
+class SnapshotReply(ReplicaMessage, tag="jp"):
+    snapshot_id: Index
+    manifest: SnapshotManifest | None
+    """Present if `part_index` is 0."""
+    part_index: Index
+    parts: list[bytes]
+
+
 class SegmentQuery(JournalMessageBase, tag="jl"):
     """Any process may ask. One that knows the segment answers with a `Notice` or `SegmentDeleted`."""
 
@@ -151,6 +194,13 @@ class ItemRequest(JournalMessageBase, tag="jf"):
 class ItemReply(JournalMessageBase, tag="ji"):
     items: list[tuple[ItemIndex, bytes | None]]
     """None means that the item was never written. Items that the sender cannot supply are left out."""
+    erasures: Erasures
+
+
+class ItemsErased(JournalMessageBase, tag="je"):
+    """What the sender's disk lists. Sent to the other holders when it changes, and periodically."""
+
+    erasures: Erasures
 
 
 JournalMessage = (
@@ -162,6 +212,9 @@ JournalMessage = (
     | TransferLeadership
     | TermQuery
     | TermReport
+    | SnapshotOffer
+    | SnapshotRequest
+    | SnapshotReply
     | SegmentQuery
     | ConfigurationNotice
     | SegmentClosed
@@ -169,4 +222,5 @@ JournalMessage = (
     | TombstoneRanges
     | ItemRequest
     | ItemReply
+    | ItemsErased
 )

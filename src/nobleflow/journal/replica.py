@@ -11,10 +11,10 @@ from nobleflow.journal.messages import (
     Append,
     AppendAccepted,
     AppendRejected,
-    Entry,
     EntryKind,
     HeaderBootIds,
     JournalMessage,
+    LogPrefix,
     ReplicaMessage,
     SegmentClosed,
     TermQuery,
@@ -31,6 +31,7 @@ from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_mem
 
 logger = logging.getLogger(__name__)
 
+_MAX_UNAPPLIED_COUNT = 64
 _HEARTBEAT_SILENCE_SHARE = 0.1
 """Of the election timeout. Entries that were sent more recently stand in for a periodic heartbeat."""
 
@@ -47,8 +48,9 @@ class Replica:
         self.leadership: Leadership | None = None
         self.election = Election(self)
         self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
-        self.commit_index = 0
-        self.applied_index = 0
+        self.commit_index = self.applied_index = log.evicted_index
+        self.unrestored_state: list[bytes] | None = None
+        """The snapshot of an earlier boot, until the observer needs it."""
         self.close_notice: SegmentClosed | None = None
         """A peer's word that the closing entry, which this log holds, is committed. The log is final from then on."""
         self.close_position: LogPosition | None = None
@@ -56,8 +58,6 @@ class Replica:
         self.is_diverged = False
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
-        self.is_awaited = True
-        """Whether readers may be waiting for a leader."""
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
@@ -93,7 +93,7 @@ class Replica:
         return 0 if self.leader_id is None else self._serving_count
 
     def is_replay_urgent(self) -> bool:
-        return self.leadership is not None and not self.leadership.is_announced and self.is_awaited
+        return self.leadership is not None and not self.leadership.is_announced
 
     def is_forced(self) -> bool:
         return is_forced_term(self.log.term)
@@ -247,23 +247,35 @@ class Replica:
         if leadership.is_announced:
             self.context.observer.stop_leading(self.segment_id)
 
-    def read_entry(self, index: int) -> Entry | None:
-        """Return the entry, or None if it is corrupt."""
-        entry = self.log.read_entry(index)
-        if entry is None:
-            self.discard_corrupt_entries(index)
-        return entry
+    def build_state(self) -> list[bytes]:
+        """Return the observer's state at `applied_index`."""
+        if self.unrestored_state is not None:
+            return self.unrestored_state
+        return self.context.observer.build_snapshot(self.segment_id)
 
-    def discard_corrupt_entries(self, first_index: int) -> None:
-        """Rejoin the segment as if restarted with a disk that ends before `first_index`."""
-        self.step_down("corrupt entry")
-        self.log.truncate_entries(first_index)
-        self.boot_id = self.context.random.getrandbits(63)
-        self.commit_index = min(self.commit_index, first_index - 1)
-        self.close_notice = None
-        self.election = Election(self)
-        self._recovery = Recovery(set(self.peer_ids))
-        self._matched_index = 0
+    def check_snapshot(self, prefix: LogPrefix) -> bool:
+        """Return whether the leader's snapshot should replace this log. A conflict with it is a divergence."""
+        common_index = min(self.applied_index, prefix.last_index)
+        if not self.log.has_entry(common_index, prefix.get_entry_term(common_index)):
+            self._discard_conflicting_entries(common_index)
+        return not (self.is_diverged or self.log.has_entry(prefix.last_index, prefix.get_entry_term(prefix.last_index)))
+
+    def install_snapshot(self, prefix: LogPrefix, state: list[bytes]) -> None:
+        """Adopt a snapshot of the current term's leader, which is on the disk with all its archive items."""
+        self.log.adopt_prefix(prefix)
+        self.unrestored_state = state
+        self.commit_index = self.applied_index = self._matched_index = prefix.last_index
+        self._restore_state()
+        self.log_event("segment snapshot installed")
+        if self.leader_id is not None:
+            self._acknowledge_entries(self.leader_id)
+
+    def evict_entries(self) -> None:
+        config, leadership = self.context.config, self.leadership
+        if leadership is None:
+            self.log.evict_entries(self.applied_index, self.applied_index, config.journal_window_bytes)
+        else:
+            self.log.evict_entries(self.applied_index, leadership.get_replicated_index(), config.journal_buffer_bytes)
 
     def get_unapplied_count(self) -> int:
         if self.is_diverged or self.close_position is not None:
@@ -271,9 +283,8 @@ class Replica:
         return max(self.commit_index - self.applied_index, 0)
 
     def apply_next_entry(self) -> None:
-        entry = self.read_entry(self.applied_index + 1)
-        if entry is None:
-            return
+        self._restore_state()
+        entry = self.log.get_entry(self.applied_index + 1)
         self.applied_index += 1
         if entry.kind is EntryKind.DATA:
             self.context.observer.apply_entry(self.segment_id, entry.payload)
@@ -282,6 +293,11 @@ class Replica:
         elif (leadership := self.leadership) and leadership.announcement_index == self.applied_index:
             leadership.announcement_index = None
             self.context.observer.start_leading(self.segment_id)
+
+    def _restore_state(self) -> None:
+        if self.unrestored_state is not None:
+            self.context.observer.restore_snapshot(self.segment_id, self.unrestored_state)
+            self.unrestored_state = None
 
     def _update_peers(self) -> None:
         self.peer_ids = [member_id for member_id in self.log.configuration.member_ids if member_id != self.process_id]
@@ -355,7 +371,11 @@ class Replica:
         self.send_message(leader_id, reply)
 
     def _is_congested(self) -> bool:
-        return self.log.get_unwritten_bytes() > self.context.config.journal_buffer_bytes
+        """Entries wait in memory for the log's disk, and before they are applied, for the archive's."""
+        waiting_bytes = self.log.get_unwritten_bytes()
+        if self.get_unapplied_count() > _MAX_UNAPPLIED_COUNT and self.is_serving():
+            waiting_bytes += self.log.get_size_bytes(self.applied_index, self.commit_index)
+        return waiting_bytes > self.context.config.journal_buffer_bytes
 
     def _get_status(self) -> tuple[bool, bool, bool]:
         """Return the fields of `AppendReply`."""

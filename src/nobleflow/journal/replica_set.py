@@ -10,11 +10,11 @@ from nobleflow.journal.messages import (
 )
 from nobleflow.journal.replica import Replica
 from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.journal.startup import restore_logs
-from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration
-from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
+from nobleflow.journal.startup import read_snapshots, restore_logs
+from nobleflow.journal.voter_configuration import VoterConfiguration
+from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_time
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 FOLLOWER_APPLY_COUNT = 12
 """A serving follower applies entries in groups of up to this many. See journal/cpu-per-request.md."""
@@ -23,8 +23,6 @@ MAX_EAGER_APPLY_COUNT = 16
 REPLAY_SLICE_SECONDS = 0.004
 REPLAY_SLICE_COUNT = 256
 MAX_TAKEOVER_SLICE_SECONDS = 0.08
-RECENT_SEGMENT_SECONDS = 75
-"""An older segment is usually open only for its abandoned streams, so its replay is not urgent until a reader asks."""
 
 
 class ReplicaSet:
@@ -33,13 +31,18 @@ class ReplicaSet:
         self._store = store
         self._write_ahead_log = write_ahead_log
         self._clock = clock
-        logs = restore_logs(write_ahead_log, store.catalog, context.member.process_id)
-        self.by_id = {log.segment_id: Replica(context, log) for log in logs}
+        self.by_id: dict[SegmentId, Replica] = {}
         """Newest first."""
-        newest_time = max(map(get_segment_time, self.by_id), default=0)
-        for segment_id, replica in self.by_id.items():
-            replica.is_awaited = newest_time - get_segment_time(segment_id) < RECENT_SEGMENT_SECONDS
         self._replay_end_time = clock.monotonic()
+
+    def restore_replicas(self, files: dict[str, int]) -> None:
+        context, stored = self._context, read_snapshots(self._context.storage, files)
+        snapshots = [snapshot for snapshot, _ in stored]
+        states = {snapshot.segment_id: parts for snapshot, parts in stored}
+        for log in restore_logs(self._write_ahead_log, snapshots, self._store.catalog, context.member.process_id):
+            replica = self.by_id[log.segment_id] = Replica(context, log)
+            replica.unrestored_state = states.get(log.segment_id)
+        self._store.load_archives(files, [snapshot for snapshot in snapshots if snapshot.segment_id in self.by_id])
 
     def get_configuration(self, segment_id: SegmentId) -> VoterConfiguration | None:
         replica = self.by_id.get(segment_id)
@@ -62,16 +65,6 @@ class ReplicaSet:
         del self.by_id[replica.segment_id]
         replica.step_down("closed")
         self._context.observer.release_segment(replica.segment_id)
-
-    def repair_log(self, block: LogBlock) -> None:
-        """Fetch the entries from `block` on again. That suspends this member's votes, so it waits until all serve."""
-        replicas = [self.by_id[key] for key in self._write_ahead_log.list_segments(block) if key in self.by_id]
-        if any(replica.count_serving_members() < REPLICA_COUNT for replica in replicas):
-            return
-        self._write_ahead_log.abandon_records(block)
-        for replica in replicas:
-            replica.discard_corrupt_entries(replica.log.find_first_index(block.position))
-            replica.log.write_term(replica.log.term)
 
     def can_apply(self, replica: Replica) -> bool:
         """Only a leader must go on while the archive queue is behind."""
@@ -118,7 +111,7 @@ class ReplicaSet:
             self._context.request_flush()
 
     def _finish_applying(self, replica: Replica) -> None:
-        replica.log.evict_entries(replica.applied_index)
+        replica.evict_entries()
         if replica.close_position is None:
             return
         if replica.leadership is not None:

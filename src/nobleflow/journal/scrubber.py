@@ -1,79 +1,79 @@
-"""Reads the stored data back from the disk, so that damage is repaired while the other copies are still intact."""
+"""Reads the archives back from the disk, so that damage is repaired while the other copies are still intact.
+
+Each pass also writes the catalog and the snapshots again. A log record is obsolete before a pass could reach it.
+"""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 
-from nobleflow.journal.archive import Archive
+from nobleflow.journal.archive import Archive, IndexLocation, ItemRange
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.storage import ReloadFile
-from nobleflow.journal.write_ahead_log import LogBlock, WriteAheadLog
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.journal.storage import ReadFile
 
 BYTES_PER_SECOND = 4 << 20
 MIN_STEP_SECONDS = 0.05
 """Bounds the rate of disk operations, and of small items."""
 PASS_INTERVAL_SECONDS = 60.0
 
+_Step = tuple[ReadFile, Callable[[bytes], None]]
+
 
 class Scrubber:
-    """Each step reloads a range on a storage thread and then verifies it from the page cache.
+    """The first pass of a boot runs without pauses, because readiness waits for it."""
 
-    The first pass of a boot runs without pauses, because readiness waits for it. It skips the log, which the boot
-    has just scanned.
-    """
-
-    def __init__(
-        self,
-        context: Context,
-        store: ArchiveStore,
-        write_ahead_log: WriteAheadLog,
-        repair_log: Callable[[LogBlock], None],
-    ) -> None:
+    def __init__(self, context: Context, store: ArchiveStore) -> None:
         self.has_verified_archives = not store.archives
         self._context = context
         self._store = store
-        self._write_ahead_log = write_ahead_log
-        self._repair_log = repair_log
-        self._steps: Iterator[ReloadFile] | None = self._scrub_archives()
+        self._steps: Iterator[_Step] | None = self._list_steps()
+        self._verify_content: Callable[[bytes], None] = lambda _: None
         self._step_time = 0.0
 
-    def advance(self) -> None:
-        """Verify the range that was reloaded last and reload the next, if that is due."""
+    def start_step(self) -> None:
+        """Read the next range, if that is due."""
         storage, now = self._context.storage, self._context.clock.now
         if now < self._step_time or not storage.can_submit("scrub") or storage.is_slow():
             return
-        self._steps = self._steps or self._scrub_files()
-        if (reload := next(self._steps, None)) is None:
+        if self._steps is None:
+            self._store.rewrite_metadata()
+            self._steps = self._list_steps()
+        if (step := next(self._steps, None)) is None:
             self.has_verified_archives = True
             self._steps, self._step_time = None, now + PASS_INTERVAL_SECONDS
             return
-        storage.submit_operations("scrub", [reload])
+        read, self._verify_content = step
+        storage.submit_operations("scrub", [read])
         if self.has_verified_archives:
-            self._step_time = now + max(reload.size_bytes / BYTES_PER_SECOND, MIN_STEP_SECONDS)
+            self._step_time = now + max(read.size_bytes / BYTES_PER_SECOND, MIN_STEP_SECONDS)
 
-    def _scrub_files(self) -> Iterator[ReloadFile]:
-        self._store.rewrite_catalog()
-        for block in self._write_ahead_log.list_durable_blocks():
-            yield ReloadFile(block.file_name, block.offset, block.size_bytes)
-            if self._write_ahead_log.is_damaged(block):
-                self._repair_log(block)
-        yield from self._scrub_archives()
+    def finish_step(self, content: bytes) -> None:
+        self._verify_content(content)
+        self.start_step()
 
-    def _scrub_archives(self) -> Iterator[ReloadFile]:
+    def _list_steps(self) -> Iterator[_Step]:
         for segment_id, archive in list(self._store.archives.items()):
-            for reload in self._scrub_archive(segment_id, archive):
-                yield reload
+            for step in self._list_archive_steps(archive):
                 if self._store.archives.get(segment_id) is not archive:
                     break
+                yield step
 
-    def _scrub_archive(self, segment_id: SegmentId, archive: Archive) -> Iterator[ReloadFile]:
-        for reload, item_indexes in archive.list_written_ranges():
-            yield reload
-            for item_index in item_indexes:
-                self._store.read_item(segment_id, item_index)
-        marker = self._store.catalog.markers.get(segment_id)
+    def _list_archive_steps(self, archive: Archive) -> Iterator[_Step]:
+        build_read = partial(ReadFile, archive.name, bypasses_cache=True)
+        for item_range in archive.list_ranges(archive.list_item_indexes()):
+            if item_range.offset + item_range.size_bytes <= archive.written_bytes:
+                verify_items = partial(self._verify_items, archive, item_range)
+                yield build_read(item_range.offset, item_range.size_bytes), verify_items
+        marker = self._store.catalog.markers.get(archive.segment_id)
         location = marker.index_location if marker else None
         if location and location.offset + location.size_bytes <= archive.written_bytes:
-            yield ReloadFile(archive.name, location.offset, location.size_bytes)
-            if archive.read_index(location) is None:
-                self._store.rewrite_index(segment_id)
+            yield build_read(location.offset, location.size_bytes), partial(self._verify_index, archive, location)
+
+    def _verify_items(self, archive: Archive, item_range: ItemRange, content: bytes) -> None:
+        items = self._store.verify_range(archive, item_range, content)
+        self._context.observer.inspect_items(archive.segment_id, items.values())
+
+    def _verify_index(self, archive: Archive, location: IndexLocation, content: bytes) -> None:
+        if self._store.archives.get(archive.segment_id) is archive and not location.matches_index(content):
+            self._context.storage.record_corruption(archive.name, location.offset)
+            self._store.rewrite_index(archive.segment_id)

@@ -6,14 +6,15 @@ from bisect import bisect_left, bisect_right
 import msgspec
 
 from nobleflow.journal.interface import LogPosition
-from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds
+from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds, LogPrefix
 from nobleflow.journal.records import RECORD_HEADER_BYTES, STATE_RECORD_KIND, Record
 from nobleflow.journal.terms import convert_term, get_first_term
 from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, decode_configuration
 from nobleflow.journal.write_ahead_log import Position, WriteAheadLog
 from nobleflow.protocol.identifiers import SegmentId
 
-MAX_CACHED_DURABLE_ENTRIES = 128
+RECENT_ENTRY_COUNT = 128
+"""Every member keeps this many applied entries, so that it can complete a peer's log if it becomes the leader."""
 
 UNKNOWN_BOOT_IDS: HeaderBootIds = (-1, -1, -1)
 """Stands in for a header that was lost to corruption. It names no boot, which is the safe direction."""
@@ -28,7 +29,10 @@ class _StateRecord(msgspec.Struct, array_like=True):
 
 
 class SegmentLog:
-    """Entries start at index 1. Memory holds 24 bytes per entry, plus the entries that are unsynced or unapplied."""
+    """Entries start at index 1. The disk is read only at startup, so every entry that is still needed is in memory.
+
+    An evicted entry has been applied. Only its term remains known, and a follower that lacks it gets a snapshot.
+    """
 
     def __init__(self, segment_id: SegmentId, header_boot_ids: HeaderBootIds, write_ahead_log: WriteAheadLog) -> None:
         self.segment_id = segment_id
@@ -38,10 +42,12 @@ class SegmentLog:
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
-        self._terms = array("Q", [0])
+        self.evicted_index = 0
+        self._term_first_indexes, self._terms = [0], [0]
+        self._entries: list[Entry] = []
         self._positions = array("Q", [0])
         self._cumulative_bytes = array("Q", [0])
-        self._cache: dict[int, Entry] = {}
+        """Both arrays start at `evicted_index`."""
         self._configuration_entries: list[tuple[int, VoterConfiguration]] = []
 
     def restore_record(self, position: Position, record: Record) -> None:
@@ -54,12 +60,26 @@ class SegmentLog:
         if record.kind == STATE_RECORD_KIND:
             state = msgspec.msgpack.decode(record.payload, type=_StateRecord)
             self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
-            self.configuration = state.configuration or self.configuration
+            if state.configuration and state.configuration.generation > self.configuration.generation:
+                self.configuration = state.configuration
             return
         index = record.entry_index
-        if self.has_entry(index - 1, record.previous_term) and not self.has_entry(index, record.term):
-            self.truncate_entries(index)
-            self._index_entry(record, position)
+        is_new = index > self.evicted_index and not self.has_entry(index, record.term)
+        if is_new and self.has_entry(index - 1, record.previous_term):
+            if index <= self.last_index:
+                self.truncate_entries(index)
+            self._index_entry(Entry(record.term, EntryKind(record.kind), record.payload), position)
+
+    def build_prefix(self, last_index: int) -> LogPrefix:
+        term_count = bisect_right(self._term_first_indexes, last_index)
+        return LogPrefix(last_index, list(zip(self._term_first_indexes, self._terms, strict=True))[1:term_count])
+
+    def adopt_prefix(self, prefix: LogPrefix) -> None:
+        """Replace the whole log by the entries of a durable snapshot."""
+        self._reset_entries(prefix.last_index)
+        self._configuration_entries.clear()
+        self._term_first_indexes = [0, *(first_index for first_index, _ in prefix.terms)]
+        self._terms = [0, *(term for _, term in prefix.terms)]
 
     def write_header(self, configuration: VoterConfiguration) -> None:
         self.configuration = configuration
@@ -88,7 +108,7 @@ class SegmentLog:
         return self._term_position < self._write_ahead_log.durable_position
 
     def get_durable_index(self) -> int:
-        return bisect_left(self._positions, self._write_ahead_log.durable_position) - 1
+        return self.evicted_index + bisect_left(self._positions, self._write_ahead_log.durable_position) - 1
 
     def get_unwritten_bytes(self) -> int:
         """Return the backlog of the write-ahead log, over all segments."""
@@ -102,63 +122,77 @@ class SegmentLog:
         return LogPosition(self.get_entry_term(durable_index), durable_index)
 
     def get_entry_term(self, index: int) -> int:
-        return self._terms[index]
+        return self._terms[bisect_right(self._term_first_indexes, index) - 1]
 
     def has_entry(self, index: int, term: int) -> bool:
-        return 0 <= index <= self.last_index and self._terms[index] == term
+        return 0 <= index <= self.last_index and self.get_entry_term(index) == term
 
     def find_last_index(self, max_index: int, max_term: int) -> int:
         """Return the last index that can match a log whose entry at `max_index` has `max_term`."""
-        return min(max_index, bisect_right(self._terms, max_term) - 1)
+        term_count = bisect_right(self._terms, max_term)
+        end_index = self._term_first_indexes[term_count] if term_count < len(self._terms) else self.last_index + 1
+        return min(max_index, end_index - 1)
 
-    def find_first_index(self, min_position: Position) -> int:
-        """Return the first index that is stored at `min_position` or later, or the one after the last."""
-        return bisect_left(self._positions, min_position)
+    def find_position(self, index: int) -> Position:
+        """Return a position before which the write-ahead log holds no entry from `index` on, now or later."""
+        if index > self.last_index:
+            return self._write_ahead_log.get_end_position()
+        return self._positions[index - self.evicted_index]
 
     def get_size_bytes(self, after_index: int, last_index: int) -> int:
-        return self._cumulative_bytes[last_index] - self._cumulative_bytes[after_index]
+        """Evicted entries do not count."""
+        sizes, evicted_index = self._cumulative_bytes, self.evicted_index
+        return sizes[max(last_index - evicted_index, 0)] - sizes[max(after_index - evicted_index, 0)]
+
+    def get_entry(self, index: int) -> Entry:
+        assert index > self.evicted_index, f"segment_id={self.segment_id.hex()}: {index=} has been evicted"
+        return self._entries[index - self.evicted_index - 1]
 
     def append_entry(self, entry: Entry) -> None:
-        index = self.last_index + 1
-        record = Record(entry.kind, self.segment_id, entry.term, index, self._terms[-1], entry.payload)
-        self._index_entry(record, self._write_ahead_log.append_record(record))
-        self._cache[index] = entry
+        record = Record(entry.kind, self.segment_id, entry.term, self.last_index + 1, self._terms[-1], entry.payload)
+        self._index_entry(entry, self._write_ahead_log.append_record(record))
 
     def truncate_entries(self, first_index: int) -> None:
         """Remove the entries from `first_index` on. On disk, the next appended entry has that effect."""
-        while self._cache and next(reversed(self._cache)) >= first_index:
-            self._cache.popitem()
         while self._configuration_entries and self._configuration_entries[-1][0] >= first_index:
             self._configuration_entries.pop()
-        del self._terms[first_index:], self._positions[first_index:], self._cumulative_bytes[first_index:]
-        self.last_index = first_index - 1
+        term_count = bisect_left(self._term_first_indexes, first_index)
+        del self._term_first_indexes[term_count:], self._terms[term_count:]
+        if (offset := first_index - self.evicted_index) > 0:
+            del self._entries[offset - 1 :], self._positions[offset:], self._cumulative_bytes[offset:]
+            self.last_index = first_index - 1
+        else:  # Only a forced leader discards applied entries.
+            self._reset_entries(first_index - 1)
 
-    def is_cached(self, index: int) -> bool:
-        return index in self._cache
+    def evict_entries(self, applied_index: int, replicated_index: int, max_bytes: int) -> None:
+        """Of the applied and durable entries, keep the recent ones and those after `replicated_index`, if they fit."""
+        last_index = min(applied_index, self.get_durable_index())
+        if last_index <= self.evicted_index:
+            return
+        sizes = self._cumulative_bytes
+        excess_count = bisect_left(sizes, sizes[last_index - self.evicted_index] - max_bytes)
+        count = max(min(last_index - RECENT_ENTRY_COUNT, replicated_index) - self.evicted_index, excess_count)
+        del self._entries[:count], self._positions[:count], sizes[:count]
+        self.evicted_index += count
 
-    def read_entry(self, index: int) -> Entry | None:
-        """Return the entry, or None if its record is corrupt."""
-        if (entry := self._cache.get(index)) is not None:
-            return entry
-        record = self._write_ahead_log.read_record(self._positions[index], self.get_size_bytes(index - 1, index))
-        if record is None or (record.segment_id, record.entry_index) != (self.segment_id, index):
-            return None
-        return Entry(record.term, EntryKind(record.kind), record.payload)
+    def encode_state_record(self) -> bytes:
+        return msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.configuration))
 
-    def evict_entries(self, applied_index: int) -> None:
-        durable_index = self.get_durable_index()
-        last_evicted_index = min(durable_index, max(applied_index, durable_index - MAX_CACHED_DURABLE_ENTRIES))
-        for index in range(self.last_index - len(self._cache) + 1, last_evicted_index + 1):
-            del self._cache[index]
+    def _reset_entries(self, last_index: int) -> None:
+        self.evicted_index = self.last_index = last_index
+        self._entries, self._positions, self._cumulative_bytes = [], array("Q", [0]), array("Q", [0])
 
-    def _index_entry(self, record: Record, position: Position) -> None:
-        self._terms.append(record.term)
-        self._positions.append(position)
-        self._cumulative_bytes.append(self._cumulative_bytes[-1] + RECORD_HEADER_BYTES + len(record.payload))
+    def _index_entry(self, entry: Entry, position: Position) -> None:
         self.last_index += 1
-        if record.kind == EntryKind.CONFIGURATION:
-            self._configuration_entries.append((self.last_index, decode_configuration(record.payload)))
+        if entry.term != self._terms[-1]:
+            self._term_first_indexes.append(self.last_index)
+            self._terms.append(entry.term)
+        self._entries.append(entry)
+        self._positions.append(position)
+        self._cumulative_bytes.append(self._cumulative_bytes[-1] + RECORD_HEADER_BYTES + len(entry.payload))
+        if entry.kind is EntryKind.CONFIGURATION:
+            self._configuration_entries.append((self.last_index, decode_configuration(entry.payload)))
 
     def _append_state_record(self) -> Position:
-        header = msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.configuration))
-        return self._write_ahead_log.append_record(Record(STATE_RECORD_KIND, self.segment_id, self.term, 0, 0, header))
+        record = Record(STATE_RECORD_KIND, self.segment_id, self.term, 0, 0, self.encode_state_record())
+        return self._write_ahead_log.append_record(record)

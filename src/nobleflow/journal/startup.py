@@ -1,7 +1,10 @@
-"""Decides which of the logs on the disk belong to segments that are still open here."""
+"""Reads the disk, and decides which of its logs belong to segments that are still open here."""
 
-from nobleflow.journal.catalog import Catalog
+from nobleflow.journal.catalog import CATALOG_NAME, Catalog, decode_catalog
+from nobleflow.journal.health import MonitoredStorage
+from nobleflow.journal.records import STATE_RECORD_KIND, Record
 from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.snapshot import SNAPSHOT_SUFFIX, Snapshot, decode_snapshot
 from nobleflow.journal.terms import get_first_term
 from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.journal.write_ahead_log import WriteAheadLog
@@ -12,9 +15,35 @@ class ForeignDataError(ValueError):
     """The directory belongs to another process id."""
 
 
-def restore_logs(write_ahead_log: WriteAheadLog, catalog: Catalog, process_id: ProcessId) -> list[SegmentLog]:
+def read_catalog(storage: MonitoredStorage, files: dict[str, int]) -> Catalog:
+    if CATALOG_NAME in files:
+        if (catalog := decode_catalog(storage.read_file(CATALOG_NAME, 0, files[CATALOG_NAME]))) is not None:
+            return catalog
+        storage.record_corruption(CATALOG_NAME, 0)
+    return Catalog()
+
+
+def read_snapshots(storage: MonitoredStorage, files: dict[str, int]) -> list[tuple[Snapshot, list[bytes]]]:
+    """Return the intact snapshots with their parts."""
+    snapshots = []
+    for name, size_bytes in sorted(files.items()):
+        if name.endswith(SNAPSHOT_SUFFIX):
+            if snapshot := decode_snapshot(name, storage.read_file(name, 0, size_bytes)):
+                snapshots.append(snapshot)
+            else:
+                storage.record_corruption(name, 0)
+    return snapshots
+
+
+def restore_logs(
+    write_ahead_log: WriteAheadLog, snapshots: list[Snapshot], catalog: Catalog, process_id: ProcessId
+) -> list[SegmentLog]:
     """Return the logs of the open segments, newest first, and release the others."""
     logs: dict[SegmentId, SegmentLog] = {}
+    for snapshot in snapshots:
+        log = logs[snapshot.segment_id] = SegmentLog(snapshot.segment_id, UNKNOWN_BOOT_IDS, write_ahead_log)
+        log.restore_record(0, Record(STATE_RECORD_KIND, log.segment_id, snapshot.term, 0, 0, snapshot.state_record))
+        log.adopt_prefix(snapshot.prefix)
     for position, record in write_ahead_log.scan_records():
         if record.segment_id not in logs:
             logs[record.segment_id] = SegmentLog(record.segment_id, UNKNOWN_BOOT_IDS, write_ahead_log)

@@ -1,22 +1,11 @@
-"""The journal's view of a disk: a flat directory with blocking reads and asynchronous durable writes."""
+"""The journal's view of a disk: a flat directory with asynchronous reads and durable writes."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-StorageQueue = Literal["log", "archive", "scrub"]
+StorageQueue = Literal["log", "archive", "read", "scrub"]
 """The queues run independently, so that a large archive write or read never delays a commit."""
-
-MAX_SCRUB_BYTES = 2 << 20
-MAX_SCRUB_COUNT = 512
-"""The size of a range, and the number of its records or items, that one step of the scrubber verifies."""
-
-
-@dataclass(frozen=True, slots=True)
-class AllocateFile:
-    """Create the file if it is missing, and reserve `size_bytes`, which read as zeros."""
-
-    name: str
-    size_bytes: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,7 +22,8 @@ class ReplaceFile:
     """Replace the whole file atomically."""
 
     name: str
-    data: bytes
+    build_content: Callable[[], bytes]
+    """It may run on another thread."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,21 +34,30 @@ class DeleteFile:
 
 
 @dataclass(frozen=True, slots=True)
-class ReloadFile:
-    """Replace the cached pages of a range with what the disk holds. It never fails: the next read shows the result."""
+class TruncateFile:
+    name: str
+    size_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
+class ReadFile:
+    """It never fails: the result is short or empty if the file is short, missing or unreadable."""
 
     name: str
     offset: int
     size_bytes: int
+    bypasses_cache: bool = False
 
 
-StorageOperation = AllocateFile | WriteFile | ReplaceFile | DeleteFile | ReloadFile
+StorageOperation = WriteFile | ReplaceFile | DeleteFile | TruncateFile | ReadFile
 
 
 @dataclass(frozen=True, slots=True)
 class StorageCompletion:
     queue: StorageQueue
     error: str | None = None
+    contents: tuple[bytes, ...] = ()
+    """The result of each `ReadFile`."""
 
 
 class Storage(Protocol):
@@ -66,9 +65,10 @@ class Storage(Protocol):
         """Return the size of each file by name. Called at startup, when everything readable is also durable."""
 
     def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
-        """Return up to `size_bytes`. The result is short or empty if the file is short, missing or unreadable."""
+        """Run a `ReadFile` and wait for it. Called only at startup."""
 
-    def get_free_bytes(self) -> int: ...
+    def get_free_bytes(self) -> int:
+        """Return a recent measurement, without waiting for the disk."""
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         """Run `operations` in order, each durable before the next starts, and stop at the first error.

@@ -2,7 +2,8 @@
 
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
+from math import inf
 
 from nobleflow.journal.health import MonitoredStorage, RunningClock
 from nobleflow.journal.records import (
@@ -14,10 +15,10 @@ from nobleflow.journal.records import (
     encode_file_header,
     encode_record_header,
 )
-from nobleflow.journal.storage import MAX_SCRUB_BYTES, MAX_SCRUB_COUNT, AllocateFile, StorageOperation, WriteFile
+from nobleflow.journal.storage import StorageOperation, WriteFile
 from nobleflow.protocol.identifiers import SegmentId
 
-MAX_FILE_AGE_SECONDS = 30.0
+MAX_FILE_AGE_SECONDS = 10.0
 SCAN_BUFFER_BYTES = 1 << 20
 
 Position = int
@@ -33,38 +34,10 @@ def _get_file_name(file_number: int) -> str:
 
 
 @dataclass(slots=True)
-class LogBlock:
-    """Consecutive records that were intact when they were written or scanned."""
-
-    file_number: int
-    offset: int
-    size_bytes: int = 0
-    record_count: int = 0
-
-    @property
-    def file_name(self) -> str:
-        return _get_file_name(self.file_number)
-
-    @property
-    def position(self) -> Position:
-        return self.file_number << _OFFSET_BITS | self.offset
-
-
-@dataclass(slots=True)
 class _LogFile:
     size_bytes: int
-    segment_ids: set[SegmentId] = field(default_factory=set)
-    """The segments that still need this file."""
-    blocks: list[LogBlock] = field(default_factory=list)
-
-    def add_record(self, file_number: int, offset: int, record: Record) -> None:
-        self.segment_ids.add(record.segment_id)
-        block = self.blocks[-1] if self.blocks else None
-        is_full = block and (block.size_bytes >= MAX_SCRUB_BYTES or block.record_count == MAX_SCRUB_COUNT)
-        if block is None or is_full or block.offset + block.size_bytes != offset:
-            self.blocks.append(block := LogBlock(file_number, offset))
-        block.size_bytes += RECORD_HEADER_BYTES + len(record.payload)
-        block.record_count += 1
+    last_positions: dict[SegmentId, Position] = field(default_factory=dict)
+    """The segments that still need this file, each with its last record in it."""
 
 
 class _FileScanner:
@@ -117,60 +90,22 @@ class WriteAheadLog:
                 if record is None:
                     self._storage.record_corruption(name, offset)
                 else:
-                    log_file.add_record(file_number, offset, record)
-                    yield file_number << _OFFSET_BITS | offset, record
+                    position = log_file.last_positions[record.segment_id] = file_number << _OFFSET_BITS | offset
+                    yield position, record
 
     def append_record(self, record: Record) -> Position:
         size_bytes = RECORD_HEADER_BYTES + len(record.payload)
-        if self._end_offset + size_bytes > self._file_bytes and self._end_offset > FILE_HEADER_BYTES:
+        if self._file.size_bytes + size_bytes > self._file_bytes and self._file.size_bytes > FILE_HEADER_BYTES:
             self._start_file()
-        position = self._file_number << _OFFSET_BITS | self._end_offset
+        position = self._file.last_positions[record.segment_id] = self.get_end_position()
         self._chunks += encode_record_header(record), record.payload
-        self._files[self._file_number].add_record(self._file_number, self._end_offset, record)
-        self._end_offset += size_bytes
+        self._file.size_bytes += size_bytes
         self.unwritten_bytes += size_bytes
         self._dirty_segment_ids[record.segment_id] = None
         return position
 
-    def read_record(self, position: Position, size_bytes: int) -> Record | None:
-        """Return a durable record, or None if it is corrupt. `size_bytes` includes the header."""
-        name, offset = _get_file_name(position >> _OFFSET_BITS), position & _OFFSET_MASK
-        _, record = next(decode_records(self._storage.read_file(name, offset, size_bytes)), (0, None))
-        if record is None:
-            self._storage.record_corruption(name, offset)
-        return record
-
-    def list_durable_blocks(self) -> list[LogBlock]:
-        return [
-            replace(block)
-            for log_file in self._files.values()
-            for block in log_file.blocks
-            if block.position + block.size_bytes <= self.durable_position
-        ]
-
-    def is_damaged(self, block: LogBlock) -> bool:
-        """Return whether a segment may still need the block, and one of its records is corrupt."""
-        if not self.list_segments(block):
-            return False
-        records = decode_records(self._storage.read_file(block.file_name, block.offset, block.size_bytes))
-        if sum(record is not None for _, record in records) == block.record_count:
-            return False
-        self._storage.record_corruption(block.file_name, block.offset)
-        return True
-
-    def list_segments(self, block: LogBlock) -> list[SegmentId]:
-        """Return the segments that need the file of `block`, unless the block has been abandoned."""
-        log_file = self._files.get(block.file_number)
-        if log_file is None or not any(kept.offset == block.offset for kept in log_file.blocks):
-            return []
-        return sorted(log_file.segment_ids)
-
-    def abandon_records(self, block: LogBlock) -> None:
-        """Give up the file from `block` on, because a corrupt header hides all later records from the next boot."""
-        log_file = self._files[block.file_number]
-        log_file.blocks = [kept for kept in log_file.blocks if kept.offset < block.offset]
-        if block.file_number == self._file_number:
-            self._start_file()
+    def get_end_position(self) -> Position:
+        return self._file_number << _OFFSET_BITS | self._file.size_bytes
 
     def can_start_write(self) -> bool:
         return bool(self._chunks or self._operations) and self._storage.can_submit("log")
@@ -181,7 +116,7 @@ class WriteAheadLog:
         self._collect_chunks()
         self._submitted_operation_count = len(self._operations)
         self._submitted_bytes = self.unwritten_bytes
-        self._submitted_position = self._file_number << _OFFSET_BITS | self._end_offset
+        self._submitted_position = self.get_end_position()
         self._submitted_segment_ids |= self._dirty_segment_ids
         self._dirty_segment_ids = {}
         self._storage.submit_operations("log", self._operations.copy())
@@ -194,19 +129,25 @@ class WriteAheadLog:
         segment_ids, self._submitted_segment_ids = self._submitted_segment_ids, {}
         return list(segment_ids)
 
-    def release_segment(self, segment_id: SegmentId) -> None:
+    def has_obsolete_file(self, segment_id: SegmentId, end_position: Position) -> bool:
+        """Return whether `release_segment` would have an effect."""
+        return any(file.last_positions.get(segment_id, inf) < end_position for file in self._files.values())
+
+    def release_segment(self, segment_id: SegmentId, end_position: float = inf) -> None:
+        """The segment no longer needs its records before `end_position`."""
         for log_file in self._files.values():
-            log_file.segment_ids.discard(segment_id)
+            if log_file.last_positions.get(segment_id, inf) < end_position:
+                del log_file.last_positions[segment_id]
 
     def remove_unused_files(self) -> list[str]:
         """Forget the files that no segment needs, and return their names for deletion."""
         # At low load a file would take hours to fill, and prompts must leave the disk sooner.
         is_old = self._clock.now - self._file_start_time >= MAX_FILE_AGE_SECONDS
-        if self._end_offset > FILE_HEADER_BYTES and (is_old or not self._files[self._file_number].segment_ids):
+        if self._file.size_bytes > FILE_HEADER_BYTES and (is_old or not self._file.last_positions):
             self._start_file()
         durable_file_number = self.durable_position >> _OFFSET_BITS
         unused = [
-            number for number, file in self._files.items() if not file.segment_ids and number < durable_file_number
+            number for number, file in self._files.items() if not file.last_positions and number < durable_file_number
         ]
         for file_number in unused:
             del self._files[file_number]
@@ -219,13 +160,13 @@ class WriteAheadLog:
         self._collect_chunks()
         self._file_number += 1
         self._file_start_time = self._clock.now
-        self._files[self._file_number] = _LogFile(self._file_bytes)
-        self._operations.append(AllocateFile(_get_file_name(self._file_number), self._file_bytes))
+        self._file: _LogFile = _LogFile(FILE_HEADER_BYTES)
+        self._files[self._file_number] = self._file
         self._chunks.append(encode_file_header())
-        self._end_offset: int = FILE_HEADER_BYTES
 
     def _collect_chunks(self) -> None:
         if self._chunks:
             data = b"".join(self._chunks)
-            self._operations.append(WriteFile(_get_file_name(self._file_number), self._end_offset - len(data), data))
+            offset = self._file.size_bytes - len(data)
+            self._operations.append(WriteFile(_get_file_name(self._file_number), offset, data))
             self._chunks.clear()

@@ -1,6 +1,7 @@
 """A model's vocabulary: the bytes of every token id. Workers send only ids, and routers render the text from it."""
 
 import hashlib
+import json
 from array import array
 from collections.abc import Sequence
 from functools import cached_property
@@ -52,7 +53,7 @@ def pack_vocabulary(tokens: Sequence[bytes]) -> Vocabulary:
 
 def parse_vocabulary_file(content: bytes, model_fingerprint: str) -> Vocabulary:
     """Raise ValueError unless `content` is the vocabulary of the model with `model_fingerprint`."""
-    file = msgspec.json.decode(content.decode("utf-8-sig"), type=VocabularyFile)
+    file = msgspec.json.decode(content.decode(json.detect_encoding(content)), type=VocabularyFile)
     if file.model_fingerprint != model_fingerprint:
         raise ValueError(f"it was exported for model_fingerprint={file.model_fingerprint!r}, not {model_fingerprint!r}")
     for token_id in file.control_token_ids:

@@ -58,6 +58,7 @@ from nobleflow.router.supervisor import EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
 
 REVOCATION_INTERVAL_SECONDS = 1.0
+DIRECTORY_INTERVAL_SECONDS = 1.0
 FINAL_SEND_SECONDS = 0.1
 """The time for the last acknowledgements and responses to leave before a drained process exits."""
 
@@ -80,7 +81,7 @@ class RouterProcess:
         self._log_handler = log_handler
         self._process_index = process_index
         self._data_directory = DataDirectory(config.data_dir, config.router_id)
-        self._list_process_indexes = partial(self._data_directory.list_process_indexes, config.processes)
+        self._process_indexes = self._data_directory.list_process_indexes(config.processes)
         self._peer_port = config.peer_port + process_index
         self._security = security = load_security(config)
         self._drain_requested = asyncio.Event()
@@ -135,7 +136,7 @@ class RouterProcess:
             self._driver.membership,
             self._driver.caller,
             self._core.penalties,
-            self._list_process_indexes,
+            lambda: self._process_indexes,
         )
         self._api_server = ApiServer(self._api_context, admin_api.list_routes())
 
@@ -148,6 +149,7 @@ class RouterProcess:
             asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
             asyncio.create_task(self._garbage_collector.run_collections()),
             asyncio.create_task(self._repeat_revocations()),
+            asyncio.create_task(self._watch_process_directories()),
             asyncio.create_task(publish_earnings(self._ledger, self._worker_endpoint.attached_sockets)),
             asyncio.create_task(maintain_huge_pages()),
         ]
@@ -161,7 +163,8 @@ class RouterProcess:
             task.cancel()
         self._storage.stop_writers()
         if exit_code == EXIT_RETIRED:
-            self._data_directory.remove_process_directory(self._process_index)
+            await asyncio.to_thread(self._data_directory.remove_process_directory, self._process_index)
+            await asyncio.sleep(2 * DIRECTORY_INTERVAL_SECONDS)  # Until then, the health checks expect this process.
             logger.info("router process retired")
         return exit_code
 
@@ -233,6 +236,12 @@ class RouterProcess:
             return False
         return True
 
+    async def _watch_process_directories(self) -> None:
+        list_indexes = partial(self._data_directory.list_process_indexes, self._config.processes)
+        while True:
+            await asyncio.sleep(DIRECTORY_INTERVAL_SECONDS)
+            self._process_indexes = await asyncio.to_thread(list_indexes)
+
     def _apply_revocations(self, revocations: Revocations) -> None:
         self._api_context.revocations.add_revocations(revocations)
         self._enforce_revocations()
@@ -267,7 +276,7 @@ class RouterProcess:
             failed_checks.append(DRAIN_CHECK)
         peers = self._driver.membership.list_peers()
         return ProcessStatus(
-            process_count=len(self._list_process_indexes()),
+            process_count=len(self._process_indexes),
             failed_checks=failed_checks,
             load=self._core.get_load(),
             streams=self._core.metrics,

@@ -1,6 +1,8 @@
 """Loads the models' vocabularies, and keeps a copy of each in the data directory for the streams that outlive it."""
 
+import contextlib
 import logging
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -27,25 +29,31 @@ def read_model_vocabulary(model: ModelConfig) -> Vocabulary:
 
 
 class VocabularyFiles:
-    """Implements VocabularyStorage."""
+    """Implements VocabularyStorage. Only the constructor waits for the disk."""
 
     def __init__(self, models: Iterable[ModelConfig], directory: Path) -> None:
         self.by_model = {model.name: read_model_vocabulary(model) for model in models}
+        self.saved: dict[bytes, Vocabulary] = {}
         self._directory = directory
+        self._writer: threading.Thread | None = None
+        for path in directory.glob("*"):
+            with contextlib.suppress(OSError, ValueError):
+                vocabulary = msgspec.msgpack.decode(path.read_bytes(), type=Vocabulary)
+                if vocabulary.digest.hex() == path.name:
+                    self.saved[vocabulary.digest] = vocabulary
         for vocabulary in self.by_model.values():
-            if self.read_vocabulary(vocabulary.digest) is None:
-                self.save_vocabulary(vocabulary)
-
-    def read_vocabulary(self, digest: bytes) -> Vocabulary | None:
-        try:
-            vocabulary = msgspec.msgpack.decode((self._directory / digest.hex()).read_bytes(), type=Vocabulary)
-        except (OSError, ValueError):
-            return None
-        return vocabulary if vocabulary.digest == digest else None
+            if vocabulary.digest not in self.saved:
+                self._write_file(vocabulary)
 
     def save_vocabulary(self, vocabulary: Vocabulary) -> None:
+        if self._writer is None or not self._writer.is_alive():
+            self._writer = threading.Thread(target=self._write_file, args=[vocabulary], daemon=True)
+            self._writer.start()
+
+    def _write_file(self, vocabulary: Vocabulary) -> None:
         try:
             self._directory.mkdir(parents=True, exist_ok=True)
             replace_file(self._directory / vocabulary.digest.hex(), msgspec.msgpack.encode(vocabulary))
+            self.saved[vocabulary.digest] = vocabulary
         except OSError as error:
             logger.warning("vocabulary not saved", extra={"reason": str(error)})

@@ -1,12 +1,6 @@
-"""Routes messages about a stream to its leader here, or answers them from this member's copy of an ended stream."""
+"""Routes messages about a stream to its leader here, or to this member's copy of an ended stream."""
 
-from collections.abc import Callable
-from functools import lru_cache, partial
-
-import msgspec
-
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
-from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.identifiers import ProcessId, parse_receipt
 from nobleflow.scheduling.messages import (
     ConfirmJobGroup,
     JobReport,
@@ -18,13 +12,12 @@ from nobleflow.scheduling.messages import (
     StopJob,
 )
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.streams.ended_streams import EndedStreams, build_not_found, is_deletion, is_internal_query
 from nobleflow.streams.link_delays import LinkDelays
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
     DelayEcho,
     Query,
-    QueryResult,
-    Refusal,
     ReleaseReader,
     RenewReaderGroup,
     SourceMessage,
@@ -32,20 +25,8 @@ from nobleflow.streams.messages import (
     Unsubscribe,
 )
 from nobleflow.streams.segments import SegmentTable
-from nobleflow.streams.state import ArchivedStream, decode_archived_stream
-from nobleflow.streams.subscriptions import build_update
-from nobleflow.streams.token_log import TokenView
 
 _ANY_EPOCH = 1 << 31
-_CACHED_STREAM_COUNT = 16
-
-
-class _NoCopyError(Exception):
-    """This member cannot answer. Another may, so it stays silent."""
-
-
-class _ExpiredError(Exception):
-    pass
 
 
 class StreamDispatcher:
@@ -55,20 +36,10 @@ class StreamDispatcher:
         self._context = table.context
         self._streams = table.context.streams
         self._link_delays = LinkDelays(table.context.outbox)
-        # A long backlog is read in many parts. Items never change, and a failed read raises and is not cached.
-        self._read_archive = lru_cache(_CACHED_STREAM_COUNT)(self._read_archive_item)
-        self._read_tokens = lru_cache(_CACHED_STREAM_COUNT)(self._read_archived_tokens)
+        self._ended_streams = EndedStreams(table)
 
     def can_answer(self, receipt: str) -> bool:
-        if receipt in self._streams:
-            return True
-        try:
-            self._read_ended_stream(receipt)
-        except _NoCopyError:
-            return False
-        except _ExpiredError:
-            pass
-        return True
+        return receipt in self._streams or self._ended_streams.can_answer(receipt)
 
     def receive_worker_message(self, registry_id: ProcessId, message: LeaderMessage, now: float) -> None:
         if isinstance(message, RelayRuns):
@@ -113,14 +84,18 @@ class StreamDispatcher:
                 not leader.has_uncommitted_close if leader else self._knows_every_stream(message.receipt)
             ):
                 self._context.outbox.send(process_id, ReleaseReader(message.reader_id))
-        elif leader is None:
-            self._answer_from_copy(process_id, message)
+        elif leader is None or (leader.state.end is not None and self._concerns_deletion(message)):
+            self._ended_streams.answer_request(process_id, message)
         elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):
-            self._context.outbox.send(process_id, _build_not_found(message))
+            self._context.outbox.send(process_id, build_not_found(message))
         elif isinstance(message, Subscribe):
             leader.receive_subscribe(process_id, message, now)
         else:
             leader.receive_query(process_id, message, now)
+
+    def _concerns_deletion(self, request: Subscribe | Query) -> bool:
+        is_deleted = self._ended_streams.is_deleted(request.receipt)
+        return is_deletion(request) or (is_deleted and not is_internal_query(request))
 
     def _knows_every_stream(self, receipt: str) -> bool:
         segment_id = parse_receipt(receipt).segment_id
@@ -133,69 +108,3 @@ class StreamDispatcher:
             leader.receive_extra_offer(registry_id, offer, now)
         else:
             self._context.outbox.send(registry_id, StopJob(offer.receipt, offer.worker_id, 0))
-
-    def _answer_from_copy(self, process_id: ProcessId, message: Subscribe | Query) -> None:
-        send = self._context.outbox.send
-        try:
-            summary, read_tokens = self._read_ended_stream(message.receipt)
-        except _NoCopyError:
-            self._table.record_search(message.receipt, process_id)
-            if isinstance(message, Subscribe):
-                self._table.journal.prioritize_replay(parse_receipt(message.receipt).segment_id)
-                if process_id == self._context.outbox.local_id:
-                    send(process_id, ReleaseReader(message.reader_id))  # A local lease never times out.
-            return
-        except _ExpiredError:
-            retention = "the stream's tokens are past their retention period"
-            send(process_id, Refusal(_get_request_id(message), "expired", retention))
-            return
-        if summary.info.receipt != message.receipt or message.wallet_id not in (None, summary.info.wallet_id):
-            send(process_id, _build_not_found(message))
-        elif isinstance(message, Subscribe):
-            info, tokens = summary.info, read_tokens()
-            if vocabulary := self._context.vocabularies.find_vocabulary(
-                info.receipt, info.model, tokens.vocabulary_digest
-            ):
-                send(
-                    process_id, build_update(message, info, self._context.token_store, tokens, vocabulary, summary.end)
-                )
-            elif process_id == self._context.outbox.local_id:
-                send(process_id, ReleaseReader(message.reader_id))
-        else:
-            if not message.includes_prompt:
-                summary = msgspec.structs.replace(summary, generation_request=b"")
-            send(process_id, QueryResult(message.request_id, summary))
-
-    def _read_ended_stream(self, receipt: str) -> tuple[StreamSummary, Callable[[], TokenView]]:
-        """Return the summary and a function that reads the tokens, which a query or a claim does not need."""
-        segment_id, stream_index = parse_receipt(receipt)
-        phase = self._table.journal.get_phase(segment_id)
-        if phase == "deleted":
-            raise _ExpiredError
-        if phase not in ("active", "closed"):
-            raise _NoCopyError
-        segment = self._table.segments.get(segment_id)
-        state = segment.streams.get(stream_index) if segment else None
-        if state is None:
-            summary = self._read_archive(segment_id, stream_index).summary
-            return summary, partial(self._read_tokens, segment_id, stream_index)
-        if state.end is None:
-            raise _NoCopyError
-        return state.build_summary(includes_prompt=True), state.token_log.get_view
-
-    def _read_archive_item(self, segment_id: SegmentId, stream_index: int) -> ArchivedStream:
-        data = self._table.journal.read_archive_item(segment_id, stream_index)
-        if data is None:
-            raise _NoCopyError
-        return decode_archived_stream(data)
-
-    def _read_archived_tokens(self, segment_id: SegmentId, stream_index: int) -> TokenView:
-        return self._read_archive(segment_id, stream_index).get_tokens()
-
-
-def _get_request_id(message: Subscribe | Query) -> int:
-    return message.reader_id if isinstance(message, Subscribe) else message.request_id
-
-
-def _build_not_found(message: Subscribe | Query) -> Refusal:
-    return Refusal(_get_request_id(message), "not_found", "this wallet has no stream with that receipt")

@@ -52,6 +52,8 @@ class Query(RelayMessage, tag="r_query"):
     wallet_id: str | None
     cancels: bool
     includes_prompt: bool = False
+    deletes: bool = False
+    """Only for an ended stream. The answer is `not_found`, once two routers have stored the deletion."""
 
 
 class ReaderUpdate(RelayMessage, tag="r_update"):

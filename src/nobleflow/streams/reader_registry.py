@@ -93,10 +93,11 @@ class ReaderRegistry:
         *,
         cancels: bool,
         includes_prompt: bool,
+        deletes: bool,
         is_local: bool,
     ) -> None:
         now = self._clock.monotonic()
-        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt)
+        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt, deletes)
         query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
         self._queries[message.request_id] = query
         if is_local:

@@ -1,7 +1,7 @@
 """The segments that this process is a member of: their streams, and the batches of those that it leads."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import count
 from math import inf
@@ -21,7 +21,8 @@ from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
 from nobleflow.streams.records import Intent, Open, Record, Reject, Tokens, encode_records
-from nobleflow.streams.state import StreamState, apply_entry
+from nobleflow.streams.snapshots import build_parts, restore_parts
+from nobleflow.streams.state import StreamState, apply_entry, decode_archived_digest
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +75,7 @@ class Segment:
 
     def start_accepting_streams(self) -> None:
         self.is_leading = self.accepts_streams = True
+        self._table.context.vocabularies.announce_vocabularies(self.segment_id)
 
     def stop_accepting_streams(self) -> None:
         self.accepts_streams = False
@@ -200,6 +202,11 @@ class Segment:
         self._log_indexes[stream_index] = 0
         self.streams.pop(stream_index).token_log.release()
 
+    def clear_streams(self) -> None:
+        self.intents.clear()
+        for stream_index in list(self.streams):
+            self.remove_stream(stream_index)
+
     def append_tokens(self, record: Tokens) -> None:
         context = self._table.context
         if record.delay_cause:
@@ -288,6 +295,23 @@ class SegmentTable:
         segment.handle_commit()
         apply_entry(segment.streams, payload, segment)
 
+    def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
+        segment = self.get_segment(segment_id)
+        return build_parts(segment.intents, segment.streams)
+
+    def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
+        segment = self.get_segment(segment_id)
+        segment.clear_streams()
+        restore_parts(parts, segment)
+
+    def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
+        digests = {decode_archived_digest(item).vocabulary_digest for item in items}
+        self.context.vocabularies.require_vocabularies(segment_id, sorted(digests))
+
+    def fetch_dependencies(self) -> int:
+        self.context.vocabularies.check_timeouts(self.journal)
+        return self.context.vocabularies.count_missing_vocabularies()
+
     def start_leading(self, segment_id: SegmentId) -> None:
         segment = self.get_segment(segment_id)
         self.context.metrics.takeover_count += 1
@@ -302,5 +326,4 @@ class SegmentTable:
     def release_segment(self, segment_id: SegmentId) -> None:
         if segment := self.segments.pop(segment_id, None):
             del self._segments_by_number[segment.number]
-            for stream_index in list(segment.streams):
-                segment.remove_stream(stream_index)
+            segment.clear_streams()

@@ -63,6 +63,7 @@ class StreamService:
         *,
         cancels: bool = False,
         includes_prompt: bool = False,
+        deletes: bool = False,
     ) -> None:
         self._reader_registry.start_query(
             receipt,
@@ -70,6 +71,7 @@ class StreamService:
             callback,
             cancels=cancels,
             includes_prompt=includes_prompt,
+            deletes=deletes,
             is_local=self._dispatcher.can_answer(receipt),
         )
 

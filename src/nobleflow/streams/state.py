@@ -26,6 +26,8 @@ from nobleflow.streams.records import (
 from nobleflow.streams.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
+Transition = Accept | Acknowledge | Assign | Unread | End
+
 
 class StreamListener(Protocol):
     """Present only on the leader."""
@@ -49,7 +51,17 @@ class ArchivedStream(Struct, array_like=True, omit_defaults=True, gc=False):
         return TokenView(self.vocabulary_digest, all_token_ids, texts)
 
 
+class _ArchivedDigest(Struct, array_like=True, gc=False):
+    """Skips the other fields of `ArchivedStream`."""
+
+    summary: msgspec.Raw
+    text_lines: msgspec.Raw
+    token_ids: msgspec.Raw = msgspec.Raw()
+    vocabulary_digest: bytes = b""
+
+
 decode_archived_stream = msgspec.msgpack.Decoder(ArchivedStream).decode
+decode_archived_digest = msgspec.msgpack.Decoder(_ArchivedDigest).decode
 
 
 class StreamState:
@@ -61,6 +73,7 @@ class StreamState:
         "assignments",
         "end",
         "epoch",
+        "history",
         "info",
         "is_acknowledged",
         "is_closed_by_caller",
@@ -72,6 +85,8 @@ class StreamState:
 
     def __init__(self, opening: Open, store: TokenStore) -> None:
         self.opening = opening
+        self.history: list[tuple[int, Transition]] = []
+        """The records that a snapshot must replay, each after the token count at which it was applied."""
         self.info: StreamInfo | None = None
         self.accepted_at = 0.0
         self.is_acknowledged = self.is_closed_by_caller = False
@@ -112,10 +127,13 @@ class StreamState:
             summary.generation_request = self.opening.request.generation_request
         return summary
 
-    def apply_record(self, record: Accept | Acknowledge | Assign | Unread | End) -> None:
+    def apply_record(self, record: Transition) -> None:
         assert self.end is None and (self.info is None) == isinstance(record, Accept), (
             f"receipt={self.opening.receipt}: {record} is out of order"
         )
+        if isinstance(record, Unread | Acknowledge):  # These can repeat without limit, and the last one decides.
+            self.history = [entry for entry in self.history if type(entry[1]) is not type(record)]
+        self.history.append((self.token_count, record))
         match record:
             case Accept():
                 opening, request = self.opening, self.opening.request
@@ -149,6 +167,14 @@ class StreamState:
                 self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
                 self.token_log.row.epoch = ENDED_EPOCH
                 self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
+
+    def replay_history(self, history: list[tuple[int, Transition]]) -> None:
+        """Rebuild a new state whose `token_log` already holds all tokens."""
+        token_count = self.token_count
+        for earlier_count, record in history:
+            self.token_log.row.token_count = earlier_count
+            self.apply_record(record)
+        self.token_log.row.token_count = token_count
 
     def _discard_tokens(self) -> None:
         """No caller has seen them or ever will, so they are neither delivered nor charged."""
@@ -202,7 +228,7 @@ def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: Segme
 
 def _apply_transition(
     streams: dict[int, StreamState],
-    record: Accept | Acknowledge | Assign | Unread | End | Settled,
+    record: Transition | Settled,
     observer: SegmentObserver,
 ) -> None:
     stream = streams[record.stream_index]
@@ -211,10 +237,9 @@ def _apply_transition(
             stream.apply_record(record)
         case Settled():
             assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
-            log, tokens = stream.token_log, stream.token_log.get_view()
-            token_ids = tokens.token_ids[len(tokens.stored_texts) :].tobytes()
+            log = stream.token_log
             summary = stream.build_summary(record, includes_prompt=True)
-            archived = ArchivedStream(summary, log.text_lines, token_ids, log.vocabulary_digest)
+            archived = ArchivedStream(summary, log.text_lines, log.encode_token_ids(), log.vocabulary_digest)
             observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
             observer.remove_stream(record.stream_index)
     if stream.listener is not None:

@@ -52,14 +52,27 @@ class TokenLog:
 
     def append_text_lines(self, lines: bytes) -> None:
         token_ids, texts = parse_text_lines(lines)
-        self._store.reserve_capacity(self.row, self.row.token_count + len(token_ids))
-        self.row.token_count += len(token_ids)
-        self._store.get_token_ids(self.row)[len(self.stored_texts) :] = np.array(token_ids, np.uint32)
+        self._append_token_ids(np.array(token_ids, np.uint32))
         self.stored_texts = [*self.stored_texts, *texts]
         self.text_lines += lines
+
+    def encode_token_ids(self) -> bytes:
+        """Return the tokens that follow `text_lines`."""
+        return self._store.get_token_ids(self.row)[len(self.stored_texts) :].tobytes()
+
+    def load_tokens(self, text_lines: bytes, token_ids: bytes) -> None:
+        if text_lines:
+            self.append_text_lines(text_lines)
+        self._append_token_ids(np.frombuffer(token_ids, np.uint32))
 
     def clear(self) -> None:
         self.row.token_count, self.stored_texts, self.text_lines = 0, (), b""
 
     def release(self) -> None:
         self.row = self._store.release_log(self.row)
+
+    def _append_token_ids(self, token_ids: Words) -> None:
+        offset = self.row.token_count
+        self._store.reserve_capacity(self.row, offset + len(token_ids))
+        self.row.token_count += len(token_ids)
+        self._store.get_token_ids(self.row)[offset:] = token_ids

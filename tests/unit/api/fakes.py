@@ -180,6 +180,7 @@ class FakeStreamService:
         *,
         cancels: bool = False,
         includes_prompt: bool = False,
+        deletes: bool = False,
     ) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):

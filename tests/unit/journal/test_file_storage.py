@@ -85,6 +85,22 @@ class Process:
         self.journal.write_archive_item(segment_id, len(self.applied), payload)
         self.applied.append(payload)
 
+    def read_item(self, segment_id: SegmentId, item_index: int) -> asyncio.Future:
+        self.journal.read_archive_item(segment_id, item_index, (result := self.loop.create_future()).set_result)
+        return result
+
+    def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
+        return self.applied.copy()
+
+    def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
+        self.applied = parts.copy()
+
+    def inspect_items(self, segment_id: SegmentId, items) -> None:
+        pass
+
+    def fetch_dependencies(self) -> int:
+        return 0
+
     def start_leading(self, segment_id: SegmentId) -> None:
         pass
 
@@ -164,10 +180,10 @@ async def test_closing_deletes_the_log_and_a_corrupt_item_is_repaired(
     (path,) = process.directory.glob("*.archive")
     path.write_bytes(path.read_bytes().replace(b"<entry 7>", b"<entry ?>", 1))
 
-    journal = process.restart().journal
-    assert journal.read_archive_item(segment_id, 6) == PAYLOADS[6]
-    assert journal.read_archive_item(segment_id, 7) is None
-    assert await wait_until(lambda: journal.read_archive_item(segment_id, 7)) == PAYLOADS[7]
+    process = process.restart()
+    assert await process.read_item(segment_id, 6) == PAYLOADS[6]
+    assert await process.read_item(segment_id, 7) is None
+    assert await wait_until(lambda: process.read_item(segment_id, 7)) == PAYLOADS[7]
 
 
 @pytest.mark.parametrize("name", ["0000000001.log", "catalog"])

@@ -113,7 +113,9 @@ def sample_messages() -> list[bytes]:
     cluster.is_dropped = record_packet
     leader, first, second = cluster.nodes
     segment_id = leader.open_segment(first, second)
-    cluster.commit_entry(segment_id, b"entry")
+    for index in range(200):
+        cluster.commit_entry(segment_id, b"entry %d" % index)
+    leader.journal.delete_archive_item(segment_id, 0)
     old_disk = second.disk.copy()
     first.restart(MemoryDisk())
     cluster.advance_time(1)

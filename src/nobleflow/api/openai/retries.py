@@ -55,13 +55,13 @@ def _uses_derived_key(request: Request) -> bool:
 
 
 async def _find_usable_stream(request: Request, new_stream: NewStream) -> str | None:
-    """Return the receipt of the key's stream, starting one if there is none; None if it is expired or cut short."""
+    """Return the receipt of the key's stream, starting one if there is none; None if it is gone or cut short."""
     sink = AcceptanceSink(request)
     try:
         await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
         summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
     except RequestError as error:
-        if error.code == "expired":
+        if error.code in ("expired", "not_found"):
             return None
         raise
     end = summary.end

@@ -1,8 +1,10 @@
 """The handlers of the OpenAI-compatible routes."""
 
+from collections.abc import Awaitable
+
 import msgspec
 
-from nobleflow.api.authentication import authorize_api_key, authorize_receipt
+from nobleflow.api.authentication import authorize_api_key, authorize_receipt, build_not_found_error
 from nobleflow.api.http.messages import Response
 from nobleflow.api.openai.answers import build_early_end_error, read_answer, wait_for_answer
 from nobleflow.api.openai.attributes import StreamAttributes
@@ -126,6 +128,17 @@ async def cancel_response(request: Request) -> Response:
     return await _describe_response(request, summary)
 
 
+@routes.add("DELETE", "/v1/responses/{receipt}")
+async def delete_response(request: Request) -> Response:
+    receipt, wallet_id = authorize_receipt(request)
+    was_found = await _find_stream(query_stream(request, receipt, wallet_id, cancels=True))
+    # The deletion of an earlier request that got 503 may hide the stream and still not be durable.
+    await _find_stream(query_stream(request, receipt, wallet_id, deletes=True))
+    if not was_found:
+        raise build_not_found_error(receipt)
+    return build_json_response({"id": receipt, "object": "response.deleted", "deleted": True})
+
+
 @routes.add("GET", "/v1/models")
 async def list_models(request: Request) -> Response:
     authorize_api_key(request)
@@ -152,6 +165,16 @@ def _parse_flag(request: Request, name: str) -> bool:
     if value not in ("true", "false"):
         raise RequestError("invalid", f"{name}={value[:40]!r} must be true or false")
     return value == "true"
+
+
+async def _find_stream(query: Awaitable[object]) -> bool:
+    try:
+        await query
+    except RequestError as error:
+        if error.code not in ("not_found", "expired"):
+            raise
+        return False
+    return True
 
 
 async def _describe_response(request: Request, summary: StreamSummary) -> Response:

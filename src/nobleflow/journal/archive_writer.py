@@ -1,0 +1,104 @@
+"""The work of the archive queue: deletions, archives, snapshots and the catalog, in an order that survives a crash."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+
+from nobleflow.journal.archive import Archive
+from nobleflow.journal.catalog import CATALOG_NAME, Catalog, encode_catalog
+from nobleflow.journal.erasures import Erasures
+from nobleflow.journal.health import MonitoredStorage
+from nobleflow.journal.snapshot import Snapshot, encode_snapshot, get_snapshot_name
+from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
+from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.identifiers import SegmentId
+
+
+@dataclass(slots=True)
+class _Batch:
+    """Nothing is marked as done until the whole batch has succeeded."""
+
+    deleted_names: list[str] = field(default_factory=list)
+    finished_segment_ids: list[SegmentId] = field(default_factory=list)
+    """Segments whose logs and snapshots can go once the catalog is durable."""
+    has_catalog: bool = False
+    erasures: dict[SegmentId, Erasures] = field(default_factory=dict)
+    writes: list[tuple[Archive, int, int]] = field(default_factory=list)
+    snapshots: dict[SegmentId, tuple[ReplaceFile, Callable[[bool], None]]] = field(default_factory=dict)
+
+
+class ArchiveWriter:
+    def __init__(self, storage: MonitoredStorage, catalog: Catalog, write_ahead_log: WriteAheadLog) -> None:
+        self.durable_erasures = dict(catalog.erasures)
+        self._storage = storage
+        self._catalog = catalog
+        self._write_ahead_log = write_ahead_log
+        self._pending = _Batch()
+        self._submitted = _Batch()
+
+    def delete_files(self, names: Iterable[str]) -> None:
+        self._pending.deleted_names += names
+
+    def write_catalog(self) -> None:
+        self._pending.has_catalog = True
+
+    def write_snapshot(self, snapshot: Snapshot, parts: list[bytes], callback: Callable[[bool], None]) -> None:
+        """`callback` gets whether the file is durable. A failed snapshot is not retried."""
+        operation = ReplaceFile(get_snapshot_name(snapshot.segment_id), partial(encode_snapshot, snapshot, parts))
+        self._pending.snapshots[snapshot.segment_id] = operation, callback
+
+    def finish_segment(self, segment_id: SegmentId) -> None:
+        """Write the catalog, and then release the segment's log and snapshot."""
+        self._pending.snapshots.pop(segment_id, None)
+        self._pending.finished_segment_ids.append(segment_id)
+        self.write_catalog()
+
+    def is_releasing(self, segment_id: SegmentId) -> bool:
+        return segment_id in self._pending.finished_segment_ids or segment_id in self._submitted.finished_segment_ids
+
+    def has_urgent_write(self) -> bool:
+        return self._pending.has_catalog or bool(self._pending.snapshots)
+
+    def start_write(self, archives: Iterable[Archive]) -> None:
+        """Deletions go first, so that they work on a full disk.
+
+        Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
+        catalog that lists them as erased, or the next boot would take them for corrupt.
+        """
+        if not self._storage.can_submit("archive"):
+            return
+        batch = self._pending
+        operations: list[StorageOperation] = [DeleteFile(name) for name in dict.fromkeys(batch.deleted_names)]
+        erasing_operations: list[StorageOperation] = []
+        for archive in archives:
+            appends, erasures = archive.build_operations(), archive.build_erasing_operations()
+            if appends or erasures:
+                operations += appends
+                erasing_operations += erasures
+                batch.writes.append((archive, len(archive.buffer), len(erasures)))
+        operations += [operation for operation, _ in batch.snapshots.values()]
+        if batch.has_catalog:
+            batch.erasures, content = dict(self._catalog.erasures), encode_catalog(self._catalog)
+            operations.append(ReplaceFile(CATALOG_NAME, lambda: content))
+        if operations or erasing_operations:
+            self._submitted, self._pending = batch, _Batch()
+            self._storage.submit_operations("archive", operations + erasing_operations)
+
+    def finish_write(self, *, is_successful: bool) -> None:
+        batch, self._submitted = self._submitted, _Batch()
+        if is_successful:
+            for archive, size_bytes, erasing_operation_count in batch.writes:
+                archive.finish_write(size_bytes, erasing_operation_count)
+            if batch.has_catalog:
+                self.durable_erasures = batch.erasures
+        else:
+            self._pending.deleted_names += dict.fromkeys(batch.deleted_names)
+            self._pending.finished_segment_ids += batch.finished_segment_ids
+            self._pending.has_catalog |= batch.has_catalog
+        for segment_id in batch.finished_segment_ids:
+            # On a full disk, the log of an expired segment may hold the space that its tombstone needs.
+            if is_successful or segment_id in self._catalog.tombstones:
+                self._write_ahead_log.release_segment(segment_id)
+                self.delete_files([get_snapshot_name(segment_id)])
+        for _, callback in batch.snapshots.values():
+            callback(is_successful)

@@ -1,0 +1,71 @@
+"""Deletes single items on request, expires those of a segment that stays open, and tells the other holders."""
+
+from collections import deque
+
+from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS
+from nobleflow.journal.archive import Archive
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.context import Context
+from nobleflow.journal.erasures import NO_ERASURES, Erasures, build_bitmap, has_bitmap_index
+from nobleflow.journal.messages import ItemsErased
+from nobleflow.journal.records import FILE_HEADER_BYTES
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+
+EXPIRY_CHECKS_PER_RETENTION = 20
+
+
+class ItemEraser:
+    def __init__(self, context: Context, store: ArchiveStore, clock: Clock) -> None:
+        self._context = context
+        self._store = store
+        self._clock = clock
+        self._reports: dict[SegmentId, dict[ProcessId, Erasures]] = {}
+        """What each holder, this one included, last announced as durable."""
+        self._announcement_time = 0.0
+        self._archive_sizes: dict[Archive, deque[tuple[float, int]]] = {}
+        """The size of each open segment's archive at past monotonic times, which bounds the age of its items."""
+        self._expiry_time = clock.monotonic()
+
+    def delete_item(self, segment_id: SegmentId, item_index: int) -> bool:
+        """Return whether two routers have stored the deletion."""
+        self._store.add_erasures(segment_id, Erasures(deleted=build_bitmap([item_index])))
+        reports = self._reports.get(segment_id, {})
+        return count_routers(key for key, report in reports.items() if has_bitmap_index(report.deleted, item_index)) > 1
+
+    def receive_erasures(self, sender: ProcessId, message: ItemsErased) -> None:
+        self._store.add_erasures(message.segment_id, message.erasures)
+        self._reports.setdefault(message.segment_id, {})[sender] = message.erasures
+
+    def check_timeouts(self) -> None:
+        if self._context.clock.now >= self._announcement_time:
+            self._announcement_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
+            self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
+            self.announce_erasures(includes_unchanged=True)
+        if (now := self._clock.monotonic()) >= self._expiry_time:
+            self._expiry_time = now + self._context.config.retention_seconds / EXPIRY_CHECKS_PER_RETENTION
+            self._expire_items(now)
+
+    def announce_erasures(self, *, includes_unchanged: bool = False) -> None:
+        own_id = self._context.member.process_id
+        for segment_id, erasures in self._store.writer.durable_erasures.items():
+            reports = self._reports.setdefault(segment_id, {})
+            if includes_unchanged or reports.get(own_id, NO_ERASURES) != erasures:
+                reports[own_id] = erasures
+                for holder_id in self._context.list_other_holders(segment_id):
+                    self._context.send_message(holder_id, ItemsErased(segment_id, erasures))
+
+    def _expire_items(self, now: float) -> None:
+        self._archive_sizes = {
+            archive: self._archive_sizes.get(archive) or deque()
+            for segment_id, archive in self._store.archives.items()
+            if segment_id not in self._store.catalog.markers
+        }
+        for archive, sizes in self._archive_sizes.items():
+            sizes.append((now, archive.get_size_bytes()))
+            expired_bytes = 0
+            while now - sizes[0][0] >= self._context.config.retention_seconds:
+                _, expired_bytes = sizes.popleft()
+            if expired_bytes:
+                expired = build_bitmap(archive.list_item_indexes(range(FILE_HEADER_BYTES, expired_bytes)))
+                self._store.add_erasures(archive.segment_id, Erasures(expired=expired))

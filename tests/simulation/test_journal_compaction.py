@@ -1,0 +1,156 @@
+"""Snapshots of open segments, their transfer, and the erasure of single items."""
+
+import pytest
+
+from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
+from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.messages import ItemReply
+from nobleflow.journal.segment_log import RECENT_ENTRY_COUNT
+from nobleflow.journal.write_ahead_log import MAX_FILE_AGE_SECONDS
+from nobleflow.protocol.identifiers import SegmentId
+from tests.simulation.journal_cluster import JournalCluster, Node
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.test_journal_closing import close_segment, fill_segment, has_log_payload, list_phases
+from tests.simulation.test_journal_scrubbing import damage_item
+
+PAYLOADS = [b"<prompt %d>" % index for index in range(2 * RECENT_ENTRY_COUNT)]
+LOG_LIFE_SECONDS = SNAPSHOT_INTERVAL_SECONDS + MAX_FILE_AGE_SECONDS + 3
+RETENTION_SECONDS = 60
+
+
+@pytest.fixture
+def cluster() -> JournalCluster:
+    return JournalCluster(config=JournalConfig(retention_seconds=RETENTION_SECONDS))
+
+
+def keep_writing(cluster: JournalCluster, segment_id: SegmentId, duration_seconds: float) -> None:
+    for _ in range(int(duration_seconds * 2)):
+        cluster.commit_entry(segment_id, b"token at %.2f" % cluster.now)
+        cluster.advance_time(0.5)
+
+
+def has_payload(node: Node, payload: bytes) -> bool:
+    return any(payload in data for data in node.disk.files.values())
+
+
+def test_segment_that_keeps_writing_keeps_no_old_log_file(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster, PAYLOADS)
+    close_segment(cluster, fill_segment(cluster, [b"<other segment>"]))
+    keep_writing(cluster, segment_id, LOG_LIFE_SECONDS)
+    for node in cluster.nodes:
+        assert not has_log_payload(node, PAYLOADS[-1]) and not has_log_payload(node, b"<other segment>")
+        node.restart()
+
+    cluster.assert_convergence(segment_id)
+    assert all(node.read_archive(segment_id) == cluster.committed[segment_id] for node in cluster.nodes)
+
+
+def test_idle_segment_keeps_its_term_and_log_without_any_log_file(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster), cluster.nodes[0]
+    node.journal.transfer_leadership(segment_id)
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    assert max(len(data) for name, data in node.disk.files.items() if name.endswith(".log")) < 50
+
+    log = node.journal._replicas[segment_id].log
+    node.restart()
+    restored = node.journal._replicas[segment_id].log
+    assert (restored.term, restored.header_boot_ids) == (log.term, log.header_boot_ids) and log.term > 1
+    assert restored.get_position() == log.get_position()
+
+
+def test_items_of_a_segment_that_stays_open_expire_one_by_one(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster, [b"<early>"])
+    cluster.advance_time(RETENTION_SECONDS - 1)
+    cluster.commit_entry(segment_id, b"<late>")
+    assert all(node.read_item(segment_id, 0) == b"<early>" for node in cluster.nodes)
+    cluster.nodes[1].restart()
+    cluster.advance_time(RETENTION_SECONDS / 10 + 2)
+
+    for node in cluster.nodes:
+        assert node.journal.get_item_state(segment_id, 0) == "expired" and not has_payload(node, b"<early>")
+        assert node.read_archive(segment_id) == [None, b"<late>"]
+
+
+def test_rolling_replacement_of_every_disk_keeps_a_compacted_segment(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster, PAYLOADS)
+    for node in cluster.nodes:
+        node.restart(MemoryDisk())
+        cluster.run_until(lambda: list_phases(cluster, segment_id) == ["active"] * 3, timeout_seconds=2)
+        assert not has_log_payload(node, PAYLOADS[0])
+    for node in cluster.nodes:
+        node.restart()
+
+    cluster.assert_convergence(segment_id)
+    assert all(node.read_archive(segment_id) == cluster.committed[segment_id] for node in cluster.nodes)
+
+
+def test_follower_adopts_a_snapshot_only_with_its_items(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster, PAYLOADS), cluster.nodes[1]
+    cluster.is_dropped = lambda packet: isinstance(packet.message, ItemReply)
+    node.restart(MemoryDisk())
+    cluster.advance_time(10)
+
+    assert node.journal.get_phase(segment_id) == "recovering"
+    assert node.journal.get_log_position(segment_id).last_index == 0
+    cluster.assert_convergence(segment_id)
+
+
+def test_item_without_an_intact_copy_does_not_block_a_transfer(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster, PAYLOADS)
+    cluster.advance_time(2)
+    *peers, node = cluster.nodes
+    for peer in peers:
+        damage_item(peer, PAYLOADS[0])
+    node.restart(MemoryDisk())
+    cluster.run_until(lambda: node.journal.get_phase(segment_id) == "active")
+
+    node.restart()
+    assert node.journal.get_statistics().missing_item_count == 1
+    assert node.read_archive(segment_id) == [None, *PAYLOADS[1:]]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_snapshots_cannot_undo_a_forced_close(restarts: bool) -> None:
+    cluster = JournalCluster()
+    segment_id = fill_segment(cluster, [b"kept"])
+    *absent_nodes, survivor = cluster.nodes
+    cluster.isolate(survivor)
+    cluster.commit_entry(segment_id, b"lost")
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    for node in absent_nodes:
+        node.is_paused = True
+        if restarts:
+            node.crash()
+    cluster.checks_agreement = False
+    survivor.journal.force_leadership(segment_id)
+    cluster.commit_entry(segment_id, b"forced", cluster.wait_for_leader(segment_id, among=[survivor]))
+    cluster.heal()
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    survivor.journal.close_segment(segment_id)
+
+    cluster.run_until(lambda: list_phases(cluster, segment_id) == ["closed"] * 3)
+    assert all(node.read_archive(segment_id) == [b"kept", b"forced"] for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("is_closed", [False, True], ids=["open", "closed"])
+def test_deleted_item_leaves_every_disk_even_an_old_one(cluster: JournalCluster, is_closed: bool) -> None:
+    segment_id = fill_segment(cluster, PAYLOADS[:3])
+    if is_closed:
+        close_segment(cluster, segment_id)
+    cluster.advance_time(2)
+    node, *peers = cluster.nodes
+    old_disk = node.disk.copy()
+    cluster.isolate(node)
+    node.journal.delete_archive_item(segment_id, 1)
+    cluster.advance_time(1)
+    assert not node.journal.delete_archive_item(segment_id, 1)
+    cluster.isolate(peers[1])
+    cluster.run_until(lambda: node.journal.delete_archive_item(segment_id, 1))
+    node.restart(old_disk)
+    peers[0].restart()
+    cluster.heal()
+    cluster.advance_time(LOG_LIFE_SECONDS)
+
+    for node in cluster.nodes:
+        assert node.read_archive(segment_id) == [PAYLOADS[0], None, PAYLOADS[2]] and not has_payload(node, PAYLOADS[1])
+        assert node.journal.get_statistics().corruption_count == node.journal.get_statistics().missing_item_count == 0

@@ -1,0 +1,87 @@
+"""Streams that a router holds only through a snapshot or a copied archive."""
+
+import pytest
+
+from nobleflow.dataplane.token_store import LogRow
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.vocabulary import pack_vocabulary
+from nobleflow.streams.vocabularies import VocabularyCatalog
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def count_missing_items(cluster):
+    return sum(process.core.journal.get_statistics().missing_item_count for process in cluster.list_processes())
+
+
+def test_copy_of_an_archive_is_incomplete_until_it_has_its_vocabulary(monkeypatch: pytest.MonkeyPatch):
+    cluster = SimulatedCluster().start(1)
+    cluster.open_stream(answer_length=20)
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
+    old_routers = cluster.routers.copy()
+    for _ in old_routers:
+        cluster.add_router()
+        cluster.routers[-1].kill()
+        cluster.routers[-1].vocabularies.by_model[SIMULATED_MODEL.name] = pack_vocabulary([b" other"])
+        cluster.routers[-1].start()
+
+    with monkeypatch.context() as patches:
+        patches.setattr(VocabularyCatalog, "receive_message", lambda *_: None)
+        cluster.lose_router(old_routers.pop())
+        cluster.advance_time(15)
+        assert count_missing_items(cluster) > 0
+    cluster.run_until(lambda: count_missing_items(cluster) == 0, 2)
+    for router in old_routers:
+        cluster.lose_router(router)
+
+    [stream] = cluster.checker.check_final_state()
+    assert len(stream.texts) == 20
+
+
+def test_reader_gets_an_archived_answer_from_a_peer_while_its_own_routers_disk_hangs():
+    cluster = SimulatedCluster().start(1)
+    cluster.open_stream(answer_length=20)
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
+    cluster.advance_time(2)
+    for router in cluster.routers[:2]:
+        router.disks[0].is_hung = True
+    [client] = cluster.clients
+
+    reader = Client(cluster, client.request, client.receipt)
+    reader.connect(cluster.routers[0])
+    cluster.run_until(lambda: reader.is_finished, 1)
+    assert reader.texts == client.texts and len(reader.responses) == 1
+
+
+def describe_streams(segment):
+    """Return every field of every stream, except those that only concern this process."""
+    local_names = {"listener", "token_log", "handle", "start", "capacity", "first_subscription_index"}
+    local_names |= {"first_entry", "first_decoded_offset"}
+    return [
+        [getattr(stream, name) for name in stream.__slots__ if name not in local_names]
+        + [getattr(stream.token_log.row, name) for name in LogRow.dtype.names if name not in local_names]
+        + stream.token_log.get_view().token_ids.tolist()
+        for stream in segment.streams.values()
+    ]
+
+
+def test_snapshot_restores_every_field_of_streams_in_every_state():
+    cluster = SimulatedCluster().start(3)
+    leader, follower, _ = cluster.routers
+    variants = [{}, {}, {"is_background": True}, {"api": "chat", "is_streaming": False}, {"answer_length": 150}]
+    clients = [
+        cluster.open_stream(router=leader, **{"answer_length": 900, "max_tokens": 900} | item) for item in variants
+    ]
+    cluster.advance_time(1)
+    cluster.get_assigned_worker(clients[0]).drop()
+    cluster.advance_time(1)
+    cluster.ledger.outage_started_at = cluster.events.now
+    clients[1].disconnect()
+    clients[3].disconnect()
+    cluster.advance_time(5)
+    table = follower.processes[0].core._table
+    [segment] = table.segments.values()
+    expected = describe_streams(segment)
+
+    table.restore_snapshot(segment.segment_id, table.build_snapshot(segment.segment_id))
+    assert describe_streams(segment) == expected and len(expected) == len(variants)
