@@ -39,6 +39,8 @@ class HeartbeatTable:
         self._versions = np.array([version], _INTEGER)
         self._times: NDArray[np.float64] = np.zeros(1)
         """When each heartbeat was produced, on this process's monotonic clock."""
+        self._reset_times: NDArray[np.float64] = np.zeros(1)
+        """When the link to each was last reset."""
         self._is_alive: NDArray[np.bool_] = np.zeros(1, bool)
         self._loads: dict[str, NDArray[np.float32]] = {_PROCESS_KEY: np.zeros((1, len(_PROCESS_COLUMNS)), _FLOAT)}
 
@@ -49,7 +51,7 @@ class HeartbeatTable:
         self._resize_table({*self._rows, *(info.process_id for info in infos)})
         rows = [self._rows[info.process_id] for info in infos]
         self._boot_ids[rows] = [info.boot_id for info in infos]
-        self._times[rows] = heartbeat_time
+        self._times[rows] = self._reset_times[rows] = heartbeat_time
 
     def remove_processes(self, process_ids: list[ProcessId]) -> None:
         self._resize_table(self._rows.keys() - process_ids)
@@ -66,7 +68,8 @@ class HeartbeatTable:
         self._process_ids = new_ids
         self._rows = dict(zip(new_ids.tolist(), range(len(new_ids)), strict=True))
         self._boot_ids, self._versions = resize_array(self._boot_ids), resize_array(self._versions)
-        self._times, self._is_alive = resize_array(self._times), resize_array(self._is_alive)
+        self._times, self._reset_times = resize_array(self._times), resize_array(self._reset_times)
+        self._is_alive = resize_array(self._is_alive)
         self._loads = {key: resize_array(matrix) for key, matrix in self._loads.items() if not key or matrix.any()}
 
     # Changes.
@@ -86,6 +89,10 @@ class HeartbeatTable:
 
     def set_alive(self, process_ids: list[ProcessId], is_alive: bool) -> None:
         self._is_alive[[self._rows[process_id] for process_id in process_ids]] = is_alive
+
+    def record_reset(self, process_id: ProcessId, now: float) -> None:
+        """Heartbeats that it produced before `now` may still be on their way, and prove nothing."""
+        self._reset_times[self._rows[process_id]] = now
 
     def retire_process(self, process_id: ProcessId, max_heartbeat_time: float) -> None:
         """Issue a last heartbeat for it. Should it return, its own heartbeats replace that."""
@@ -110,12 +117,13 @@ class HeartbeatTable:
         [sources], [unknown] = (is_new & is_known).nonzero(), (is_new & ~is_known).nonzero()
         rows = rows[sources]
         self._versions[rows] = versions[sources]
-        self._times[rows] = now - ages[sources]
+        self._times[rows] = times = now - ages[sources]
         self._add_models(heartbeats.loads)
         for key, matrix in self._loads.items():
             received = _read_matrix(heartbeats.loads.get(key, b""), len(process_ids), matrix.shape[1])
             matrix[rows] = received.take(sources, axis=0)
-        revived_ids = self._process_ids[rows[(ages[sources] < timeout_seconds) & ~self._is_alive[rows]]].tolist()
+        is_recent = times > self._reset_times[rows].clip(now - timeout_seconds)
+        revived_ids = self._process_ids[rows[is_recent & ~self._is_alive[rows]]].tolist()
         return (
             [process_id for process_id in revived_ids if process_id != self._own_id],
             list(map(UnknownBoot, process_ids[unknown].tolist(), versions[unknown].tolist(), ages[unknown].tolist())),

@@ -109,7 +109,8 @@ class Membership(MemberView):
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
         """Treat the process as dead until its next heartbeat."""
-        if process_id in self._members:
+        if (member := self._members.get(process_id)) and member.is_alive:
+            self._table.record_reset(process_id, self._clock.monotonic())
             self._set_alive([process_id], False)
 
     def check_timeouts(self) -> None:

@@ -11,6 +11,7 @@ from nobleflow.streams.followers import select_follower_pairs
 from nobleflow.streams.records import Intent
 from nobleflow.streams.segments import Segment, SegmentTable
 
+MAX_OPEN_SEGMENTS = 4
 STREAMS_PER_OPEN_SEGMENT = 100
 """One process takes over a whole segment, so a busy leader deals its streams to several. See journal/cells.md."""
 _FOLLOWER_REVIEW_SECONDS = 1.0
@@ -40,8 +41,8 @@ class SegmentAllocator:
 
     def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
         """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
-        pair_count = min(len(self._table.context.streams) // STREAMS_PER_OPEN_SEGMENT, len(self._follower_pairs))
-        self._pair_index = (self._pair_index + 1) % max(pair_count, 1)
+        pair_count = min(len(self._table.context.streams) // STREAMS_PER_OPEN_SEGMENT, MAX_OPEN_SEGMENTS)
+        self._pair_index = (self._pair_index + 1) % min(max(pair_count, 1), len(self._follower_pairs))
         opened = self._get_open_segment(self._pair_index, now)
         segment, stream_index = opened.segment, next(opened.stream_indexes)
         segment.count_allocated_receipt(1)

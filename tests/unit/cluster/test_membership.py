@@ -74,6 +74,15 @@ def test_link_reset_marks_a_process_dead_until_its_next_heartbeat() -> None:
     assert cluster.is_converged()
 
 
+def test_last_heartbeats_of_a_killed_process_do_not_revive_it_after_the_reset() -> None:
+    cluster = start_converged_cluster(16)
+    killed, process = cluster.processes.pop("r9:0"), cluster.processes["r0:0"]
+    cluster.advance_time(0.02)
+    process.membership.handle_link_reset(killed.info.process_id)
+    cluster.advance_time(1)
+    assert process.list_router_ids(is_alive=False) == {"r9"}
+
+
 def test_third_router_stays_known_while_it_is_down_and_the_others_restart() -> None:
     cluster = start_converged_cluster(3)
     del cluster.processes["r2:0"]
