@@ -17,6 +17,7 @@ SEED_COUNTS = {
     "workers": (2, 12),
     "clients": (2, 20),
     "overload": (1, 4),
+    "large": (2, 2),
     "attrition": (2, 5),
 }
 """For each kind of scenario, the number of tests and of seeds in each."""

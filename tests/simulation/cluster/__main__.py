@@ -7,6 +7,7 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 
 from tests.simulation.cluster.scenario import SCENARIOS, run_scenario
 
@@ -32,7 +33,7 @@ def main():
         print(dict(run_scenario(options.kind, options.first_seed)))
         return 0
     logging.disable()
-    with ProcessPoolExecutor(options.processes) as executor:
+    with ProcessPoolExecutor(options.processes, get_context("fork")) as executor:
         totals = sum(executor.map(partial(try_scenario, options.kind), seeds), Counter())
     print(f"seed_count={len(seeds)}", dict(totals))
     return 1 if totals["failed_seeds"] else 0
