@@ -180,7 +180,8 @@ class RouterProcess:
 
     def send_membership_message(self, process_id, message):
         payload, counts = encode_peer_frame(message), self.cluster.network.counts
-        self.cluster.network.frame_counts[type(message.messages[0] if isinstance(message, CoreBatch) else message)] += 1
+        messages = message.messages if isinstance(message, CoreBatch) else [message]
+        self.cluster.network.frame_counts.update(map(type, messages[:1]))
         counts["frames"] += 1
         counts["bytes"] += len(payload)
         counts["dials"] += not self.has_link_to(process_id)
