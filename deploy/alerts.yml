@@ -89,3 +89,9 @@ groups:
         annotations:
           summary: "Process {{ $labels.process }} of {{ $labels.instance }} is near its CPU limit."
           runbook: docs/runbook.md#routers-are-saturated
+      - alert: NobleflowCertificateExpiring
+        expr: min by (instance, certificate) (nobleflow_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.certificate }}, as {{ $labels.instance }} sees it, expires within 14 days."
+          runbook: docs/runbook.md#renew-a-certificate

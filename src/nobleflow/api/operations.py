@@ -44,6 +44,9 @@ class ClusterTotals(Struct):
     """Segments with fewer than three live members."""
     missing_copy_count: int
     """Copies of ended streams that are damaged or not fetched yet."""
+    old_credential_worker_count: int = 0
+    """Connected workers that would be refused if the old signing secret were retired now."""
+    has_lost_all_workers: bool = False
 
 
 class Percentiles(Struct):
@@ -61,9 +64,10 @@ class ClusterStatus(Struct):
     stall_seconds: Percentiles
 
     def is_healthy(self) -> bool:
-        """Return whether all routers serve, the ledger answers and every stream has three reachable copies."""
+        """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""
         are_all_serving = all(router.state == "serving" for router in self.routers)
-        return are_all_serving and self.is_redundant() and not self.totals.ledger_outage_seconds
+        has_outage = self.totals.ledger_outage_seconds or self.totals.has_lost_all_workers
+        return are_all_serving and self.is_redundant() and not has_outage
 
     def is_redundant(self) -> bool:
         """Return whether every stream, and every new one, has three reachable copies."""
@@ -111,6 +115,7 @@ class WorkerConnectionStatus(Struct):
     prefill_tokens_per_second: float
     """At an empty context."""
     round_trip_seconds: float
+    has_old_credential: bool = False
 
 
 class QuarantineStatus(Struct):

@@ -6,14 +6,23 @@ from nobleflow.network.errors import ConfigError
 
 _CLI_MODULES = ("typer",)
 _WORKER_MODULES = (*_CLI_MODULES, "picows")
-_ROUTER_MODULES = (*_WORKER_MODULES, "asyncpg", "httptools", "numba", "prometheus_client", "psutil", "uvloop")
+_ROUTER_MODULES = (
+    *_WORKER_MODULES,
+    "asyncpg",
+    "cryptography",
+    "httptools",
+    "numba",
+    "prometheus_client",
+    "psutil",
+    "uvloop",
+)
 
 # The modules whose presence shows that an extra of pyproject.toml is installed.
 EXTRA_MODULES = {
     "cli": _CLI_MODULES,
     "worker": _WORKER_MODULES,
     "router": _ROUTER_MODULES,
-    "postgres": (*_ROUTER_MODULES, "cryptography", "patroni", "psycopg"),
+    "postgres": (*_ROUTER_MODULES, "patroni", "psycopg"),
     "bench": (*_ROUTER_MODULES, "matplotlib"),
 }
 

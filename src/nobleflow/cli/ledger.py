@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -30,6 +31,7 @@ from nobleflow.ledger.sqlite import SqliteStorage
 from nobleflow.ledger.storage import LedgerStorage
 from nobleflow.ledger.writer_process import WriterProcess, start_writer_processes
 from nobleflow.network.addresses import format_address
+from nobleflow.network.certificates import CertificateInstaller, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions
@@ -83,13 +85,22 @@ def run_service(
     options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
     address = format_address(host, port)
 
+    async def reload_certificate() -> None:
+        if tls_context and tls_cert_file and tls_key_file:
+            files = tls_cert_file, tls_key_file
+            installer = CertificateInstaller(tls_context, *files)
+            check_files = partial(create_server_context, *files)
+            await watch_certificates(files, check_files, lambda _: installer.install_certificate())
+
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
         service_task = asyncio.create_task(serve_ledger(storage, address, options, retention, writers))
         secrets_task = asyncio.create_task(watch_secrets(secrets_file, options.secrets))
+        certificate_task = asyncio.create_task(reload_certificate())
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)
         await asyncio.wait([service_task])
         secrets_task.cancel()
+        certificate_task.cancel()
         if not service_task.cancelled():
             service_task.result()
 

@@ -43,7 +43,7 @@ SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, 
 def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
     """Show every router and the cluster's totals.
 
-    Exit with 4 unless all routers serve, the ledger answers and every stream has three reachable copies.
+    Exit with 4 unless all routers serve, workers remain, the ledger answers and every stream has three copies.
     """
     status = _get_status(AdminClient(admin))
     if as_json:

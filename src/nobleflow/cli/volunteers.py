@@ -88,7 +88,13 @@ def revoke_volunteer(
 
 @volunteer_app.command("list")
 @expand_option_groups
-def list_volunteers(admin: AdminAccess, as_json: JsonOption = False) -> None:
+def list_volunteers(
+    admin: AdminAccess,
+    old_credentials: Annotated[
+        bool, typer.Option("--old-credentials", help="Only connected workers that rely on the old signing secret.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
     """List the workers that are connected or have served, with their speeds, handoffs, quarantines and earnings."""
     client, path = AdminClient(admin), "/admin/workers"
     workers: list[WorkerStatus] = []
@@ -97,6 +103,10 @@ def list_volunteers(admin: AdminAccess, as_json: JsonOption = False) -> None:
             typer.echo(f"warning: {page.silent_process_count} router processes did not list their workers", err=True)
         workers += page.workers
         path = f"/admin/workers?after={workers[-1].worker_id}"
+    if old_credentials:
+        if offline_count := sum(worker.connection is None for worker in workers):
+            typer.echo(f"warning: {offline_count} workers are offline, and may hold an old credential too", err=True)
+        workers = [worker for worker in workers if worker.connection and worker.connection.has_old_credential]
     if as_json:
         print_json(workers)
     else:

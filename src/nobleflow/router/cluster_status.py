@@ -32,8 +32,10 @@ def build_cluster_status(
         ledger_outage_seconds=round(max(status.runtime.ledger_outage_seconds for status in statuses), 3),
         unavailable_segment_count=len(faults.unavailable_ids),
         degraded_segment_count=len(faults.degraded_ids),
+        old_credential_worker_count=sum(status.runtime.old_credential_worker_count for status in statuses),
         missing_copy_count=sum(status.journal.missing_item_count for status in statuses),
     )
+    totals.has_lost_all_workers = not totals.worker_count and any(status.runtime.has_had_workers for status in statuses)
     counts = [sum(column) for column in zip(*(status.streams.stall.bucket_counts for status in statuses), strict=True)]
     stalls = Percentiles(sum(counts), estimate_quantile(counts, 0.5), estimate_quantile(counts, 0.99))
     return ClusterStatus(answering_router_id, routers, totals, stalls)

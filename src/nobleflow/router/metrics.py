@@ -53,6 +53,17 @@ METRIC_DEFINITIONS = (
         "Records dropped while stderr was blocked.",
         lambda status: status.runtime.dropped_log_record_count,
     ),
+    Definition(
+        "certificate_expiry_timestamp_seconds",
+        "When this router's file, or a ledger address's certificate, expires; 0 if the latter is not valid.",
+        lambda status: status.runtime.certificate_expiry_times,
+        label="certificate",
+    ),
+    Definition(
+        "worker_old_credentials",
+        "Connected workers that rely on the old signing secret.",
+        lambda status: status.runtime.old_credential_worker_count,
+    ),
     Definition("client_connections", "Open client connections.", lambda status: status.runtime.client_connection_count),
     Definition("stream_open", "Open streams that this process leads.", lambda status: status.load.stream_count),
     Definition("stream_accepted_total", "Accepted streams.", lambda status: status.streams.accepted_stream_count),

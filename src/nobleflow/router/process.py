@@ -25,6 +25,7 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
+from nobleflow.protocol.credentials import is_credential_old
 from nobleflow.protocol.identifiers import SegmentId, build_process_id
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.router.admin import AdminApi
@@ -52,7 +53,7 @@ from nobleflow.router.process_status import (
     read_resident_bytes,
 )
 from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
-from nobleflow.router.security import load_security
+from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
 from nobleflow.router.segment_copies import describe_copy
 from nobleflow.router.supervisor import EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
@@ -131,6 +132,7 @@ class RouterProcess:
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
         )
+        self._has_had_workers = False
         admin_api = AdminApi(
             self._api_context,
             self._driver.membership,
@@ -148,13 +150,17 @@ class RouterProcess:
         background_tasks = [
             asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
             asyncio.create_task(self._garbage_collector.run_collections()),
+            asyncio.create_task(reload_certificates(config, self._security, self._use_public_certificate)),
             asyncio.create_task(self._repeat_revocations()),
             asyncio.create_task(self._watch_process_directories()),
-            asyncio.create_task(publish_earnings(self._ledger, self._worker_endpoint.attached_sockets)),
+            asyncio.create_task(
+                publish_earnings(self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets)
+            ),
             asyncio.create_task(maintain_huge_pages()),
         ]
         if self._process_index == 0:
             background_tasks.append(asyncio.create_task(restore_lost_processes(config, self._driver.membership)))
+            background_tasks.append(asyncio.create_task(monitor_ledger_certificates(config, self._security)))
         async with self._ledger:
             await self._driver.network.start_server(config.host, self._peer_port)
             self._driver.check_timeouts()
@@ -171,7 +177,7 @@ class RouterProcess:
     async def _serve_clients(self) -> int:
         config, journal = self._config, self._core.journal
         clients, workers = self._driver.client_connections, self._driver.worker_connections
-        clients.tls_context = workers.tls_context = self._security.public_server_context
+        self._use_public_certificate()
         if clients.tls_context:
             # An election needs many short passes of the loop, and a client's first token needs a leader and a worker.
             workers.is_startup_delayed = journal.awaits_election
@@ -192,6 +198,10 @@ class RouterProcess:
         await asyncio.sleep(FINAL_SEND_SECONDS)
         await self._api_server.stop()
         return 0 if is_drained else 1
+
+    def _use_public_certificate(self) -> None:
+        for connections in (self._driver.client_connections, self._driver.worker_connections):
+            connections.tls_context = self._security.public_server_context
 
     async def _serve_segments(self) -> int:
         logger.info("router process started to keep its segments", extra={"pid": os.getpid()})
@@ -253,12 +263,20 @@ class RouterProcess:
             self._enforce_revocations()
 
     def _enforce_revocations(self) -> None:
+        self._has_had_workers |= bool(self._core.get_worker_sessions())
         self._worker_endpoint.close_revoked_connections()
         self._core.cancel_streams(self._api_context.revocations.is_stream_revoked)
 
+    def _find_old_credential_workers(self) -> set[str]:
+        credentials = self._worker_endpoint.attached_sockets.values()
+        return {
+            credential.worker_id for credential in credentials if is_credential_old(self._security.secrets, credential)
+        }
+
     def _answer_request(self, request: Request) -> Answer:
         if isinstance(request, ListWorkers):
-            return describe_connected_workers(self._core.get_worker_sessions(), self._info.router_id, request)
+            sessions, old_credential_ids = self._core.get_worker_sessions(), self._find_old_credential_workers()
+            return describe_connected_workers(sessions, old_credential_ids, self._info.router_id, request)
         journal = self._core.journal
         if isinstance(request, ForceCloseSegment) and journal.get_log_position(request.segment_id):
             logger.warning("segment force-closed", extra={"segment_id": request.segment_id})
@@ -291,6 +309,9 @@ class RouterProcess:
                 max_collection_seconds=self._garbage_collector.max_pause_seconds,
                 client_connection_count=self._api_server.connection_count,
                 worker_connection_count=len(self._worker_endpoint.attached_sockets),
+                has_had_workers=self._has_had_workers,
+                old_credential_worker_count=len(self._find_old_credential_workers()),
+                certificate_expiry_times=self._security.expiry_times,
                 worker_rejection_count=self._worker_endpoint.rejection_count,
                 quarantine_counts=dict(self._core.penalties.cause_counts),
                 peer_link_count=self._driver.network.get_link_count(),

@@ -26,6 +26,9 @@ class RuntimeMetrics(Struct, kw_only=True):
     max_collection_seconds: float
     client_connection_count: int
     worker_connection_count: int
+    has_had_workers: bool
+    old_credential_worker_count: int
+    certificate_expiry_times: dict[str, float]
     worker_rejection_count: int
     quarantine_counts: dict[str, int]
     peer_link_count: int

@@ -2,7 +2,7 @@
 
 import heapq
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from msgspec.structs import astuple
 
@@ -14,10 +14,13 @@ from nobleflow.scheduling.workers.session import WorkerSession
 
 
 def describe_connected_workers(
-    sessions: Mapping[str, WorkerSession], router_id: str, request: ListWorkers
+    sessions: Mapping[str, WorkerSession], old_credential_ids: Container[str], router_id: str, request: ListWorkers
 ) -> ConnectedWorkers:
     worker_ids = heapq.nsmallest(request.limit, (worker_id for worker_id in sessions if worker_id > request.after))
-    return ConnectedWorkers({worker_id: _describe_session(sessions[worker_id], router_id) for worker_id in worker_ids})
+    workers = {worker_id: _describe_session(sessions[worker_id], router_id) for worker_id in worker_ids}
+    for worker_id, status in workers.items():
+        status.has_old_credential = worker_id in old_credential_ids
+    return ConnectedWorkers(workers)
 
 
 def build_worker_page(
