@@ -2,7 +2,7 @@
 
     python -m benchmarks.request_cost [--unit bytecodes|calls|microseconds] [--functions 40]
 
-Three processes get the peak's request rate each. A second run has as many streams but no requests, and is subtracted.
+Three processes each get 1/64 of the peak. A second run has as many streams but no requests, and is subtracted.
 The counts depend only on the seed and the Python version. Sockets, TLS and the ledger's client are not included.
 See journal/cpu-per-request.md.
 """
@@ -20,12 +20,9 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import STREAMS_PER_WORKER, SteadyLoad
 
 ROUTER_COUNT = 3
-WORKER_COUNT = 100 * ROUTER_COUNT
-REQUESTS_PER_SECOND = 62.5 * ROUTER_COUNT
-MEAN_ANSWER_TOKENS = 85
-"""Shorter than at the peak, so that a small fleet can serve its request rate."""
+WORKER_COUNT = 30_000 // 64 * ROUTER_COUNT
 ENDLESS_ANSWER_TOKENS = 2000
-WARMUP_SECONDS = 6
+WARMUP_SECONDS = 8
 
 
 class Meter:
@@ -72,11 +69,10 @@ def measure_load(options, has_requests):
     load, meter = SteadyLoad(cluster), Meter(options.unit)
     load.add_workers(WORKER_COUNT)
     if has_requests:
-        draw_length = partial(load.random.randint, 1, 2 * MEAN_ANSWER_TOKENS)
-        load.repeat_at_rate(lambda: REQUESTS_PER_SECOND, lambda: load.start_client(draw_length()))
+        load.start_requests()
     else:
-        for _ in range(int(0.51 * STREAMS_PER_WORKER * WORKER_COUNT)):
-            cluster.events.schedule(load.random.uniform(0, 2), load.start_client, ENDLESS_ANSWER_TOKENS)
+        for _ in range(int(STREAMS_PER_WORKER * WORKER_COUNT)):
+            cluster.events.schedule(load.random.uniform(0, 3), load.start_client, ENDLESS_ANSWER_TOKENS)
     cluster.advance_time(WARMUP_SECONDS)
     load.counts.clear()
     for process in cluster.list_processes():
