@@ -10,7 +10,7 @@ from tests.simulation.cluster.events import EventQueue
 from tests.simulation.cluster.fault_log import ROUTERS, FaultLog
 from tests.simulation.cluster.ledger import SimulatedLedger
 from tests.simulation.cluster.requests import StreamRequest
-from tests.simulation.cluster.routers import PeerNetwork, Router
+from tests.simulation.cluster.routers import PeerNetwork, Router, RouterProcess
 from tests.simulation.cluster.workers import Worker, build_profile
 
 WALLET_ID = "funded"
@@ -18,6 +18,8 @@ WALLET_BALANCE = 1_000_000
 
 
 class SimulatedCluster:
+    process_class = RouterProcess
+
     def __init__(self, *, seed=0, router_count=3, process_count=1, zone_count=1, config=None):
         """`process_count` is that of every router, or a list with that of each."""
         self.random = Random(seed)

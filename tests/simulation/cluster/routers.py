@@ -74,12 +74,14 @@ class MemoryVocabularies:
 class RouterProcess:
     """One boot. Implements CoreHost and MembershipHost."""
 
+    machine_class = Machine
+
     def __init__(self, router, index):
         cluster = self.cluster = router.cluster
         self.router = router
         self.index = index
         random = self._random = Random(cluster.random.getrandbits(64))
-        self.machine = Machine(
+        self.machine = self.machine_class(
             cluster.events, clock_rate=router.clock_rate, unix_offset_seconds=router.unix_offset_seconds
         )
         self.loop = SimulatedEventLoop(self.machine)
@@ -186,6 +188,9 @@ class RouterProcess:
         counts["bytes"] += len(payload)
         counts["dials"] += not self.has_link_to(process_id)
         self._send_times[process_id] = self.cluster.events.now
+        self.send_frame(process_id, payload)
+
+    def send_frame(self, process_id, payload):
         self.cluster.network.send(self, process_id, lambda peer: peer.receive_frame(self.info.process_id, payload))
 
     def introduce_to(self, address):
@@ -228,7 +233,7 @@ class Router:
         return all(process.machine.is_running for process in self.processes)
 
     def start(self):
-        self.processes = [RouterProcess(self, index) for index in range(len(self.disks))]
+        self.processes = [self.cluster.process_class(self, index) for index in range(len(self.disks))]
 
     def kill(self, *, is_power_loss=False):
         for process in self.processes:
