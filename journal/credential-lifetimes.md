@@ -24,6 +24,26 @@ for the agent, in the half second before its entry reaches a router.
 The management token is a list of its own. Deriving it from the admin token, as the metrics token is, would have needed
 no upgrade step, but would let every holder of the admin token create credits.
 
+## Renewal
+
+Retiring the signing secret took a fleet of 8 workers to 0, including one whose file had been replaced, and `status`
+exited with 0. Routers now sign a connected worker's credential again, with the same ids, so revocations still apply.
+
+| Question | Choice | Instead of |
+|---|---|---|
+| How does it travel? | As a last element of `earnings`, which is already paced and repeated. Old workers ignore it. | A new frame, on which old workers disconnect, so `hello` would have to announce support. |
+| How does a router know that it was stored? | The worker writes its file and then reconnects, keeping its jobs. | An acknowledgement, which would leave the spare connection on the old credential. |
+| What if a new credential is refused? | The worker returns to its previous one. | Exiting, which would turn one router with an outdated secrets file into the loss of the fleet. |
+| What after a leak? | `--leaked` turns renewal off, since a forged credential is indistinguishable. | Renewing connections older than the leak, whose time nobody knows. |
+
+The list of old credentials covers only connected workers. Covering the others would need a ledger write for each renewal.
+
+Certificates are reloaded too. The first version swapped contexts in an SNI callback, the usual way in Python. The ledger
+service died at its next handshake, presumably because aiofastnet creates sessions without the Python object that the callback
+expects. Links now load the new files into their listening context. OpenSSL keeps one certificate per key algorithm there,
+so a change of algorithm is refused instead of leaving the old one in use. Ledger services have no metrics port, so each
+router makes a handshake with them every 10 s, which also shows what a standby really serves.
+
 ## The ledger secret
 
 Ledger nodes already rotate their secret in three steps while they serve. So the upgrade is a rotation whose first

@@ -40,3 +40,17 @@ In plaintext, also `fingerprint` (equal to Linux's) and `worker` on a Linux llam
 Not run: Windows itself, `pip` on it (the Windows wheels were installed from Linux), llama-server for Windows, a game
 launcher, and Ctrl-Break. Wine 8 lacks a library that recent Rust builds import, so pydantic was 2.6.4 instead of the
 locked version. It also lacks a function that Python 3.12's `platform` module calls.
+
+## A server that differs, or is not there
+
+A fingerprint hashes the context size too, so a volunteer with a larger context was refused, and saw only two hashes.
+A new fingerprint of several parts would have invalidated every router's entry and every old worker. Instead the rejection
+lists the routers' models. The worker computes its fingerprint again with their context size, and if that matches, limits
+itself to it and reconnects. That costs one refused connection. Optional hashes of the parts let it name any other difference.
+
+The vocabulary's export took tokens without text for control tokens, and `--special` gives them text. It now also compares
+tokenization with and without `parse_special`. For SmolLM2-135M on build 9222, the export is byte for byte the same with and
+without that flag.
+
+The worker asks for the server's properties twice a second, so an idle one withdraws its slots too. After a restart it
+examines the server again, which may now have another model.
