@@ -1,6 +1,7 @@
 """The replicated state machine: what the committed records say about each stream, the same on every member."""
 
-from typing import Protocol
+from collections.abc import Callable
+from typing import Any, Protocol, get_args
 
 import msgspec
 import numpy as np
@@ -128,45 +129,39 @@ class StreamState:
         return summary
 
     def apply_record(self, record: Transition) -> None:
-        assert self.end is None and (self.info is None) == isinstance(record, Accept), (
+        assert self.end is None and (self.info is None) == (type(record) is Accept), (
             f"receipt={self.opening.receipt}: {record} is out of order"
         )
-        if isinstance(record, Unread | Acknowledge):  # These can repeat without limit, and the last one decides.
-            self.history = [entry for entry in self.history if type(entry[1]) is not type(record)]
-        self.history.append((self.token_count, record))
-        match record:
-            case Accept():
-                opening, request = self.opening, self.opening.request
-                self.accepted_at = record.accepted_at
-                self.info = StreamInfo(
-                    opening.receipt,
-                    request.wallet_id,
-                    request.model,
-                    opening.created_at,
-                    record.max_tokens,
-                    request.is_background,
-                    request.stop,
-                    request.attributes,
-                )
-            case Acknowledge():
-                self.is_acknowledged = True
-            case Assign():
-                assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
-                self.epoch = self.token_log.row.epoch = record.epoch
-                self.prompt_token_count = record.prompt_token_count
-                self.assignments.append(
-                    Assignment(record.epoch, record.worker_id, self.token_count, record.cause, record.assigned_at)
-                )
-            case Unread():
-                record_reader_departure(self.token_log.row, record)
-                self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
-                self.is_acknowledged &= not self.opening.request.is_background
-            case End():
-                if self.awaits_acknowledgement and record.reason not in ("stop", "length"):
-                    self._discard_tokens()
-                self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
-                self.token_log.row.epoch = ENDED_EPOCH
-                self.end = StreamEnd(record.reason, self.token_count, self.prompt_token_count)
+        log = self.token_log.row
+        self.history.append((log.token_count, record))
+        if type(record) is Accept:
+            opening, request = self.opening, self.opening.request
+            self.accepted_at = record.accepted_at
+            self.info = StreamInfo(
+                opening.receipt,
+                request.wallet_id,
+                request.model,
+                opening.created_at,
+                record.max_tokens,
+                request.is_background,
+                request.stop,
+                request.attributes,
+            )
+        elif type(record) is Assign:
+            assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
+            self.epoch = log.epoch = record.epoch
+            self.prompt_token_count = record.prompt_token_count
+            self.assignments.append(
+                Assignment(record.epoch, record.worker_id, log.token_count, record.cause, record.assigned_at)
+            )
+        elif type(record) is End:
+            if record.reason not in ("stop", "length") and self.awaits_acknowledgement:
+                self._discard_tokens()
+            self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
+            log.epoch = ENDED_EPOCH
+            self.end = StreamEnd(record.reason, log.token_count, self.prompt_token_count)
+        else:
+            self._apply_reader_record(record)
 
     def replay_history(self, history: list[tuple[int, Transition]]) -> None:
         """Rebuild a new state whose `token_log` already holds all tokens."""
@@ -175,6 +170,16 @@ class StreamState:
             self.token_log.row.token_count = earlier_count
             self.apply_record(record)
         self.token_log.row.token_count = token_count
+
+    def _apply_reader_record(self, record: Transition) -> None:
+        """ACKNOWLEDGE and UNREAD can repeat without limit, and the last one of each decides."""
+        self.history[:-1] = [entry for entry in self.history[:-1] if type(entry[1]) is not type(record)]
+        if type(record) is Unread:
+            record_reader_departure(self.token_log.row, record)
+            self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
+            self.is_acknowledged &= not self.opening.request.is_background
+        else:
+            self.is_acknowledged = True
 
     def _discard_tokens(self) -> None:
         """No caller has seen them or ever will, so they are neither delivered nor charged."""
@@ -201,46 +206,56 @@ class SegmentObserver(Protocol):
 def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: SegmentObserver) -> None:
     """Apply one committed entry to a segment's unsettled `streams`. An invalid record is a defect of a leader."""
     for record in decode_records(payload):
-        if isinstance(record, Tokens):
-            observer.append_tokens(record)
-        elif isinstance(record, TextTokens):
-            stream = streams[record.stream_index]
-            assert record.epoch == stream.epoch and record.offset == stream.token_count and stream.end is None, (
-                f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
-                f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
-            )
-            stream.token_log.append_text_lines(record.line)
-        elif isinstance(record, Intent):
-            observer.add_intent(record)
-        elif isinstance(record, Open):
-            observer.remove_intent(record.stream_index)
-            if record.stream_index not in streams:  # The member that proposed it has built the state already.
-                stream = observer.add_stream(record)
-                observer.handle_opened_stream(stream)
-        elif isinstance(record, Reject):
-            observer.remove_intent(record.stream_index)
-            if rejected := streams.get(record.stream_index):
-                assert rejected.info is None, f"{record} follows the stream's acceptance"
-                observer.remove_stream(record.stream_index)
-        else:
-            _apply_transition(streams, record, observer)
+        _APPLY_FUNCTIONS[type(record)](streams, record, observer)
 
 
-def _apply_transition(
-    streams: dict[int, StreamState],
-    record: Transition | Settled,
-    observer: SegmentObserver,
-) -> None:
+def _apply_opening(streams: dict[int, StreamState], record: Open, observer: SegmentObserver) -> None:
+    observer.remove_intent(record.stream_index)
+    if record.stream_index not in streams:  # The member that proposed it has built the state already.
+        observer.handle_opened_stream(observer.add_stream(record))
+
+
+def _apply_rejection(streams: dict[int, StreamState], record: Reject, observer: SegmentObserver) -> None:
+    observer.remove_intent(record.stream_index)
+    if rejected := streams.get(record.stream_index):
+        assert rejected.info is None, f"{record} follows the stream's acceptance"
+        observer.remove_stream(record.stream_index)
+
+
+def _apply_text_tokens(streams: dict[int, StreamState], record: TextTokens, observer: SegmentObserver) -> None:
     stream = streams[record.stream_index]
-    match record:
-        case Accept() | Acknowledge() | Assign() | Unread() | End():
-            stream.apply_record(record)
-        case Settled():
-            assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
-            log = stream.token_log
-            summary = stream.build_summary(record, includes_prompt=True)
-            archived = ArchivedStream(summary, log.text_lines, log.encode_token_ids(), log.vocabulary_digest)
-            observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
-            observer.remove_stream(record.stream_index)
+    assert record.epoch == stream.epoch and record.offset == stream.token_count and stream.end is None, (
+        f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
+        f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
+    )
+    stream.token_log.append_text_lines(record.line)
+
+
+def _apply_transition(streams: dict[int, StreamState], record: Transition, observer: SegmentObserver) -> None:
+    stream = streams[record.stream_index]
+    stream.apply_record(record)
     if stream.listener is not None:
         stream.listener.handle_committed_record(record)
+
+
+def _apply_settlement(streams: dict[int, StreamState], record: Settled, observer: SegmentObserver) -> None:
+    stream = streams[record.stream_index]
+    assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
+    log, summary = stream.token_log, stream.build_summary(record, includes_prompt=True)
+    archived = ArchivedStream(summary, log.text_lines, log.encode_token_ids(), log.vocabulary_digest)
+    observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
+    observer.remove_stream(record.stream_index)
+    if stream.listener is not None:
+        stream.listener.handle_committed_record(record)
+
+
+_APPLY_FUNCTIONS: dict[type, Callable[[dict[int, StreamState], Any, SegmentObserver], None]] = {
+    Intent: lambda _, record, observer: observer.add_intent(record),
+    Open: _apply_opening,
+    Reject: _apply_rejection,
+    Tokens: lambda _, record, observer: observer.append_tokens(record),
+    TextTokens: _apply_text_tokens,
+    Settled: _apply_settlement,
+    **dict.fromkeys(get_args(Transition), _apply_transition),
+}
+"""Each `isinstance` that fails for a Struct calls its metaclass, so a chain of them is slow."""
