@@ -130,6 +130,7 @@ def build_new_stream(
         is_max_tokens_default=max_tokens is None,
         is_background=is_background,
         stop=stop,
+        ignores_eos=options.ignore_eos,
         idempotency_key=idempotency_key,
         request_hash=request_hash,
         attributes=attributes,

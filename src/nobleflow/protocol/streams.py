@@ -8,8 +8,8 @@ DoneReason = Literal["stop", "length", "invalid_prompt", "cancelled", "abandoned
 InterruptionReason = Literal["no_replacement", "journal_lost"]
 
 
-class NewStream(Struct, kw_only=True, gc=False):
-    """A validated request for a stream."""
+class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """A validated request for a stream. OPEN stores it without its default values, so those must never change."""
 
     wallet_id: str
     key_id: str
@@ -40,6 +40,8 @@ class NewStream(Struct, kw_only=True, gc=False):
     """The vocabulary that renders the stream, for as long as it is retained. Empty in journal format 1."""
     secret_id: str = ""
     """Names the secret that signed the API key."""
+    ignores_eos: bool = False
+    """As in `generation_request`, which a router would otherwise have to decode."""
     keeps_prompt: bool = False
     """Retain `generation_request` as long as the tokens, so that a later request can continue the conversation."""
     fingerprint_digest: bytes = b""

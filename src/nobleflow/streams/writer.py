@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-import msgspec
-
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -13,13 +11,6 @@ from nobleflow.streams.context import LeaderContext
 
 if TYPE_CHECKING:
     from nobleflow.streams.leader import StreamLeader
-
-
-class _EndOptions(msgspec.Struct):
-    ignore_eos: bool = False
-
-
-_decode_end_options = msgspec.msgpack.Decoder(_EndOptions).decode
 
 
 class InvalidOutputError(Exception):
@@ -97,7 +88,7 @@ class StreamWriter:
     def _check_early_finish(self, reason: FinishReason) -> None:
         if reason == "length":
             raise InvalidOutputError("false_length")
-        if _decode_end_options(self._state.opening.request.generation_request).ignore_eos:
+        if self._state.opening.request.ignores_eos:
             raise InvalidOutputError("false_stop")
         if not self.row.next_offset:
             raise InvalidOutputError("empty_answer")
