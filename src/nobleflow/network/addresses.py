@@ -1,4 +1,4 @@
-"""`host:port` addresses."""
+"""`host:port` addresses and web origins."""
 
 import ipaddress
 from urllib.parse import urlsplit
@@ -19,6 +19,19 @@ def parse_address(address: str) -> tuple[str, int]:
 
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def normalize_origin(origin: str) -> str:
+    """Return `origin` as a browser sends it: in lower case and ASCII, without a slash or a default port."""
+    try:
+        parts = urlsplit(origin)
+        has_only_host = parts.path in ("", "/") and not any(character in origin for character in "?#@* ")
+        if parts.scheme and parts.hostname and has_only_host:
+            port = 0 if parts.port == {"http": 80, "https": 443}.get(parts.scheme) else parts.port or 0
+            return f"{parts.scheme}://{format_address(parts.hostname.encode('idna').decode(), port)}".removesuffix(":0")
+    except ValueError:
+        pass
+    raise ConfigError(f"{origin=} in cors_origins must be * or scheme://host[:port], such as https://app.example.com")
 
 
 def is_loopback(host: str) -> bool:

@@ -38,13 +38,15 @@ class _Listener(socket.socket):
 def create_listener(host: str, port: int, reserved_descriptors: int, *, is_shared: bool = False) -> socket.socket:
     """Return a socket that drops new connections while fewer than `reserved_descriptors` are free.
 
-    The kernel spreads connections over the processes whose listeners for a port are shared.
+    The kernel spreads connections over the processes whose listeners for a port are shared. The host `::` also
+    serves IPv4.
     """
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        listener = _Listener(fileno=socket.create_server((host, port), family=family, reuse_port=is_shared).detach())
+        server = socket.create_server((host, port), family=family, reuse_port=is_shared, dualstack_ipv6=":" in host)
     except OSError as error:
         raise ConfigError(f"cannot listen on {format_address(host, port)}: {error}") from error
+    listener = _Listener(fileno=server.detach())
     listener.descriptor_limit = _get_descriptor_limit(reserved_descriptors)
     return listener
 

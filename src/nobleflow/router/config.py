@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 from msgspec.structs import force_setattr
 
-from nobleflow.network.addresses import format_address, parse_address
+from nobleflow.network.addresses import format_address, normalize_origin, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import require_tls_outside_loopback
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
@@ -114,6 +114,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
                 f"drain_delay_seconds={self.drain_delay_seconds} must be less than "
                 f"drain_timeout_seconds={self.drain_timeout_seconds}"
             )
+        origins = (origin if origin in ("*", "null") else normalize_origin(origin) for origin in self.cors_origins)
+        force_setattr(self, "cors_origins", tuple(origins))
         self._validate_ports()
         self._validate_tls()
 
