@@ -188,7 +188,8 @@ class EventStreamSink(_ConnectionSink):
 
     def _start_response(self, response: Response) -> None:
         self._is_started = True
-        self._request.connection.start_response(add_common_headers(self._request, response))
+        keepalive = _frame_events(self._encoder.keepalive, self._is_chunked)
+        self._request.connection.start_response(add_common_headers(self._request, response), keepalive)
 
     def _finish_response(self, events: bytes, *, keeps_connection: bool) -> None:
         self._detach_reader()

@@ -16,6 +16,7 @@ from nobleflow.connections.write_queue import WriteQueue
 from nobleflow.dataplane.tables import Table
 
 _SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
+_TCP_ESTABLISHED = 1
 
 
 class ConnectionProtocol(Protocol):
@@ -76,6 +77,7 @@ class Connection:
         "cause",
         "handle",
         "has_buffered_input",
+        "has_received_fin",
         "max_unsent_bytes",
         "protocol",
         "row",
@@ -99,7 +101,7 @@ class Connection:
         """The CPU time since its handshake or its last authentication."""
         self.max_unsent_bytes = 64 << 10
         """Beyond it the protocol is told to pause."""
-        self.has_buffered_input = False
+        self.has_buffered_input = self.has_received_fin = False
         self._unsent_bytes = bytearray()
         self._error: OSError | None = None
         self._batch_mask = self._urgent_mask = 0
@@ -135,6 +137,10 @@ class Connection:
 
     def is_closing(self) -> bool:
         return self._is_closing
+
+    def is_established(self) -> bool:
+        """Return False once the kernel has received a FIN or a reset, even behind unread data."""
+        return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED
 
     def get_write_buffer_size(self) -> int:
         """Return the number of bytes that the socket has refused."""
@@ -185,6 +191,7 @@ class Connection:
         if mask & EPOLLOUT:
             self.send_unsent_bytes()
         if self.is_reading():
+            self.has_received_fin = mask & EPOLLRDHUP != 0
             return mask != EPOLLOUT
         if mask & (EPOLLERR | EPOLLHUP):
             self.end_input(self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) or ECONNRESET)
@@ -198,7 +205,7 @@ class Connection:
         if not self.is_reading():
             urgent_mask |= EPOLLERR
         elif not self._is_queued:
-            batch_mask = EPOLLIN
+            batch_mask = EPOLLIN | EPOLLRDHUP
             urgent_mask |= EPOLLIN * self._is_urgent | EPOLLRDHUP * self._owner.is_for_workers
         try:
             self._batch_mask = self._register(self._owner.batch_epoll_fd, self._batch_mask, batch_mask)

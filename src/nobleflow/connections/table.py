@@ -42,7 +42,6 @@ _ACCEPT_SECONDS = 50e-6
 _MIN_TASK_SECONDS = 100e-6
 _PRIORITY_SECONDS = 0.002
 """A connection that has used less than this is read before its cause's new handshakes."""
-_TCP_ESTABLISHED = 1
 
 logger = logging.getLogger(__name__)
 
@@ -283,12 +282,14 @@ class ConnectionTable:
         if not connection.is_reading():
             return
         if self.tls_context is not None and not connection.row.session:
-            if connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED:
+            if not connection.is_established():
                 connection.abort()  # The client has stopped waiting.
                 return
             connection.row.session = create_session(self.tls_context.pointer, *self._bios)
-        for event in self._read_sockets(np.array([connection.handle]), 0.0):
-            self._handle_event(self._plaintext_buffer, *event)
+        # With the second read, a request's handler knows from its start that the client may have left.
+        for _ in range(1 + connection.has_received_fin):
+            for event in self._read_sockets(np.array([connection.handle]), 0.0) if connection.is_reading() else ():
+                self._handle_event(self._plaintext_buffer, *event)
         if self._worker_input is not None and is_over_share(connection.cause, time.monotonic()):
             self._worker_input.parse_reports()
 

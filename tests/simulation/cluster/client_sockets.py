@@ -58,7 +58,7 @@ class ClientTransport:
         self._process = process
         self._receiver = receiver
         self._protocol = None
-        self._is_buffer_full = False
+        self._is_buffer_full = self._is_closed_by_client = False
         self._upstream = OrderedChannel(process.machine, lambda: UPSTREAM_DELAY_SECONDS)
         self.closed_at = inf
         """When the server's end was closed, by either side or by the death of its process."""
@@ -75,6 +75,8 @@ class ClientTransport:
             self._call_server(self._protocol.pause_writing if is_full else self._protocol.resume_writing)
 
     def send_fin(self):
+        """Close the socket, which then answers any data with a reset."""
+        self._is_closed_by_client = True
         self._send_upstream(lambda: self._protocol.eof_received(is_tls_alert=False))
 
     def stop_answering(self):
@@ -92,12 +94,14 @@ class ClientTransport:
     def write(self, data):
         if not self.is_closing():
             self._events.schedule(0, self._receiver.receive_data, bytes(data))
+            if self._is_closed_by_client:
+                self._send_upstream(self.close, ConnectionResetError())
 
-    def close(self):
+    def close(self, error=None):
         if not self.is_closing():
             self.closed_at = self._events.now
             del self._process.connections[self]
-            self._process.loop.call_soon(self._protocol.connection_lost, None)
+            self._process.loop.call_soon(self._protocol.connection_lost, error)
             self._events.schedule(0, self._receiver.handle_server_close)
 
     abort = close

@@ -245,6 +245,7 @@ class FakeMembership:
 @dataclass
 class Api:
     server: ApiServer
+    table: ConnectionTable
     context: ApiContext
     stream_service: FakeStreamService
     port: int
@@ -290,7 +291,7 @@ async def serve_api(
     server.start(table, listener, max_connections)
     try:
         async with aiohttp.ClientSession() as session:
-            yield Api(server, context, stream_service, listener.getsockname()[1], session)
+            yield Api(server, table, context, stream_service, listener.getsockname()[1], session)
     finally:
         await server.stop()
 

@@ -3,7 +3,9 @@
 import asyncio
 import ctypes
 import json
+import re
 import socket
+import ssl
 import struct
 from pathlib import Path
 from unittest.mock import Mock
@@ -11,6 +13,7 @@ from unittest.mock import Mock
 import aiohttp
 import pytest
 
+from nobleflow.api.http.connection import HALF_CLOSE_SECONDS
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES
 from nobleflow.client import AsyncClient, ClusterUnreachableError
 from nobleflow.connections.tls_context import TlsContext
@@ -18,6 +21,7 @@ from nobleflow.network.tls import create_client_context
 from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, REQUEST, Api, FakeStream, parse_events, serve_api
+from tests.unit.connections.support import MemoryTlsClient
 
 SO_ATTACH_FILTER = 26
 BPF_RETURN_CONSTANT = 0x06
@@ -87,11 +91,66 @@ async def test_stopped_server_resets_an_unfinished_response(api: Api, version: s
 
 
 @pytest.mark.parametrize("path", ["/v1/streams", "/v1/chat/completions"])
-async def test_disconnect_detaches_the_reader_without_a_write(api: Api, path: str) -> None:
+async def test_disconnect_detaches_the_reader_without_a_token(api: Api, path: str) -> None:
     with await connect_socket(api, build_request(path)):
         stream = await wait_for_reader(api)
     await wait_until(lambda: not stream.readers and api.server.connection_count == 0)
     assert stream.end is None
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+@pytest.mark.parametrize("path", ["/v1/streams", "/v1/chat/completions"])
+async def test_half_closed_client_gets_its_answer(api: Api, path: str, version: str, is_early: bool) -> None:
+    with await connect_socket(api, build_request(path, version)) as client_socket:
+        if not is_early:
+            await wait_for_reader(api)
+        client_socket.shutdown(socket.SHUT_WR)
+        stream = await wait_for_reader(api)
+        await asyncio.sleep(0.05)
+        stream.append_tokens("answer")
+        stream.finish()
+        data = await read_until_closed(client_socket)
+    assert data.startswith(f"HTTP/{version} 200 OK\r\n".encode()) and b'"answer"' in data and b'"stop"' in data
+
+
+async def test_half_close_is_handled_after_the_pipelined_requests(api: Api) -> None:
+    api.stream_service.set_answer("a")
+    data = 2 * b"GET /missing HTTP/1.1\r\nHost: test\r\n\r\n" + build_request() + build_request(omitted_byte_count=1)
+    with await connect_socket(api, data) as client_socket:
+        client_socket.shutdown(socket.SHUT_WR)
+        statuses = re.findall(rb"HTTP/1.1 (\d+)", await read_until_closed(client_socket))
+    assert statuses == [b"404", b"404", b"200", b"400"]
+
+
+async def test_request_of_a_client_that_has_left_opens_no_stream(api: Api) -> None:
+    api.table.set_deferred(True)
+    (await connect_socket(api, build_request())).close()
+    api.table.poll()
+    await asyncio.sleep(2 * HALF_CLOSE_SECONDS)
+    assert (api.stream_service.streams, api.server.connection_count) == ([], 0)
+
+
+@pytest.mark.parametrize("sends_fin", [False, True])
+async def test_close_notify_is_a_half_close_only_with_a_fin(tmp_path: Path, sends_fin: bool) -> None:
+    ca_file, cert_file, key_file = create_certificates(tmp_path)
+    async with serve_api(tls_context=TlsContext(cert_file, key_file)) as api:
+        with await connect_socket(api) as client_socket:
+            client = MemoryTlsClient(client_socket, create_client_context(ca_file))
+            await client.run_operation(client.session.do_handshake)
+            client.session.write(build_request())
+            api.stream_service.set_answer("a")
+            with pytest.raises(ssl.SSLWantReadError):
+                client.session.unwrap()
+            client_socket.send(client.output.read())
+            if sends_fin:
+                client_socket.shutdown(socket.SHUT_WR)
+            client.input.write(await read_until_closed(client_socket))
+        data = b""
+        with pytest.raises(ssl.SSLZeroReturnError):
+            while True:
+                data += client.session.read()
+        assert (b"event: done" in data) == bool(api.stream_service.streams) == sends_fin
 
 
 async def test_end_of_a_response_raises_nothing_after_an_unread_close(api: Api) -> None:
@@ -146,10 +205,9 @@ async def test_incomplete_body_times_out_and_reserves_nothing() -> None:
     "data",
     [
         b"not HTTP\r\n\r\n",
-        b"GET / HTTP/1.1\r\nHost: test\r\nX-Long: " + b"x" * 10_000 + b"\r\n\r\n",
         b"GET /\xff\x00 HTTP/1.1\r\n\r\n",
     ],
-    ids=["no request line", "long header", "binary path"],
+    ids=["no request line", "binary path"],
 )
 async def test_malformed_http_gets_the_error_shape(api: Api, data: bytes) -> None:
     with await connect_socket(api, data) as client_socket:

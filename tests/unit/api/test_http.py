@@ -171,11 +171,31 @@ MALFORMED_REQUESTS = {
     "too many headers": build_head("GET /v1/models", *["Name: value"] * MAX_HEADER_COUNT),
     "long target": build_head("GET /" + "x" * 10_000),
     "no host": b"GET /v1/models HTTP/1.1\r\n\r\n",
+    "two hosts": build_head("GET /v1/models", "Host: test"),
+    "invalid host": LIST_MODELS.replace(b"test", b"user@test/path", 1),
+    "space before the first header": LIST_MODELS.replace(b"Host", b" Host"),
+    "bare carriage return": build_head("GET /v1/models", "Name: a\rb"),
+    "zero byte": build_head("GET /v1/models", "Name: a\0b"),
+    "long header": build_head("GET /v1/models", "Name: " + "x" * 10_000),
+    "long query": build_head("GET /healthz?" + "%&" * 4000),
+    "unknown method": build_head("BREW /v1/models"),
+    "chunked not last": build_head("POST /v1/streams", "Transfer-Encoding: chunked, gzip") + CHUNKED_BODY,
+    "overflowing chunk size": build_head("POST /v1/streams", CHUNKED_HEADER) + b"1" + b"0" * 16 + b"\r\n",
+    "HTTP/3": build_head("GET /v1/models", version="3.0"),
     "bare line feeds": b"GET /v1/models HTTP/1.1\nHost: test\n\n",
     "HTTP/0.9": b"GET /v1/models\r\n\r\n",
     "HTTP/2": b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
     "tunnel": build_head("CONNECT test:443"),
     "TLS": b"\x16\x03\x01\x02\x00\x01",
+}
+SPECIFIC_STATUSES = {
+    "other encoding": 501,
+    "unknown method": 501,
+    "too many headers": 431,
+    "long header": 431,
+    "long target": 414,
+    "long query": 414,
+    "HTTP/3": 505,
 }
 
 
@@ -183,7 +203,7 @@ MALFORMED_REQUESTS = {
 async def test_malformed_request_is_refused_and_closes_the_connection(api: Api, case):
     async with connect_client(api, MALFORMED_REQUESTS[case]) as client:
         status, body = await client.read_last_response()
-    assert (status, json.loads(body)["error"]["code"]) == (400, "invalid")
+    assert (status, json.loads(body)["error"]["code"]) == (SPECIFIC_STATUSES.get(case, 400), "invalid")
     assert api.stream_service.streams == []
 
 
@@ -200,6 +220,13 @@ async def test_http_1_0_keeps_its_connection_only_on_request(api: Api):
     data = build_head("GET /v1/models", "Connection: Keep-Alive", version="1.0")
     async with connect_client(api, data + build_head("GET /v1/models", version="1.0")) as client:
         assert (await client.read_response())[1]["connection"] == "keep-alive"
+        assert (await client.read_last_response())[0] == 200
+
+
+async def test_higher_minor_version_and_unknown_connection_option_keep_the_connection(api: Api):
+    data = build_head("GET /v1/models", "Connection: x-disclose", version="1.2")
+    async with connect_client(api, data + build_head("GET /v1/models", "Connection: TE, Close")) as client:
+        assert await client.read_statuses(1) == [200]
         assert (await client.read_last_response())[0] == 200
 
 

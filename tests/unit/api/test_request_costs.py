@@ -12,7 +12,6 @@ import pytest
 
 from nobleflow.api.body_limiter import LATER_WORK_SECONDS_PER_BYTE, MAX_LARGEST_BODIES, SMALL_BODY_BYTES, BodyLimiter
 from nobleflow.api.http import chunk_parser
-from nobleflow.api.http.chunk_parser import MAX_BODY_CHUNKS
 from nobleflow.api.http.head_parser import MAX_HEAD_BYTES
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.tls import create_client_context
@@ -36,28 +35,22 @@ async def send_chunks(api: Api, api_key: str, chunk_count: int, header: bytes = 
     return response_head
 
 
-@pytest.mark.parametrize(("chunk_count", "status"), [(MAX_BODY_CHUNKS, 200), (MAX_BODY_CHUNKS + 1, 413)])
-async def test_number_of_chunks_is_limited(api: Api, chunk_count: int, status: int) -> None:
-    assert (await send_chunks(api, API_KEY, chunk_count)).startswith(b"HTTP/1.1 %d" % status)
+@pytest.mark.parametrize(("chunk_count", "status"), [(19_000, 200), (50_000, 413)])
+async def test_framing_of_chunks_is_limited(chunk_count: int, status: int) -> None:
+    async with serve_api(max_request_bytes=100_000) as api:
+        assert (await send_chunks(api, API_KEY, chunk_count)).startswith(b"HTTP/1.1 %d" % status)
 
 
-@pytest.mark.parametrize(
-    ("api_key", "header", "status"),
-    [(API_KEY, b"Accept: */*", 413), ("wrong", b"Accept: */*", 401), ("wrong", b"Expect: \xff", 417)],
-    ids=["too_many", "wrong_key", "unknown_expectation"],
-)
-async def test_remaining_chunks_of_a_refused_request_are_not_parsed(
-    api: Api, monkeypatch: pytest.MonkeyPatch, api_key: str, header: bytes, status: int
+@pytest.mark.parametrize(("header", "status"), [(b"Accept: */*", 401), (b"Expect: \xff", 417)])
+async def test_chunks_of_a_refused_request_are_not_parsed(
+    api: Api, monkeypatch: pytest.MonkeyPatch, header: bytes, status: int
 ) -> None:
-    parsed_chunks: list[None] = []
-    count_chunk = chunk_parser._Chunks.on_chunk_header
-    monkeypatch.setattr(
-        chunk_parser._Chunks, "on_chunk_header", lambda chunks: parsed_chunks.append(None) or count_chunk(chunks)
-    )
-    head = await send_chunks(api, api_key, 50_000, header)
+    parsed_parts: list[bytes] = []
+    monkeypatch.setattr(chunk_parser.ChunkParser, "parse_data", parsed_parts.append)
+    head = await send_chunks(api, "wrong", 50_000, header)
     assert head.startswith(b"HTTP/1.1 %d" % status) and b"Connection: close" in head
     await wait_until(lambda: api.server.connection_count == 0)
-    assert len(parsed_chunks) == (MAX_BODY_CHUNKS + 2 if status == 413 else 0)
+    assert parsed_parts == []
 
 
 async def test_oversized_incomplete_head_is_refused() -> None:
@@ -179,7 +172,7 @@ async def test_closed_connections_leave_no_reference_cycle(tmp_path: Path, has_t
         head % (b"/v1/streams", length) + body[::-1],
         head % (b"/v1/streams", chunked) + b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body),
         head % (b"/v1/streams", chunked) + b"x",
-        head % (b"/v1/streams", chunked) + b"1\r\nx\r\n" * 2 * MAX_BODY_CHUNKS,
+        head % (b"/v1/streams", chunked) + b"1\r\nx\r\n" * 4096,
         head % (b"/v1/streams", b"Name: " + b"x" * 10_000),
         b"GET / HTTP/1.1\r\nHo",
     ]

@@ -95,12 +95,12 @@ def reset_connection(writer):
 class MemoryTlsClient:
     """The test moves its bytes, and so decides where they are split."""
 
-    def __init__(self, server, source_host="127.0.0.1"):
-        self.socket = server.connect_socket(source_host)
+    def __init__(self, client_socket, context):
+        self.socket = client_socket
         self.socket.setblocking(False)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input, self.output = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.session = server.client_context.wrap_bio(self.input, self.output, server_hostname="127.0.0.1")
+        self.session = context.wrap_bio(self.input, self.output, server_hostname="127.0.0.1")
 
     def send_hello(self):
         with contextlib.suppress(ssl.SSLWantReadError):

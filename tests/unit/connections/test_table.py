@@ -119,7 +119,10 @@ async def test_input_after_write_eof_is_discarded_until_the_client_closes(server
 
 async def test_records_of_several_sessions_may_arrive_byte_by_byte(tls_server):
     async def run_client(part_bytes):
-        client, data = MemoryTlsClient(tls_server), Random(part_bytes).randbytes(300)
+        client, data = (
+            MemoryTlsClient(tls_server.connect_socket(), tls_server.client_context),
+            Random(part_bytes).randbytes(300),
+        )
         await client.run_operation(client.session.do_handshake, part_bytes)
         await client.run_operation(lambda: client.session.write(data), part_bytes)
         assert await client.run_operation(client.session.read) == data
@@ -132,7 +135,7 @@ async def test_records_of_several_sessions_may_arrive_byte_by_byte(tls_server):
 
 @pytest.mark.parametrize("ending", ["corrupt_record", "close_notify"])
 async def test_bytes_after_the_end_of_a_session_reach_no_other(tls_server, ending):
-    client = MemoryTlsClient(tls_server)
+    client = MemoryTlsClient(tls_server.connect_socket(), tls_server.client_context)
     await client.run_operation(client.session.do_handshake)
     reader, writer, _ = await tls_server.connect_client()
     if ending == "close_notify":

@@ -144,7 +144,9 @@ async def test_connection_that_is_queued_for_too_long_is_closed(cpu_clock, monke
 
 async def test_silent_and_departed_clients_get_no_handshake(tmp_path):
     async with serve_echo(tmp_path) as server:
-        _, departed_client, waiting_client = (MemoryTlsClient(server) for _ in range(3))
+        _, departed_client, waiting_client = (
+            MemoryTlsClient(server.connect_socket(), server.client_context) for _ in range(3)
+        )
         departed_client.send_hello()
         departed_client.socket.close()
         await waiting_client.run_operation(waiting_client.session.do_handshake)

@@ -4,9 +4,6 @@ import httptools
 
 from nobleflow.api.http.messages import HttpError
 
-MAX_BODY_CHUNKS = 2048
-"""Each chunk costs a Python call, whatever its size."""
-
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
@@ -16,6 +13,7 @@ class ChunkParser:
         self._chunks = _Chunks()
         self._parser = httptools.HttpRequestParser(self._chunks)
         self._parser.feed_data(_CHUNKED_HEAD)
+        self._byte_count = 0
         self.has_excess_data = False
         """Whether bytes followed the body. They are lost, because httptools does not tell where a message ends."""
 
@@ -25,14 +23,13 @@ class ChunkParser:
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserError:
-            if chunks.count > MAX_BODY_CHUNKS + 1:
-                raise HttpError(
-                    413, f"the body has more than {MAX_BODY_CHUNKS} chunks; send a Content-Length"
-                ) from None
             if not chunks.is_complete:
                 raise HttpError(400, "the chunked encoding of the body is malformed") from None
             self.has_excess_data = True
         check_body_size(len(chunks.content), self._max_request_bytes)
+        self._byte_count += len(data)
+        if self._byte_count - len(chunks.content) > self._max_request_bytes and not chunks.is_complete:
+            raise HttpError(413, f"the chunks' sizes, extensions and trailers exceed {self._max_request_bytes} bytes")
         return bytes(chunks.content) if chunks.is_complete else None
 
 
@@ -42,14 +39,7 @@ class _Chunks:
     def __init__(self) -> None:
         self.content = bytearray()
         self.on_body = self.content.extend
-        self.count = 0
-        """Includes the empty chunk that ends the body."""
         self.is_complete = False
-
-    def on_chunk_header(self) -> None:
-        self.count += 1
-        if self.count > MAX_BODY_CHUNKS + 1:
-            raise ValueError(f"count={self.count} is too large")
 
     def on_message_complete(self) -> None:
         self.is_complete = True

@@ -15,7 +15,13 @@ from nobleflow.connections.connection import Connection
 
 LINGER_SECONDS = 2.0
 """The time for which unread input is discarded. Closing would reset the connection and could destroy the response."""
+HALF_CLOSE_SECONDS = 0.5
+"""After its end of input, a client that has not answered a write with a reset in this time is still reading."""
 
+_PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0, 20.0)
+"""A TCP proxy passes a reset on only after further writes."""
+_RESPONSE_PREFIX = b"HTTP/1."
+"""One byte for each probe that precedes the response."""
 _MAX_WAITING_BYTES = 64 << 10
 """Reading pauses at this much unparsed input, and parsing at this much unsent output."""
 _UNKNOWN_SIZE = sys.maxsize
@@ -48,6 +54,7 @@ class ClientConnection:
     """Implements ConnectionProtocol."""
 
     __slots__ = (
+        "_awaits_fin",
         "_has_credential",
         "_head",
         "_head_parser",
@@ -55,9 +62,12 @@ class ClientConnection:
         "_input_waiter",
         "_is_close_delimited",
         "_is_first_request",
+        "_is_input_ended",
+        "_keepalive",
         "_keeps_connection",
         "_loop",
         "_owner",
+        "_sent_prefix_bytes",
         "_task",
         "_unread_body_bytes",
         "is_writing_paused",
@@ -77,8 +87,12 @@ class ClientConnection:
         """Of the request whose response is unfinished."""
         self._task: asyncio.Task[None] | None = None
         self._unread_body_bytes = 0
+        self._keepalive = b""
+        """Of the response that has been started."""
+        self._sent_prefix_bytes = 0
+        self._awaits_fin = False
         self._is_first_request = self._keeps_connection = True
-        self._is_close_delimited = self.is_writing_paused = False
+        self._is_close_delimited = self._is_input_ended = self._has_credential = self.is_writing_paused = False
         self.observer: ConnectionObserver | None = None
         self.next_check_at = self._loop.time() + owner.request_timeout_seconds
         """The time for `check_timeout`. Between requests it is a deadline."""
@@ -108,9 +122,11 @@ class ClientConnection:
             self.transport.queue_buffered_input()
 
     def eof_received(self, *, is_tls_alert: bool) -> None:
-        # The transport reports the loss only after it has flushed its buffer, which a stalled client prevents.
-        self._report_disconnect(is_by_client=True)
-        self.transport.close()
+        """A half-close is no disconnect (RFC 9112, section 9.6). See journal/half-closed-clients.md."""
+        self._is_input_ended, self._awaits_fin = True, is_tls_alert
+        if self._head is not None:
+            self._probe_client(self._head, 0)
+        self._process_input()
 
     def handle_excess_work(self) -> None:
         """A load balancer or a wallet stands for many users, so only the read queue's timeout closes a connection."""
@@ -139,24 +155,11 @@ class ClientConnection:
 
     async def read_body(self, max_chunked_bytes: int) -> bytes:
         """Return the whole body, or raise HttpError. The caller limits `content_length`."""
-        assert self._head is not None
-        if len(self._input) >= self._unread_body_bytes:
-            return self._take_body_bytes()
-        if self._head.expects_continue:
-            self._head.expects_continue = False
-            self.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        request_timeout_seconds = self._owner.request_timeout_seconds
-        try:
-            async with asyncio.timeout(request_timeout_seconds):
-                if self._head.content_length is None:
-                    return await self._read_chunks(ChunkParser(max_chunked_bytes))
-                body = bytearray(self._take_body_bytes())
-                while self._unread_body_bytes:
-                    await self._wait_for_input()
-                    body += self._take_body_bytes()
-                return bytes(body)
-        except TimeoutError:
-            raise HttpError(408, f"the body did not arrive within {request_timeout_seconds=}") from None
+        is_complete = len(self._input) >= self._unread_body_bytes
+        body = self._take_body_bytes() if is_complete else await self._wait_for_body(max_chunked_bytes)
+        if self._is_input_ended:
+            await asyncio.sleep(HALF_CLOSE_SECONDS)  # The request of a client that has left must have no effect.
+        return body
 
     def send_response(self, response: Response) -> None:
         assert self._head is not None
@@ -165,7 +168,7 @@ class ClientConnection:
         data = self._encode_head(response)
         self.finish_response(data if self._head.method == "HEAD" else data + response.body)
 
-    def start_response(self, response: Response) -> None:
+    def start_response(self, response: Response, keepalive: bytes) -> None:
         """Write the start of a body of unknown length. The caller frames its chunks, unless the client has HTTP/1.0."""
         assert self._head is not None
         if self._head.is_http_1_1:
@@ -174,14 +177,14 @@ class ClientConnection:
             # The kernel must reset the connection if this process dies. A FIN would mark the body as complete.
             self._set_close_mode(_RESET_ON_CLOSE)
             self._is_close_delimited, self._keeps_connection = True, False
-        self._task = None
+        self._task, self._keepalive = None, keepalive
         self.transport.write(self._encode_head(response) + response.body)
 
     def finish_response(self, last_data: bytes, *, keeps_connection: bool = True) -> None:
         if self.transport.is_closing():
             return
         self.transport.write(last_data)
-        self._head, self._task = None, None
+        self._head, self._task, self._keepalive = None, None, b""
         if not self._has_credential:
             self.transport.set_cause(None)
         self._keeps_connection &= keeps_connection
@@ -189,7 +192,7 @@ class ClientConnection:
             self._close_after_input()
         timeout_seconds = LINGER_SECONDS if self._unread_body_bytes else self._owner.idle_timeout_seconds
         self.next_check_at = self._loop.time() + timeout_seconds
-        if self._input:
+        if self._input or self._is_input_ended:
             self.transport.queue_buffered_input()
 
     # The server's calls.
@@ -231,6 +234,8 @@ class ClientConnection:
         elif self._input_waiter is not None and not self._input_waiter.done():
             self._input_waiter.set_result(None)
             return
+        if self._is_input_ended and self._head is None and not self._input:
+            self.transport.close()
         self._limit_input()
 
     def _can_start_request(self) -> bool:
@@ -247,6 +252,8 @@ class ClientConnection:
         if head is not None:
             self._start_request(head)
             self._task = self._loop.create_task(self.transport.charge_coroutine(self._owner.serve_request(self, head)))
+            if self._is_input_ended:
+                self._probe_client(head, 0)
 
     def _start_request(self, head: RequestHead) -> None:
         self._head, self._head_parser = head, None
@@ -264,6 +271,24 @@ class ClientConnection:
         self._limit_input()
         return data
 
+    async def _wait_for_body(self, max_chunked_bytes: int) -> bytes:
+        assert self._head is not None
+        if self._head.expects_continue and not self._is_input_ended:
+            self._head.expects_continue = False
+            self.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        request_timeout_seconds = self._owner.request_timeout_seconds
+        try:
+            async with asyncio.timeout(request_timeout_seconds):
+                if self._head.content_length is None:
+                    return await self._read_chunks(ChunkParser(max_chunked_bytes))
+                body = bytearray(self._take_body_bytes())
+                while self._unread_body_bytes:
+                    await self._wait_for_input()
+                    body += self._take_body_bytes()
+                return bytes(body)
+        except TimeoutError:
+            raise HttpError(408, f"the body did not arrive within {request_timeout_seconds=}") from None
+
     async def _read_chunks(self, parser: ChunkParser) -> bytes:
         while (body := parser.parse_data(self._take_body_bytes())) is None:
             await self._wait_for_input()
@@ -272,6 +297,8 @@ class ClientConnection:
         return body
 
     async def _wait_for_input(self) -> None:
+        if self._is_input_ended:
+            raise HttpError(400, "the input ended before the body did")
         self._input_waiter = self._loop.create_future()
         await self._input_waiter
 
@@ -280,12 +307,30 @@ class ClientConnection:
         # The next request cannot be found behind unparsed chunks, or if the client may still omit the body.
         hides_next_request = self._head.content_length is None or self._head.expects_continue
         self._keeps_connection &= response.keeps_connection and not (self._unread_body_bytes and hides_next_request)
+        sent_bytes, self._sent_prefix_bytes = self._sent_prefix_bytes, 0
         return encode_response_head(
             response.status,
             response.headers,
             is_http_1_1=self._head.is_http_1_1,
             keeps_connection=self._keeps_connection,
-        )
+        )[sent_bytes:]
+
+    def _probe_client(self, head: RequestHead, probe_index: int) -> None:
+        """Only a write tells a close from a half-close: a closed socket answers with a reset."""
+        if head is not self._head or self.transport.is_closing():
+            return
+        may_be_billed = self.observer is not None or head.method == "POST"
+        if probe_index and may_be_billed and self._awaits_fin and self.transport.is_established():
+            # After close_notify without a FIN, some clients discard their input while they wait for the same alert.
+            self._report_disconnect(is_by_client=True)
+            self.transport.close()
+        elif self._keepalive:
+            self.transport.write(self._keepalive)
+        else:
+            self.transport.write(_RESPONSE_PREFIX[probe_index : probe_index + 1])
+            self._sent_prefix_bytes = probe_index + 1
+        if probe_index < len(_PROBE_DELAYS_SECONDS):
+            self._loop.call_later(_PROBE_DELAYS_SECONDS[probe_index], self._probe_client, head, probe_index + 1)
 
     def _close_after_input(self) -> None:
         if len(self._input) == self._unread_body_bytes:
