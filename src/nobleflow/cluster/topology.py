@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from math import ceil
 from typing import Generic, TypeVar
 
 from nobleflow.cluster.interface import Peer, ProcessInfo
@@ -11,6 +12,7 @@ from nobleflow.protocol.identifiers import ProcessId
 NEIGHBOR_DISTANCE = 3
 """A process's neighbors are this many live processes on each side of it on the ring."""
 GOSSIP_TARGET_COUNT = 4
+_MIN_GROUP_COUNT = 3
 
 PeerType = TypeVar("PeerType", bound=Peer)
 
@@ -52,20 +54,27 @@ def list_nearest_peers(peers: Sequence[PeerType], origin_ids: Iterable[ProcessId
 
 
 def build_ring(infos: Iterable[ProcessInfo]) -> list[ProcessId]:
-    """Order the processes so that those of each zone, and those of each router, are evenly spaced."""
+    """Order the processes so that those of each zone, and those of each router, are evenly spaced.
+
+    Three or more groups of routers take turns. Each rotates at its own rate from one process index to the next, so the
+    processes of a router have their neighbors on different machines.
+    """
     zones: dict[str, dict[str, list[ProcessId]]] = defaultdict(lambda: defaultdict(list))
     for info in infos:
         zones[info.zone][info.router_id].append(info.process_id)
-    return _interleave_groups(
-        [_interleave_groups([sorted(routers[key]) for key in sorted(routers)]) for _, routers in sorted(zones.items())]
-    )
+    zone_routers = [[sorted(routers[key]) for key in sorted(routers)] for _, routers in sorted(zones.items())]
+    step = ceil(_MIN_GROUP_COUNT / len(zones))
+    groups = [group for start in range(step) for routers in zone_routers if (group := routers[start::step])]
+    return _interleave_lists([_interleave_lists(routers, rotation) for rotation, routers in enumerate(groups)], 0)
 
 
-def _interleave_groups(groups: list[list[ProcessId]]) -> list[ProcessId]:
+def _interleave_lists(lists: list[list[ProcessId]], rotation: int) -> list[ProcessId]:
+    # Two processes of one router must stay two positions apart in their group, or they would share followers.
+    rotation = min(rotation, max(len(lists) - 2, 0))
     positions = {
-        process_id: (index + group_index / len(groups)) / len(group)
-        for group_index, group in enumerate(groups)
-        for index, process_id in enumerate(group)
+        process_id: (index + (list_index - rotation * index) % len(lists) / len(lists)) / len(process_ids)
+        for list_index, process_ids in enumerate(lists)
+        for index, process_id in enumerate(process_ids)
     }
     return sorted(positions, key=positions.__getitem__)
 

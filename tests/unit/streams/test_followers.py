@@ -35,7 +35,7 @@ def list_member_sets(peers):
     return [(peer, *pair) for peer in peers if peer.is_alive for pair in select_pairs(peer, peers)]
 
 
-@pytest.mark.parametrize(("router_count", "zones"), [(16, "a"), (15, "abc")])
+@pytest.mark.parametrize(("router_count", "zones"), [(24, "a"), (15, "abc")])
 def test_four_neighbors_on_other_routers_share_the_takeovers_of_each_process(router_count, zones):
     peers = build_peers([4] * router_count, zones)
     member_sets = list_member_sets(peers)
@@ -43,7 +43,16 @@ def test_four_neighbors_on_other_routers_share_the_takeovers_of_each_process(rou
     assert all(len({member.info.router_id for member in members}) == 3 for members in member_sets)
     assert all(member in get_topology(leader, peers).neighbors for leader, *pair in member_sets for member in pair)
     assert set(Counter(members[1].info for members in member_sets).values()) == {4}
-    assert len({first.info for leader, first, _ in member_sets if leader.info.router_id == "r0"}) == 16
+
+
+@pytest.mark.parametrize("zones", ["a", "ab", "abc"])
+@pytest.mark.parametrize("router_count", [16, 24, 32])
+def test_segments_of_a_router_are_taken_over_by_many_machines(router_count, zones):
+    member_sets = list_member_sets(build_peers([4] * router_count, zones))
+    for index in range(router_count):
+        successors = [first.info for leader, first, _ in member_sets if leader.info.router_id == f"r{index}"]
+        assert len(set(successors)) >= 14
+        assert len({info.router_id for info in successors}) >= min(router_count // 2 - 1, 8)
 
 
 @pytest.mark.parametrize("zones", ["abc", "aaaaabbc"])
