@@ -39,6 +39,7 @@ class ScaleRun:
         cluster, samples = self.cluster, Counter()
         cluster.network.counts.clear()
         cluster.network.frame_counts.clear()
+        cluster.network.process_frame_counts.clear()
         self.load.counts.clear()
         cores = [process.core for process in cluster.list_processes() if process.machine.is_running]
         busiest_ratio = 0.0
@@ -59,7 +60,13 @@ class ScaleRun:
             kind.__name__: round(count / len(cores) / seconds)
             for kind, count in cluster.network.frame_counts.most_common(10)
         }
-        result = {"phase": name, **rates, "busiest_ratio": round(busiest_ratio, 2), **requests}
+        result = {
+            "phase": name,
+            **rates,
+            **self._compute_peak_frame_rates(seconds),
+            "busiest_ratio": round(busiest_ratio, 2),
+            **requests,
+        }
         print(json.dumps({**result, "frames_by_first_message": frames}), flush=True)
         gc.collect()
 
@@ -75,6 +82,16 @@ class ScaleRun:
         for client in clients:
             client.longest_stall_seconds = 0.0
         return clients
+
+    def _compute_peak_frame_rates(self, seconds):
+        """These count the received frames too."""
+        counts = self.cluster.network.process_frame_counts
+        rates = [
+            [counts[item.info.process_id] // seconds for item in router.processes]
+            for router in self.cluster.routers
+            if router.is_running
+        ]
+        return {"busiest_process_frames": max(map(max, rates)), "busiest_router_frames": max(map(sum, rates))}
 
     def _drop_worker(self):
         self.affected_clients += self.load.drop_worker(self.cluster.random.choice(self.cluster.workers))

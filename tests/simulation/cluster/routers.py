@@ -36,6 +36,8 @@ class PeerNetwork:
         """The frames and bytes that all processes have sent, and the links that they would have dialed."""
         self.frame_counts = Counter()
         """By the type of their first message."""
+        self.process_frame_counts = Counter()
+        """Sent and received, by process id."""
         self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
 
     def send(self, sender, receiver_id, receive):
@@ -184,6 +186,7 @@ class RouterProcess:
         payload, counts = encode_peer_frame(message), self.cluster.network.counts
         messages = message.messages if isinstance(message, CoreBatch) else [message]
         self.cluster.network.frame_counts.update(map(type, messages[:1]))
+        self.cluster.network.process_frame_counts.update((self.info.process_id, process_id))
         counts["frames"] += 1
         counts["bytes"] += len(payload)
         counts["dials"] += not self.has_link_to(process_id)
