@@ -16,6 +16,8 @@ where volunteers play.
 
 So the command itself is an extra, and the worker uses asyncio's own event loop on every system. It has one connection,
 so uvloop gained it nothing that matters. The client misses its goal of 12 MB: aiohttp alone is 8 MB with bytecode.
+httpx2 and its dependencies take 4.5 MB against aiohttp's 14. But with 300 concurrent streams on a busy machine, it cost 199
+to 215 µs of CPU per event against 64 to 70, in three alternating runs each. So the client keeps aiohttp.
 
 A command checks for its extra before it imports anything. Catching `ModuleNotFoundError` would have been shorter, but
 `dev` would fail in a child process, and `bench` only after its run.
