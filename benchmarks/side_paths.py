@@ -25,7 +25,7 @@ import numpy as np
 
 from benchmarks.side_path_load import Load, LoadPlan, run_load
 from nobleflow.client import AsyncClient
-from nobleflow.connections.read_queue import STARTUP_SECONDS
+from nobleflow.connections.batch_budget import STARTUP_SECONDS
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.protocol.generation import SIMULATED_MODEL

@@ -1,7 +1,4 @@
-"""The order in which readable connections are served, and the time for them in each pass of the event loop.
-
-See journal/work-accounting.md and journal/reconnect-storms.md.
-"""
+"""The order in which readable connections are served. See journal/work-accounting.md."""
 
 from collections import OrderedDict
 from collections.abc import Iterator
@@ -13,11 +10,6 @@ from nobleflow.connections.causes import CauseRow
 
 Item = TypeVar("Item")
 
-MIN_BATCH_SECONDS = 0.001
-MAX_BATCH_SECONDS = 0.025
-STARTUP_BATCH_SECONDS = 0.08
-"""After a restart of all routers, nearly every stream is waiting for a handshake."""
-STARTUP_SECONDS = 15.0
 MAX_QUEUED_SECONDS = 4.0
 """A reset then sends the client to another router, before its own timeout would."""
 

@@ -13,7 +13,8 @@ from typing import Protocol
 
 import numpy as np
 
-from nobleflow.connections import loops, read_queue
+from nobleflow.connections import loops
+from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
 from nobleflow.connections.connection import Connection, ConnectionProtocol
 from nobleflow.connections.foreign_calls import (
@@ -62,7 +63,7 @@ class ConnectionTable:
     Workers within their share are read together. Every other read is measured, and takes its turn in the read queue.
     """
 
-    def __init__(self, worker_input: WorkerInput | None = None) -> None:
+    def __init__(self, budget: BatchBudget, worker_input: WorkerInput | None = None) -> None:
         """With `worker_input`, a close is always read at once, and a new connection is urgent."""
         self.rows: Table[ConnectionRow, Connection] = Table(ConnectionRow, Random())
         self.causes = CauseTable()
@@ -76,6 +77,7 @@ class ConnectionTable:
         self.excess_seconds = 0.0
         """The CPU time of causes that were over their share."""
         self.drop_counts: Counter[str] = Counter()
+        self._budget = budget
         self._worker_input = worker_input
         self._loop = asyncio.get_running_loop()
         self._connections: dict[Connection, None] = {}
@@ -89,7 +91,7 @@ class ConnectionTable:
         self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
         self._is_flush_scheduled = self._is_batch_scheduled = False
         self._may_have_evictable_connection = True
-        self._batch_end_cpu_seconds = self._task_seconds = 0.0
+        self._other_seconds = self._task_seconds = 0.0
         self._batch_size = 1
         self._loop.add_reader(self.urgent_epoll_fd, self._poll_urgent_connections)
         self.set_deferred(False)
@@ -106,7 +108,6 @@ class ConnectionTable:
     ) -> None:
         """Take ownership of `listener`, a bound TCP socket."""
         self._listener, self._create_protocol, self._max_connections = listener, create_protocol, max_connections
-        self._startup_end_time = time.monotonic() + read_queue.STARTUP_SECONDS
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         listener.setblocking(False)
         listener.listen(_LISTEN_BACKLOG)
@@ -250,7 +251,7 @@ class ConnectionTable:
     def _serve_batch(self) -> None:
         """A read can wake a task, which runs after the batch. The previous batch predicts the cost of those."""
         cpu_seconds = time.thread_time()
-        end_cpu_seconds = cpu_seconds + self._choose_batch_seconds(cpu_seconds)
+        end_time = self._choose_batch_end(cpu_seconds)
         seconds_per_task = max(self._task_seconds / self._batch_size, _MIN_TASK_SECONDS)
         size = 1
         for size, connection in enumerate(self._read_queue.take_items(), 1):
@@ -260,18 +261,17 @@ class ConnectionTable:
             self._charge_connection(connection, cpu_seconds - start_cpu_seconds)
             if starts_handshake:
                 connection.used_seconds = 0.0
-            if cpu_seconds + size * seconds_per_task >= end_cpu_seconds:
+            if time.monotonic() + size * seconds_per_task >= end_time:
                 break
-        self._batch_end_cpu_seconds, self._batch_size, self._task_seconds = cpu_seconds, size, 0.0
+        self._batch_size, self._task_seconds = size, 0.0
         if self._read_queue:
             self._schedule_batch()
 
-    def _choose_batch_seconds(self, cpu_seconds: float) -> float:
-        """As long as the other work since the last batch. A token needs several passes, and most of them are short."""
-        if time.monotonic() < self._startup_end_time:
-            return read_queue.MIN_BATCH_SECONDS if self.is_startup_delayed() else read_queue.STARTUP_BATCH_SECONDS
-        other_seconds = cpu_seconds - self._batch_end_cpu_seconds - self._task_seconds
-        return min(max(other_seconds, read_queue.MIN_BATCH_SECONDS), read_queue.MAX_BATCH_SECONDS)
+    def _choose_batch_end(self, cpu_seconds: float) -> float:
+        """The limit is in elapsed time, because peers also wait while interrupts or other processes have the CPU."""
+        now, other_seconds = time.monotonic(), self._budget.measure_other_work(cpu_seconds)
+        new_seconds, self._other_seconds = other_seconds - self._other_seconds, other_seconds
+        return now + self._budget.choose_batch_seconds(new_seconds, now, self.is_startup_delayed)
 
     def _serve_connection(self, connection: Connection) -> None:
         connection.set_queued(False)
@@ -294,6 +294,7 @@ class ConnectionTable:
             self._worker_input.parse_reports()
 
     def _charge_connection(self, connection: Connection, cpu_seconds: float) -> None:
+        self._budget.record_queue_work(cpu_seconds)
         if connection.protocol is None:
             return
         now = time.monotonic()

@@ -11,6 +11,7 @@ from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
+from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.journal.storage import Storage
 from nobleflow.network.link import LinkOptions
@@ -80,7 +81,8 @@ class Driver:
             host=self,
         )
         self.core = guard_methods(core)
-        self.client_connections, self.worker_connections = ConnectionTable(), ConnectionTable(self.core)
+        budget = BatchBudget()
+        self.client_connections, self.worker_connections = ConnectionTable(budget), ConnectionTable(budget, self.core)
         self.read_worker_sockets = self.worker_connections.poll
         self.defer_worker_reads = self.worker_connections.set_deferred
 

@@ -15,6 +15,7 @@ import aiohttp
 from nobleflow.api.context import ApiContext
 from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.dataplane.batches import build_text_batch
@@ -286,7 +287,7 @@ async def serve_api(
     )
     server = ApiServer(context)
     listener = socket.create_server(("127.0.0.1", 0))
-    table = ConnectionTable()
+    table = ConnectionTable(BatchBudget())
     table.tls_context = tls_context
     server.start(table, listener, max_connections)
     try:

@@ -8,6 +8,7 @@ import pytest
 
 from nobleflow.api import worker_endpoint
 from nobleflow.api.worker_endpoint import WorkerEndpoint
+from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
 from nobleflow.protocol.revocations import RevocationList
@@ -62,7 +63,7 @@ class Endpoint:
         self.port = port
         self.session = session
         self.listeners: dict[str, RecordingListener] = {}
-        self.table = ConnectionTable(self)
+        self.table = ConnectionTable(BatchBudget(), self)
         self.batched_report_count = self.urgent_input_count = 0
 
     def receive_reports(self, worker_handles, sizes, data) -> None:

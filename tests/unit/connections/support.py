@@ -7,6 +7,7 @@ import ssl
 import struct
 from dataclasses import dataclass, field
 
+from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.listener import create_listener
@@ -75,9 +76,9 @@ class EchoServer:
 
 
 @contextlib.asynccontextmanager
-async def serve_echo(tls_directory=None, max_connections=1000):
+async def serve_echo(tls_directory=None, max_connections=1000, budget=None):
     listener = create_listener("127.0.0.1", 0, 0)
-    server = EchoServer(ConnectionTable(), listener.getsockname()[1])
+    server = EchoServer(ConnectionTable(budget or BatchBudget()), listener.getsockname()[1])
     if tls_directory:
         server.ca_file, cert_file, key_file = create_certificates(tls_directory)
         server.table.tls_context = TlsContext(cert_file, key_file)

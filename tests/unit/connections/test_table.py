@@ -76,10 +76,11 @@ async def test_slow_reader_gets_partial_writes_in_order_and_then_the_close(serve
         assert await other_reader.readexactly(5) == b"other"
     protocol.connection.close()
     protocol.connection.write(b"after the close")
-    assert protocol.events == ["pause"]
+    earlier_events = ["pause", "resume"] * protocol.events.count("resume")  # The receive window can still grow.
+    assert protocol.events == [*earlier_events, "pause"]
     writer.transport.resume_reading()
     assert await reader.read() == expected_data
-    await wait_until(lambda: protocol.events == ["pause", "resume", "closed"])
+    await wait_until(lambda: protocol.events == [*earlier_events, "pause", "resume", "closed"])
 
 
 @pytest.mark.parametrize("state", ["reading", "paused", "closing"])

@@ -3,12 +3,14 @@
 import asyncio
 import time
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
-from nobleflow.connections import causes, read_queue
+from nobleflow.connections import batch_budget, causes, read_queue
+from nobleflow.connections.batch_budget import MAX_BATCH_SECONDS, STARTUP_BATCH_SECONDS, BatchBudget
 from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
-from nobleflow.connections.read_queue import MAX_BATCH_SECONDS, STARTUP_BATCH_SECONDS, ReadQueue
+from nobleflow.connections.read_queue import ReadQueue
 from tests.support import wait_until
 from tests.unit.connections.support import MemoryTlsClient, serve_echo
 
@@ -19,9 +21,12 @@ class CpuClock:
 
 @pytest.fixture
 def cpu_clock(monkeypatch):
-    clock = CpuClock()
+    clock, start_time = CpuClock(), time.monotonic()
     monkeypatch.setattr(time, "thread_time", lambda: clock.seconds)
-    monkeypatch.setattr(read_queue, "STARTUP_SECONDS", 0)
+    table_clock = SimpleNamespace(thread_time=time.thread_time, monotonic=lambda: start_time + clock.seconds)
+    monkeypatch.setattr("nobleflow.connections.table.time", table_clock)
+    monkeypatch.setattr(batch_budget, "time", table_clock)
+    monkeypatch.setattr(batch_budget, "STARTUP_SECONDS", 0)
     monkeypatch.setattr(read_queue, "MAX_QUEUED_SECONDS", 600)
     return clock
 
@@ -95,7 +100,7 @@ async def test_other_causes_and_light_connections_of_the_same_source_precede_a_f
         (600, False, 0, STARTUP_BATCH_SECONDS),
         (600, True, 0, 0),
         (0, True, 0, 0),
-        (0, True, 0.012, 0.012),
+        (0, True, 0.048, 0.012),
         (0, True, 0.2, MAX_BATCH_SECONDS),
     ],
 )
@@ -112,7 +117,7 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
     def start_task(protocol, data):
         tasks.append(asyncio.create_task(protocol.connection.charge_coroutine(run_task())))
 
-    monkeypatch.setattr(read_queue, "STARTUP_SECONDS", startup_seconds)
+    monkeypatch.setattr(batch_budget, "STARTUP_SECONDS", startup_seconds)
     counts, tasks, pass_index = Counter(), [], 0
     async with serve_echo() as server:
         server.table.is_startup_delayed = lambda: is_delayed
@@ -124,6 +129,20 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
             cpu_clock.seconds += other_seconds
             await asyncio.sleep(0)
     assert list(counts.values())[-2] == pytest.approx(batch_seconds / 0.003, abs=1)
+
+
+async def test_batch_of_one_table_does_not_lengthen_that_of_another(cpu_clock):
+    budget = BatchBudget()
+    async with serve_echo(budget=budget) as first_server, serve_echo(budget=budget) as second_server:
+        reads = record_reads(first_server, cpu_clock, 0.003)
+        record_reads(second_server, cpu_clock, 0.1)
+        for client_socket in await connect_sockets(first_server, 50) + await connect_sockets(second_server, 50):
+            client_socket.send(b"request")
+        pass_count = 0
+        while len(reads) < 50:
+            pass_count += 1
+            await asyncio.sleep(0)
+    assert pass_count >= 49
 
 
 async def test_connection_that_is_queued_for_too_long_is_closed(cpu_clock, monkeypatch):

@@ -1,0 +1,34 @@
+"""The time for the read queues in one pass of the event loop. See journal/work-accounting.md."""
+
+import time
+from collections.abc import Callable
+
+OTHER_WORK_SHARE = 0.25
+"""A saturated process thus keeps four fifths of its time for open streams and peers."""
+MIN_BATCH_SECONDS = 0.001
+"""Passes without other work are short, so the queues also get all time that would be idle."""
+MAX_BATCH_SECONDS = 0.02
+STARTUP_BATCH_SECONDS = 0.06
+"""After a restart of all routers, nearly every stream is waiting for a handshake (journal/reconnect-storms.md)."""
+STARTUP_SECONDS = 15.0
+
+
+class BatchBudget:
+    """The tables of a process share one, so that neither takes the other's batches for other work."""
+
+    def __init__(self) -> None:
+        self._startup_end_time = time.monotonic() + STARTUP_SECONDS
+        self._queue_seconds = 0.0
+
+    def record_queue_work(self, cpu_seconds: float) -> None:
+        self._queue_seconds += cpu_seconds
+
+    def measure_other_work(self, cpu_seconds: float) -> float:
+        """Return how much of the thread's `cpu_seconds` was not for the queues."""
+        return cpu_seconds - self._queue_seconds
+
+    def choose_batch_seconds(self, other_seconds: float, now: float, is_startup_delayed: Callable[[], bool]) -> float:
+        """`other_seconds` is the other work since the table's previous batch."""
+        if now < self._startup_end_time:
+            return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
+        return min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
