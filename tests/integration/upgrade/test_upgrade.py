@@ -79,7 +79,9 @@ async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
     for name in ("closed-response", "settled-response"):
         case = cases[name]
         body = case["body"] | {"previous_response_id": case["receipt"], "max_output_tokens": 16}
-        response = await probe.send_request("POST", case["path"], json=body)
+        async with asyncio.timeout(60):  # No stream has needed a worker since the restart, so none may be back yet.
+            while (response := await probe.send_request("POST", case["path"], json=body)).status == 429:
+                await asyncio.sleep(0.1)
         assert response.status == 200, response
         assert response.document["usage"]["input_tokens"] > case["document"]["usage"]["input_tokens"] + 30, name
 
@@ -94,7 +96,7 @@ async def test_data_of_an_earlier_release_opens_whole(
     with tarfile.open(Path(__file__).with_name(f"{release}-{ledger}.tar.xz")) as archive:
         archive.extractall(directory, filter="tar")
     expected = json.loads((directory / "expected.json").read_text())
-    # Idempotency keys and receipts expire by the wall clock, so the nodes start when the old ones stopped.
+    # The ledger's migration ages the stored keys by the wall clock, so the nodes start when the old ones stopped.
     set_clock_offset(expected["unix_time"] - time.time(), tmp_path / "clock", monkeypatch)
     async with contextlib.AsyncExitStack() as resources:
         ledger_options = {}
