@@ -17,7 +17,7 @@ from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
 
-PLAIN_WORKER_PERIOD = 50
+PLAIN_WORKER_PERIOD = 200
 """One worker in this many offloads nothing, so the product's code sends all of its frames."""
 
 
