@@ -98,16 +98,17 @@ def test_link_reset_elects_in_one_term_without_a_timeout(
     assert position is not None and position.last_term == 2
 
 
-def test_followers_share_the_segments_of_a_silent_leader_after_the_election_timeout() -> None:
+def test_first_follower_takes_each_segment_of_a_silent_leader_after_the_election_timeout() -> None:
     cluster = JournalCluster()
-    segment_ids = [start_segment(cluster) for _ in range(12)]
     leader, *followers = cluster.nodes
+    segment_ids = [leader.open_segment(*pair) for pair in (followers, followers[::-1]) * 6]
+    cluster.advance_time(2)
     cluster.isolate(leader)
 
     elapsed_seconds = cluster.run_until(lambda: all(cluster.get_leader(key, followers) for key in segment_ids))
 
     assert 0.35 <= elapsed_seconds <= 0.55
-    assert cluster.takeover_count == 12 and all(node.led_segment_ids for node in followers)
+    assert cluster.takeover_count == 12 and [cluster.get_leader(key, followers) for key in segment_ids] == followers * 6
     assert all(node.journal.is_peer_failing(leader.process_id) for node in followers)
     cluster.run_until(lambda: not leader.led_segment_ids, timeout_seconds=0.8)
 

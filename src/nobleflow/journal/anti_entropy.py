@@ -12,7 +12,7 @@ MARKER_INTERVAL_SECONDS = 2.0
 TOMBSTONE_INTERVAL_SECONDS = 60.0
 FETCH_TIMEOUT_SECONDS = 1.0
 SILENT_PEER_RETRY_SECONDS = 3.0
-MAX_REQUESTED_ITEMS = 512
+MAX_REQUESTED_ITEMS = 128
 MAX_TOMBSTONE_BYTES = 1 << 20
 
 
@@ -74,6 +74,7 @@ class AntiEntropy:
 
     def receive_reply(self, sender: ProcessId, reply: ItemReply) -> None:
         segment_id = reply.segment_id
+        self._context.catch_up_limit.charge_units(sum(len(data) for _, data in reply.items if data))
         if sender == self._requested_peer_id:
             self._request_deadline, self._requested_peer_id = 0.0, None
         if (refusing_ids := self._store.damaged_segment_ids.get(segment_id)) is not None:
@@ -91,6 +92,8 @@ class AntiEntropy:
         """Keep one request in flight, for the newest segment that has a peer worth asking."""
         now = self._context.clock.now
         if not self._store.damaged_segment_ids or now < self._request_deadline or self._store.is_congested():
+            return
+        if self._context.catch_up_limit.is_exceeded():
             return
         if self._requested_peer_id is not None:
             self._retry_times[self._requested_peer_id] = now + SILENT_PEER_RETRY_SECONDS

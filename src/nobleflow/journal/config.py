@@ -7,11 +7,13 @@ class JournalConfig(msgspec.Struct, kw_only=True, frozen=True):
     retention_seconds: float = 600.0
     """How long the archive of a closed segment stays readable."""
     election_timeout_seconds: float = 0.5
-    """The silence after which followers replace a leader. A leader without a quorum steps down after twice this."""
+    """The silence after which followers replace a leader. A leader without a quorum steps down after 1.5 times this."""
     journal_file_bytes: int = 16 << 20
     """The size at which the write-ahead log starts a new file."""
     journal_window_bytes: int = 4 << 20
     """The most entry bytes that a follower may leave unacknowledged in one segment."""
+    journal_catch_up_bytes_per_second: int = 8 << 20
+    """The rate at which a process fetches the snapshots and archives that it lacks."""
     journal_buffer_bytes: int = 16 << 20
     """The unwritten bytes, of the log or of archives, above which a follower stops taking more.
 

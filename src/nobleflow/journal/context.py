@@ -8,6 +8,7 @@ from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
 from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.journal.statistics import CommitDurations
 from nobleflow.journal.voter_configuration import REPLICA_COUNT, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
@@ -21,12 +22,16 @@ class Context:
     random: Random
     storage: MonitoredStorage
     peers: PeerHealth
+    catch_up_limit: RateLimit
     observer: JournalObserver
     commit_durations: CommitDurations
     send_message: Callable[[ProcessId, JournalMessage], None]
     request_flush: Callable[[], None]
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
     """The holders that a segment's id does not name. The catalog stores this."""
+
+    def get_election_timeout(self) -> float:
+        return self.config.election_timeout_seconds * self.peers.timeout_factor
 
     def list_other_holders(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the other processes that are or were members, or were given a copy after the close."""

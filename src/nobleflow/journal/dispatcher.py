@@ -5,10 +5,13 @@ import logging
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
+from nobleflow.journal.heartbeats import QuietHeartbeats
 from nobleflow.journal.item_erasure import ItemEraser
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
     ConfigurationNotice,
+    Heartbeat,
+    HeartbeatReply,
     ItemReply,
     ItemRequest,
     ItemsErased,
@@ -54,6 +57,7 @@ class MessageDispatcher:
         self._store = store
         self._anti_entropy = anti_entropy
         self._locator = locator
+        self.heartbeats = QuietHeartbeats(context, replicas.by_id)
         self._snapshot_sender = snapshot_sender
         self._snapshot_receiver = snapshot_receiver
         self._eraser = eraser
@@ -70,6 +74,9 @@ class MessageDispatcher:
             self._receive_tombstones(message.ranges)
             return
         self._anti_entropy.recent_peer_ids.add(sender)
+        if isinstance(message, Heartbeat | HeartbeatReply):
+            self.heartbeats.receive_message(sender, message)
+            return
         replica = self._replicas.by_id.get(message.segment_id)
         match message:
             case ReplicaMessage():

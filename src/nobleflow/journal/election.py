@@ -2,12 +2,11 @@
 
 import weakref
 from typing import TYPE_CHECKING
-from zlib import crc32
 
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.messages import VoteReply, VoteRequest
 from nobleflow.journal.recovery import Vote, Votes, has_election_quorum
-from nobleflow.protocol.identifiers import ProcessId, get_segment_members
+from nobleflow.protocol.identifiers import ProcessId
 
 if TYPE_CHECKING:
     from nobleflow.journal.replica import Replica
@@ -30,7 +29,7 @@ class Election:
         self.reset_timer()
 
     def reset_timer(self) -> None:
-        self._deadline = self._clock.now + self._timeout_seconds
+        self._start_timer(self._timeout_seconds)
         self._pre_votes: Votes | None = None
         self._ranking_deadline: float | None = None
 
@@ -38,8 +37,10 @@ class Election:
         replica = self._replica
         if not replica.can_send_messages():
             # This member's messages are still waiting for its disk, so the silence is its own.
-            self._deadline = self._clock.now + self._timeout_seconds
-        if self._clock.now < self._deadline:
+            self._start_timer(self._timeout_seconds)
+        if self._clock.now - self.earliest_timeout_time < self._timer_seconds * (
+            replica.context.peers.timeout_factor - 1
+        ):
             return
         if replica.leader_id is not None:
             replica.context.peers.record_failure(replica.leader_id)
@@ -49,11 +50,12 @@ class Election:
         """A member that cannot write is a candidate only if another one lacks entries of its disk."""
         replica = self._replica
         replica.leader_id = None
-        self._deadline = self._clock.now + self._timeout_seconds * replica.context.random.uniform(0.3, 0.7)
-        if not replica.can_vote() or not (has_best_log or replica.context.storage.can_write_log()):
+        self._start_timer(self._timeout_seconds * replica.context.random.uniform(0.3, 0.7))
+        is_candidate = has_best_log or self._votes is not None or replica.context.storage.can_write_log()
+        if not (is_candidate and replica.can_vote()):
             return
         if self._ranking_deadline is None:
-            self._ranking_deadline = self._clock.now + self._timeout_seconds
+            self._ranking_deadline = self._clock.now + replica.context.get_election_timeout()
         self._pre_votes = {}
         for peer_id in replica.peer_ids:
             self._request_vote(peer_id, is_pre_vote=True)
@@ -112,15 +114,25 @@ class Election:
         if votes is None or not is_current or not reply.is_granted:
             return
         votes[sender] = Vote(reply.is_recovering, reply.is_durable)
-        is_durable = replica.context.storage.can_write_log() and replica.log.is_term_durable()
-        votes[replica.process_id] = Vote(replica.is_recovering(), is_durable)
-        if not has_election_quorum(votes, len(replica.log.configuration.member_ids)):
-            return
-        if reply.is_pre_vote:
+        if not reply.is_pre_vote:
+            self.count_votes()
+        elif self._has_quorum(votes):
             self.start_campaign()
-        else:
+
+    def count_votes(self) -> None:
+        if self._votes and self._replica.can_send_messages() and self._has_quorum(self._votes):
             self.abandon_campaign()
-            replica.become_leader()
+            self._replica.become_leader()
+
+    def _has_quorum(self, peer_votes: Votes) -> bool:
+        replica = self._replica
+        is_durable = replica.context.storage.can_write_log() and replica.log.is_term_durable()
+        votes = peer_votes | {replica.process_id: Vote(replica.is_recovering(), is_durable)}
+        return has_election_quorum(votes, len(replica.log.configuration.member_ids))
+
+    def _start_timer(self, seconds: float) -> None:
+        self._timer_seconds = seconds
+        self.earliest_timeout_time = self._clock.now + seconds
 
     def _is_better_candidate(self, sender: ProcessId, request: VoteRequest) -> bool:
         log, can_write = self._replica.log, self._replica.context.storage.can_write_log()
@@ -134,17 +146,13 @@ class Election:
     def _is_ranking(self) -> bool:
         return self._ranking_deadline is not None and self._clock.now < self._ranking_deadline
 
-    def _get_rank(self, process_id: ProcessId) -> tuple[bool, int, ProcessId]:
-        """The opener is first, which keeps the leaders balanced after a restart of all routers.
-
-        The order of the others differs between segments, so that both followers share those of a failed leader.
-        """
-        segment_id = self._replica.segment_id
-        is_opener = process_id == get_segment_members(segment_id)[0]
-        return is_opener, crc32(segment_id + process_id.to_bytes(5)), process_id
+    def _get_rank(self, process_id: ProcessId) -> int:
+        """The opener is first, which balances a restart of all routers. It orders the followers to spread its loss."""
+        return -self._replica.log.configuration.member_ids.index(process_id)
 
     def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool) -> None:
         replica = self._replica
         position = replica.log.get_position()
         request = VoteRequest(*replica.get_envelope(), is_pre_vote, position.last_term, position.last_index)
-        replica.send_message(peer_id, request)
+        # The voters write the new term while the candidate does, because its own vote counts only afterwards.
+        replica.context.send_message(peer_id, request)

@@ -21,6 +21,7 @@ from nobleflow.journal.messages import (
     EntryKind,
     JournalMessage,
 )
+from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.journal.replica_set import ReplicaSet
 from nobleflow.journal.scrubber import Scrubber
 from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
@@ -33,6 +34,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
 
 HEARTBEATS_PER_ELECTION_TIMEOUT = 5
+CATCH_UP_BURST_SECONDS = 0.05
 
 
 class Journal:
@@ -61,6 +63,7 @@ class Journal:
             random=random,
             storage=MonitoredStorage(storage, config, running_clock),
             peers=PeerHealth(running_clock),
+            catch_up_limit=RateLimit(running_clock, config.journal_catch_up_bytes_per_second, CATCH_UP_BURST_SECONDS),
             observer=observer,
             commit_durations=CommitDurations(),
             send_message=send_message,
@@ -220,6 +223,10 @@ class Journal:
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         return self._context.peers.is_failing(process_id)
 
+    def set_timeout_factor(self, factor: float) -> None:
+        """Wait this many times as long for peers, because their messages are late."""
+        self._context.peers.timeout_factor = factor
+
     def list_failing_peers(self) -> list[ProcessId]:
         return self._context.peers.list_failing_peers()
 
@@ -319,11 +326,11 @@ class Journal:
         if context.clock.now >= self._heartbeat_time:
             interval_seconds = context.config.election_timeout_seconds / HEARTBEATS_PER_ELECTION_TIMEOUT
             self._heartbeat_time = context.clock.now + interval_seconds
-            for replica in list(self._replicas.values()):
+            for replica in self._dispatcher.heartbeats.send_heartbeats():
                 replica.send_periodic_messages()
                 self._replica_set.apply_eagerly(replica)
         for replica in self._replicas.values():
-            if replica.leadership is None:
+            if replica.leadership is None and context.clock.now >= replica.election.earliest_timeout_time:
                 replica.election.check_timeout()
         self._dispatcher.check_timeouts()
         self._compactor.check_timeouts()

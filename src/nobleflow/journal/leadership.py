@@ -72,7 +72,7 @@ class Leadership:
         self._context = replica.context
         self._log = replica.log
         self._commit_time = replica.context.clock.now
-        """When an entry last committed, or none was waiting."""
+        """Since when the uncommitted entries have waited without any commit."""
         self._proposal_times: deque[tuple[int, float]] = deque()
         self._followers: dict[ProcessId, Progress] = {}
         self._update_followers()
@@ -114,6 +114,8 @@ class Leadership:
         self.append_entry(EntryKind.CONFIGURATION, encode_configuration(self.proposed_configuration))
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
+        if self._replica.commit_index == self._log.last_index:
+            self._commit_time = self._context.clock.now
         self._log.append_entry(Entry(self._log.term, kind, payload))
         if kind is EntryKind.DATA:
             self._proposal_times.append((self._log.last_index, self._context.clock.now))
@@ -141,7 +143,23 @@ class Leadership:
         return self._context.clock.now - select_time(progress.quorum_time for progress in self._followers.values())
 
     def is_stalled(self) -> bool:
-        return self._context.clock.now - self._commit_time >= COMMIT_TIMEOUT_SECONDS
+        deadline = self._commit_time + max(COMMIT_TIMEOUT_SECONDS, 2 * self._context.get_election_timeout())
+        return self._replica.commit_index < self._log.last_index and self._context.clock.now >= deadline
+
+    def is_quiet(self) -> bool:
+        """Return whether every follower has held the whole log for a while, and still answers."""
+        recent_time = self._context.clock.now - self._context.get_election_timeout()
+        for progress in self._followers.values():
+            is_current = progress.is_serving and progress.acknowledged_index == self._log.last_index
+            if progress.is_probing or not is_current or progress.reply_time <= recent_time:
+                return False
+        return self._commit_time < recent_time
+
+    def receive_heartbeat_reply(self, sender: ProcessId, is_confirmed: bool) -> None:
+        if (progress := self._followers.get(sender)) and is_confirmed:
+            progress.reply_time = progress.quorum_time = self._context.clock.now
+        elif progress:
+            self._send_append(sender, progress, [])
 
     def receive_reply(self, sender: ProcessId, reply: AppendAccepted | AppendRejected) -> None:
         progress = self._followers[sender]
@@ -212,12 +230,10 @@ class Leadership:
                 self._send_append(peer_id, progress, [])
 
     def check_followers(self) -> None:
-        now, timeout_seconds = self._context.clock.now, self._context.config.election_timeout_seconds
+        now, timeout_seconds = self._context.clock.now, self._context.get_election_timeout()
         for peer_id, progress in self._followers.items():
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)
-        if self._replica.commit_index == self._log.last_index:
-            self._commit_time = now
         has_quorum = self.get_quorum_silence_seconds() < 1.5 * timeout_seconds or self._replica.is_forced()
         # A restarted follower may have no other way to recover than this leader's word that its term is the latest.
         is_needed = any(progress.has_resigned or progress.is_latest_term for progress in self._followers.values())
@@ -252,7 +268,7 @@ class Leadership:
     def _suspend_service(self) -> None:
         """Release the streams but keep the term, because a recovering follower could not elect a leader again."""
         self.append_entry(EntryKind.NO_OP)
-        self.announcement_index = self._log.last_index
+        self.announcement_index, self._commit_time = self._log.last_index, -inf
         self._replica.log_event("segment cannot commit")
         self._context.observer.stop_leading(self._replica.segment_id)
 

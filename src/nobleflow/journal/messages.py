@@ -105,6 +105,21 @@ class AppendRejected(AppendReply, tag="jn"):
     hint_term: Term
 
 
+QuietSegment = tuple[SegmentIdField, Term, Index]
+"""A segment whose members all hold its whole log, with the leader's term and its commit index."""
+
+
+class Heartbeat(msgspec.Struct, array_like=True, gc=False, tag="jhb"):
+    """Stands for an empty `Append` in each of the sender's quiet segments that the receiver follows."""
+
+    segments: list[QuietSegment]
+
+
+class HeartbeatReply(msgspec.Struct, array_like=True, gc=False, tag="jhr"):
+    confirmed_ids: list[SegmentIdField]
+    refused_ids: list[SegmentIdField]
+
+
 class VoteRequest(ReplicaMessage, tag="jv"):
     is_pre_vote: bool
     """A pre-vote asks about `term + 1` and binds nobody."""
@@ -207,6 +222,8 @@ JournalMessage = (
     Append
     | AppendAccepted
     | AppendRejected
+    | Heartbeat
+    | HeartbeatReply
     | VoteRequest
     | VoteReply
     | TransferLeadership

@@ -86,6 +86,18 @@ class Replica:
     def is_serving(self) -> bool:
         return self._recovery is None and self.applied_index >= self._serving_index and not self.is_diverged
 
+    def is_idle(self) -> bool:
+        """Return whether this member serves under a leader, and has applied its whole log."""
+        return self.applied_index == self.log.last_index and self.leader_id is not None and self.is_serving()
+
+    def confirm_heartbeat(self, leader_id: ProcessId, term: int, commit_index: int) -> bool:
+        """Return False if an `Append` would change more than the election timer, or tell the leader something new."""
+        state = self.leader_id, self.log.term, self.commit_index, self._serving_count
+        if state != (leader_id, term, commit_index, len(self.peer_ids) + 1) or self.has_resigned or not self.is_idle():
+            return False
+        self.election.reset_timer()
+        return True
+
     def count_serving_members(self) -> int:
         """Return how many members are caught up and healthy, or 0 without a leader."""
         if self.leadership is not None:
@@ -146,6 +158,8 @@ class Replica:
             self.leadership.advance_commit()
         elif self.leader_id is not None:
             self._acknowledge_entries(self.leader_id)
+        else:
+            self.election.count_votes()
 
     def handle_link_reset(self, peer_id: ProcessId) -> None:
         if self.leadership is not None:
@@ -218,7 +232,7 @@ class Replica:
         self.leadership.announcement_index = None
 
     def become_leader(self) -> None:
-        # Vote requests wait for the term record, which follows every entry in the write-ahead log.
+        # A win waits for the term record, which follows every entry in the write-ahead log.
         assert not self.log.is_term_durable() or self.log.get_durable_index() == self.log.last_index, (
             f"segment_id={self.segment_id.hex()}: the winner of term={self.log.term} has unsynced entries"
         )

@@ -16,7 +16,7 @@ from nobleflow.journal.messages import SnapshotManifest, SnapshotOffer, Snapshot
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
-MAX_REPLY_BYTES = 1 << 20
+MAX_REPLY_BYTES = 1 << 17
 MAX_DOWNLOAD_COUNT = 8
 """A leader repeats its offers with its heartbeats, newest segment first."""
 REQUEST_TIMEOUT_SECONDS = 0.5
@@ -112,6 +112,7 @@ class SnapshotReceiver:
             self.advance_downloads()
 
     def receive_reply(self, reply: SnapshotReply, replica: Replica) -> None:
+        self._context.catch_up_limit.charge_units(sum(map(len, reply.parts)))
         download = self._downloads.get(replica)
         if download is None or reply.term != download.term or download.awaited_indexes is not None:
             return
@@ -124,6 +125,8 @@ class SnapshotReceiver:
 
     def advance_downloads(self) -> None:
         for replica, download in list(self._downloads.items()):
+            if self._context.catch_up_limit.is_exceeded():
+                download.deadline = self._context.clock.now + TRANSFER_TIMEOUT_SECONDS
             if self._context.clock.now >= download.deadline or not self._is_following(replica, download.term):
                 del self._downloads[replica]
             elif download.manifest is None or len(download.parts) < download.manifest.part_count:
@@ -140,7 +143,7 @@ class SnapshotReceiver:
         return is_open and replica.log.term == term and replica.leadership is None and not replica.is_diverged
 
     def _request_parts(self, replica: Replica, download: _Download) -> None:
-        if self._context.clock.now >= download.request_time:
+        if self._context.clock.now >= download.request_time and not self._context.catch_up_limit.is_exceeded():
             download.request_time = self._context.clock.now + REQUEST_TIMEOUT_SECONDS
             request = SnapshotRequest(*replica.get_envelope(), download.snapshot_id, len(download.parts))
             replica.send_message(download.source_id, request)
