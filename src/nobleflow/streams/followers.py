@@ -6,7 +6,7 @@ from itertools import chain
 from operator import attrgetter
 
 from nobleflow.cluster.interface import Peer, ProcessInfo
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, SegmentId
 
 _NEAREST_CANDIDATE_COUNT = 3
 
@@ -37,10 +37,14 @@ def _select_pair(
         other_zones_first = chain((peer for peer in candidates if peer.info.zone not in zones), candidates)
         return next(filter(is_usable, other_zones_first), None)
 
+    def has_same_index(peer: Peer) -> bool:
+        """A router that is down may return with fewer processes, but rarely with fewer than this one has."""
+        return (peer.info.process_id - info.process_id) % MAX_PROCESSES_PER_ROUTER == 0
+
     if (first := find_peer(is_healthy, info.zone)) is None:
         return None
     candidates = [peer for peer in candidates if peer.info.router_id != first.info.router_id]
-    for is_usable in (is_healthy, attrgetter("is_alive"), bool):
+    for is_usable in (is_healthy, attrgetter("is_alive"), has_same_index, bool):
         if second := find_peer(is_usable, info.zone, first.info.zone):
             return first, second
     return None
