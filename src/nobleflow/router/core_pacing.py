@@ -1,0 +1,88 @@
+"""Bounds the frames of a busy process whose streams are relayed all over the cluster. See journal/cells.md.
+
+A frame costs both ends as much CPU as several tokens. After a router's failure its clients and workers are everywhere,
+and a frame for each peer in each tick would overload the processes that took over its streams.
+"""
+
+from math import inf
+
+from msgspec import Struct
+
+from nobleflow.cluster.interface import MembershipView
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.router.core_ticks import NoRuns
+from nobleflow.scheduling.messages import ConfirmJobGroup, RelayRuns
+from nobleflow.streams.messages import ConfirmReaderGroup, DelayEcho, DelayProbe, LiveTokens
+
+TOKEN_FRAMES_PER_SECOND = 300
+"""To all peers that are not neighbors. The usual few never wait."""
+MAX_WAIT_SECONDS = 0.15
+"""With a tick and the interval of renewals, it must stay well below a lease's timeout."""
+
+_TOKEN_TYPES = frozenset({LiveTokens, RelayRuns, NoRuns})
+_PIGGYBACKED_TYPES = frozenset({ConfirmJobGroup, ConfirmReaderGroup, DelayProbe, DelayEcho})
+_DEFERRABLE_TYPES = _TOKEN_TYPES | _PIGGYBACKED_TYPES
+_ACTIVE_PEER_SECONDS = 0.5
+
+Batches = dict[ProcessId, list[Struct]]
+
+
+class FramePacer:
+    """Any other type of message leaves at once. The waiting ones go before it, so the order never changes."""
+
+    def __init__(self, membership: MembershipView) -> None:
+        self._membership = membership
+        self._waiting_batches: Batches = {}
+        self._due_times: dict[ProcessId, float] = {}
+        self._token_times: dict[ProcessId, float] = {}
+        """The start of the last tick in which tokens went to each peer that is not a neighbor."""
+        self._neighbor_ids: set[ProcessId] = set()
+        self._due_ids: list[ProcessId] = []
+        self._tick_seconds = self._tick_started_at = self._token_interval_seconds = 0.0
+
+    def start_tick(self, tick_seconds: float, now: float) -> None:
+        """With `tick_seconds` of 0, nothing waits."""
+        self._tick_seconds, self._tick_started_at = tick_seconds, now
+        self._neighbor_ids = (
+            {peer.info.process_id for peer in self._membership.list_neighbors()} if tick_seconds else set()
+        )
+        self._token_times = {key: time for key, time in self._token_times.items() if time > now - _ACTIVE_PEER_SECONDS}
+        interval_seconds = min(len(self._token_times) / TOKEN_FRAMES_PER_SECOND, MAX_WAIT_SECONDS)
+        self._token_interval_seconds = interval_seconds if interval_seconds > tick_seconds else 0.0
+        self._due_ids = [key for key, time in self._due_times.items() if time <= now or not tick_seconds]
+
+    def select_due_batches(self, new_batches: Batches) -> Batches:
+        due_batches = {process_id: self._take_batch(process_id) for process_id in self._due_ids}
+        self._due_ids = []
+        for process_id, messages in new_batches.items():
+            if process_id in due_batches:
+                due_batches[process_id] += messages
+            elif not self._tick_seconds:
+                due_batches[process_id] = messages
+            else:
+                self._waiting_batches.setdefault(process_id, []).extend(messages)
+                if not self._defer_batch(process_id, set(map(type, messages))):
+                    due_batches[process_id] = self._take_batch(process_id)
+        return due_batches
+
+    def _defer_batch(self, process_id: ProcessId, added_types: set[type[Struct]]) -> bool:
+        if not added_types <= _DEFERRABLE_TYPES:
+            return False
+        due_time = self._tick_started_at + MAX_WAIT_SECONDS
+        if not added_types <= _PIGGYBACKED_TYPES:
+            allowed_time = self._token_times.get(process_id, -inf) + self._token_interval_seconds
+            if allowed_time <= self._tick_started_at:
+                return False
+            # The first tick that may send them usually adds tokens of its own.
+            due_time = allowed_time + self._tick_seconds
+        self._due_times[process_id] = min(due_time, self._due_times.get(process_id, inf))
+        return True
+
+    def _take_batch(self, process_id: ProcessId) -> list[Struct]:
+        self._due_times.pop(process_id, None)
+        messages = self._waiting_batches.pop(process_id)
+        if process_id not in self._neighbor_ids and (types := _TOKEN_TYPES.intersection(map(type, messages))):
+            self._token_times[process_id] = self._tick_started_at
+            if self._token_interval_seconds and RelayRuns in types:
+                messages.append(NoRuns())  # The receiver must not wait for runs in its next tick.
+        return messages
