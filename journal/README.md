@@ -27,6 +27,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | Replicated journal | |
 |---|---|
 | [Restart rules](restart-rules.md) | Staying safe when a member returns with an old or empty disk |
+| [Compaction](compaction.md) | Snapshots of open segments, erasing single answers, and no disk access on the event loop |
 | [Tombstones](tombstones.md) | Remembering exactly which segments have expired, without a clock |
 | [Member replacement](member-replacement.md) | Three copies again after a loss, and restarts with only two routers |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |

@@ -50,6 +50,8 @@ The best variant saves about 0.2 µs per token. Zero filling doubles the bytes w
 cache that serves catch-up reads, so neither is used. `O_DSYNC` makes write and sync one system call, and the writer
 thread has to win the GIL back after every call.
 
+Preallocation was [later removed](compaction.md#decisions), and so were the catch-up reads.
+
 ## Other choices
 - **Two writer threads, not one.** Archives and deletions have their own queue. Otherwise all three members would delay
   their log by the same archive write at the same moment.

@@ -225,16 +225,17 @@ class FaultRun:
     def _has_recovered(self, node: Node, segment_id: SegmentId) -> bool:
         if node in self.corrupt_nodes:
             return False
+        store = node.journal._store
+        is_written = not store.writer.has_urgent_write() and "archive" not in node.storage.batches
         match node.journal.get_phase(segment_id):
             case "active":
-                return (
-                    segment_id,
-                    node.journal.get_configuration(segment_id).generation + 1,
-                ) not in self.configurations
+                generation = node.journal.get_configuration(segment_id).generation
+                # Once a snapshot has replaced the log, a damaged item needs a peer, as in a closed segment.
+                has_items = self._has_items(node, segment_id, len(node.list_applied(segment_id)))
+                is_durable = not store.outdated_snapshot_ids and is_written
+                return has_items and is_durable and (segment_id, generation + 1) not in self.configurations
             case "closed" | "deleted" as phase:
-                store = node.journal._store
-                is_durable = not store.writer.has_urgent_write() and "archive" not in node.storage.batches
-                return is_durable and (
+                return is_written and (
                     phase == "deleted" or self._has_items(node, segment_id, len(self.cluster.committed[segment_id]))
                 )
             case "unknown" if configuration := node.journal.get_configuration(segment_id):

@@ -52,9 +52,12 @@ def test_openers_lead_their_segments_again(has_longest_logs):
             for segment in process.core._table.list_led_segments():
                 process.core.journal.propose_entry(segment.segment_id, encode_records([]))
         cluster.advance_time(0.1)
-    with restart_without_replay(cluster):
-        cluster.advance_time(1)
+    for router in cluster.routers:
+        router.kill()
+    for router in cluster.routers:
+        router.start()
 
-    cluster.advance_time(2)
+    cluster.advance_time(3)
 
+    assert sum(process.core.metrics.takeover_count for process in cluster.list_processes()) == 3
     assert [list(process.core._streams) for process in cluster.list_processes()] == [[c.receipt] for c in clients]

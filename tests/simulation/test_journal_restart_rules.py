@@ -153,7 +153,8 @@ def test_two_votes_do_not_elect_if_one_is_recovering(cluster: Scenario, candidat
     cluster.assert_convergence(cluster.segment_id)
 
 
-def test_recovering_voter_compares_logs(cluster: Scenario) -> None:
+def test_recovering_voter_compares_logs(cluster: Scenario, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("nobleflow.journal.replica._MAX_REPORTED_BYTES", 0)  # Otherwise `b` would get the entry.
     a, b, c = cluster.nodes
     cluster.commit_without(c, b"committed")
     a.restart()

@@ -47,11 +47,12 @@ class Compactor:
         for replica, schedule in self._schedules.items():
             if schedule.is_writing or replica.is_diverged:
                 continue
-            if schedule.due_time == inf and self._needs_snapshot(replica):
+            if schedule.due_time == inf and self._has_obsolete_file(replica):
                 interval_seconds = max(SNAPSHOT_INTERVAL_SECONDS, schedule.size_bytes / SNAPSHOT_BYTES_PER_SECOND)
                 # The members write at different times, so that the quorum hides each one's delay.
                 schedule.due_time = now + interval_seconds * self._context.random.uniform(0.5, 1)
-            if now >= schedule.due_time and part_count < _MAX_PARTS_PER_CHECK:
+            is_due = now >= schedule.due_time or replica.segment_id in self._store.outdated_snapshot_ids
+            if is_due and part_count < _MAX_PARTS_PER_CHECK:
                 parts = replica.build_state()
                 part_count += len(parts)
                 self.write_snapshot(replica, replica.log.build_prefix(replica.applied_index), parts, lambda: True)
@@ -79,7 +80,6 @@ class Compactor:
         self._store.outdated_snapshot_ids.discard(segment_id)
         self._store.writer.write_snapshot(snapshot, parts, finish_write)
 
-    def _needs_snapshot(self, replica: Replica) -> bool:
+    def _has_obsolete_file(self, replica: Replica) -> bool:
         end_position = replica.log.find_position(replica.applied_index + 1)
-        has_obsolete_records = self._write_ahead_log.has_obsolete_file(replica.segment_id, end_position)
-        return has_obsolete_records or replica.segment_id in self._store.outdated_snapshot_ids
+        return self._write_ahead_log.has_obsolete_file(replica.segment_id, end_position)

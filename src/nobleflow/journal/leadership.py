@@ -66,8 +66,6 @@ class Leadership:
         self.proposed_configuration: VoterConfiguration | None = None
         self.is_closing = False
         self.is_transfer_requested = False
-        self.preferred_leader_id: ProcessId | None = None
-        """It gets the leadership if it has restarted too, and has the whole log before this process has replayed it."""
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
@@ -174,10 +172,6 @@ class Leadership:
             self.start_catch_up(sender, reply.boot_id)
         if isinstance(reply, AppendAccepted):
             self._receive_acceptance(progress, reply)
-            has_restarted = progress.catch_up_boot_id is not None
-            is_preferred = sender == self.preferred_leader_id and has_restarted and reply.is_storage_healthy
-            if is_preferred and not self.is_announced and progress.counted_index == self._log.last_index:
-                self._yield_to_follower(sender)
         else:
             self._receive_rejection(sender, progress, reply)
 
@@ -342,8 +336,5 @@ class Leadership:
             if progress.is_serving and not progress.is_probing and progress.next_index > self._log.last_index
         ]
         if candidates and not self._replica.is_forced():
-            self._yield_to_follower(max(candidates)[1])
-
-    def _yield_to_follower(self, peer_id: ProcessId) -> None:
-        self._replica.send_message(peer_id, TransferLeadership(*self._replica.get_envelope()))
-        self._replica.step_down("transfer")
+            self._replica.send_message(max(candidates)[1], TransferLeadership(*self._replica.get_envelope()))
+            self._replica.step_down("transfer")

@@ -140,11 +140,16 @@ class TransferLeadership(ReplicaMessage, tag="jt"):
 
 
 class TermQuery(ReplicaMessage, tag="jq"):
-    pass
+    last_index: Index = 0
 
 
 class TermReport(ReplicaMessage, tag="jr"):
+    """After a restart of all members, `entries` make their logs equal, so that each segment's opener wins."""
+
     querier_boot_id: int
+    previous_index: Index = 0
+    previous_term: Term = 0
+    entries: list[Entry] = []
 
 
 class SnapshotOffer(ReplicaMessage, tag="jo"):

@@ -27,11 +27,12 @@ from nobleflow.journal.recovery import Recovery
 from nobleflow.journal.segment_log import SegmentLog
 from nobleflow.journal.terms import get_next_forced_term, is_forced_term
 from nobleflow.journal.voter_configuration import VoterConfiguration
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 logger = logging.getLogger(__name__)
 
 _MAX_UNAPPLIED_COUNT = 64
+_MAX_REPORTED_BYTES = 1 << 20
 _HEARTBEAT_SILENCE_SHARE = 0.1
 """Of the election timeout. Entries that were sent more recently stand in for a periodic heartbeat."""
 
@@ -141,7 +142,7 @@ class Replica:
             case TermQuery():
                 if self.leadership is not None:
                     self.leadership.start_catch_up(sender, message.boot_id)
-                self.send_message(sender, TermReport(*self.get_envelope(), message.boot_id))
+                self.send_message(sender, self._build_term_report(message))
                 if sender == self.leader_id and message.term == self.log.term:
                     self.election.start_pre_vote()  # The leader has restarted.
             case TermReport():
@@ -179,7 +180,7 @@ class Replica:
         if self._recovery is not None:
             for peer_id in self.peer_ids:
                 if peer_id in self._recovery.awaited_ids:
-                    self.send_message(peer_id, TermQuery(*self.get_envelope()))
+                    self.send_message(peer_id, TermQuery(*self.get_envelope(), self.log.last_index))
 
     def raise_term(self, term: int) -> None:
         self.step_down("higher term")
@@ -241,9 +242,6 @@ class Replica:
         self.leadership.append_entry(EntryKind.NO_OP)
         if self._recovery is not None:
             self._finish_recovery(self.leadership.first_index)
-            # After a restart of all routers, the one that stopped last has the longest log of every segment.
-            if not self.is_forced():
-                self.leadership.preferred_leader_id = get_segment_members(self.segment_id)[0]
         self._serving_index = min(self._serving_index, self.leadership.first_index)
         self.log_event("segment leadership acquired")
 
@@ -395,10 +393,30 @@ class Replica:
         """Return the fields of `AppendReply`."""
         return self.is_recovering(), self.has_adopted_term(), self.context.storage.is_healthy()
 
+    def _build_term_report(self, query: TermQuery) -> TermReport:
+        log, report = self.log, TermReport(*self.get_envelope(), query.boot_id)
+        if self.is_recovering() and log.evicted_index <= query.last_index < log.last_index:
+            report.previous_index, report.previous_term = query.last_index, log.get_entry_term(query.last_index)
+            if log.get_size_bytes(query.last_index, log.last_index) <= _MAX_REPORTED_BYTES:
+                report.entries = list(map(log.get_entry, range(query.last_index + 1, log.last_index + 1)))
+        return report
+
+    def _extend_log(self, report: TermReport) -> None:
+        """Act as on a delayed append of the current term's leader, whose acknowledgement is then lost."""
+        log = self.log
+        is_current = report.entries and report.entries[-1].term == log.term and not self.is_forced()
+        if is_current and log.has_entry(report.previous_index, report.previous_term):
+            for index, entry in enumerate(report.entries, report.previous_index + 1):
+                if index > log.last_index:
+                    log.append_entry(entry)
+                elif not log.has_entry(index, entry.term):
+                    return
+
     def _receive_term_report(self, sender: ProcessId, report: TermReport) -> None:
         recovery = self._recovery
         if recovery is None or recovery.has_adopted_term() or report.querier_boot_id != self.boot_id:
             return
+        self._extend_log(report)
         recovery.awaited_ids.discard(sender)
         if not recovery.has_adopted_term():
             return

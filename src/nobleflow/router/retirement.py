@@ -43,7 +43,7 @@ async def restore_lost_processes(config: RouterConfig, membership: MembershipVie
         own_ids = (peer.info.process_id for peer in membership.list_peers() if peer.info.router_id == config.router_id)
         for process_index in {process_id % MAX_PROCESSES_PER_ROUTER for process_id in own_ids} - started_indexes:
             started_indexes.add(process_index)
-            directory.get_process_directory(process_index).mkdir(exist_ok=True)
+            await asyncio.to_thread(directory.get_process_directory(process_index).mkdir, exist_ok=True)
 
 
 async def wait_for_retirement(journal: Journal, membership: MembershipView) -> None:

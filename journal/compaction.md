@@ -1,0 +1,57 @@
+# Compaction: snapshots of open segments, and erasing single answers
+
+## Problem
+[Short-lived segments](segments-and-receipts.md) were meant to make snapshots unnecessary. But a segment lives as long as
+its last stream, and nothing limits a stream whose reader keeps returning. In 0.2.0, one such stream:
+
+- kept every 16 MiB log file that it wrote to, with all other users' prompts in it;
+- kept its segment's archive, with the answers and stored prompts of about 1,900 other streams;
+- made a restart scan and replay all of that. Ordinary abandoned streams already raised the stall of a
+  [full restart](reconnect-storms.md#an-old-log) from about 5.5 to 7.9 s.
+
+Users also could not delete a stored response, and the event loop read archives and old entries from the disk.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Limit a stream's lifetime | Not built. It breaks correct streams, and five minutes of log are already too much. |
+| Move the last streams to a new segment | Not built. A receipt names its segment, so this needs forwarding and a commit across two logs. |
+| Copy a segment's old records to the head of the log | Not built. It frees other segments' records, but not the prompts or the replay of its own. |
+| A checkpoint as a log entry | Not built. At the peak it would put megabytes in front of the tokens, on all three members at once. |
+| **Each member writes its own snapshot file** | Chosen. It is off the commit path, and members write at different times. |
+
+## Decisions
+- **The log is read only at startup.** With snapshots, a follower that is far behind no longer needs old entries. The
+  leader keeps up to 16 MiB per segment in memory for one that is slightly behind. This deleted the catch-up reads, the
+  scrubbing of log files, and the rule that a member restarts a segment when it reads a corrupt entry. The price: the first
+  start after an upgrade loads the whole uncompacted log, up to 1.1 GB for a process at the peak's load.
+- **A snapshot keeps the term of every entry,** as one pair per term. Logs can still be compared at any index, so elections,
+  log matching and the detection of a forced leader's divergence did not change.
+- **A follower adopts a snapshot only with its archive items.** Adopting first would recover it sooner, but it would then
+  count as a copy of answers that it does not have. An item that the leader has lost is recorded as missing, and does not
+  block the transfer.
+- **A stream's snapshot is its own records and its token ids.** Restoring replays them through the one state machine, so a
+  new record needs no second encoding. A test compares every field, because some state comes from the token records.
+- **Prompts are not copied on the event loop.** They are separate parts, which the storage thread joins and checksums.
+- **Items are erased in place, with zeros.** Rewriting the archive would move offsets that the catalog and the snapshot refer
+  to. Two bitmaps per segment, of deleted and of expired items, only grow, so holders converge by union and need no leader.
+  One mechanism thus serves open and closed segments, deletion and expiry.
+- **A deletion is confirmed by two routers,** like a commit. Waiting for all would fail whenever one is down.
+- **Log files are no longer preallocated.** That had saved [about 10 to 70 µs per write](journal-storage.md#how-to-write).
+  Where the C library emulates `posix_fallocate`, it made 4,096 synchronous writes, and took 13 s per file.
+
+## Vocabularies
+A holder that fetched an archive did not fetch its vocabularies, so retiring the last router of an old model made charged
+answers unreadable. The stream layer now sees every item that comes from a peer or that the scrubber reads, and fetches
+what is missing. Until then the copy counts as missing in `status`, so `drain` waits. A list of digests in the close marker
+would have been cheaper, but would not cover the archives of earlier releases, or a damaged vocabulary file.
+
+## What went wrong
+- **The send window opened for a stuck follower.** Evicted entries no longer counted as unacknowledged. An existing test
+  found it.
+- **One of 3,600 random journal runs lost an item.** A bit had flipped in the archive of an open segment with two members,
+  and the other disk was then emptied before the repair. Before snapshots, a restart rebuilt such an archive from the log.
+  `status` did report the missing item, so the run was outside the assumption, and the simulation now waits as an operator
+  must. It also showed that a repair became durable only with the next snapshot, which is now written at once.
+- **Reading the source missed one file access on the event loop.** A test that traces the calls of a running router found
+  that aiofastnet writes each peer's certificate to a temporary file. Routers now keep those in `/dev/shm`.
