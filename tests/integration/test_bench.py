@@ -115,6 +115,11 @@ async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving
         for request in list_stream_records(history, RequestRecord)
         for first, hedge in pairwise(request.responses)
     )
+    assert any(
+        (first.outcome, first.status, hedge.method) == ("superseded", 0, "create") and hedge.receipt
+        for request in list_stream_records(history, RequestRecord)
+        for first, hedge in pairwise(request.responses)
+    )
 
 
 async def test_hosts_share_one_schedule_run_their_own_nodes_and_report_their_crashes(allocate_port, tmp_path):

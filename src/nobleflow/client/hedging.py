@@ -9,9 +9,6 @@ from typing import Any, Generic, Protocol, TypeVar
 from nobleflow.client.errors import ApiError
 from nobleflow.client.failover import Failover
 
-HEDGE_TIMEOUT_SECONDS = 1.2
-"""A hedge that is silent for this long yields to the next router, since its own may have lost power earlier."""
-
 ValueT = TypeVar("ValueT")
 ValueT_co = TypeVar("ValueT_co", covariant=True)
 
@@ -86,19 +83,14 @@ class HedgedReader(Generic[ValueT]):
 
     async def _send_hedges(self, hedge_after_seconds: float | None, read: _Read[ValueT]) -> None:
         await asyncio.wait([read.task], timeout=hedge_after_seconds)
-        pool = self._failover.pool
-        urls = () if read.task.done() else self._failover.list_hedge_urls()
-        for url in urls:
-            if read.task.done() or pool.hedge_budget < 1:
-                return
+        for url, timeout_seconds in () if read.task.done() else self._failover.plan_hedges():
             hedge = self._second = _Read(self._create_attempt(url), url)
-            if await self._race_attempts(None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS):
+            if await self._race_attempts(timeout_seconds):
                 return
-            pool.hedge_budget -= 1
+            tries_next = self._failover.record_lost_hedge(url, is_refused=hedge.is_refused)
             await self._discard_second()
-            if hedge.is_refused:
+            if read.task.done() or not tries_next:
                 return
-            self._failover.hedged_urls.add(url)
 
     async def _rotate_hedges(self, interval_seconds: float, read: _Read[ValueT]) -> None:
         next_round_at = time.monotonic() + interval_seconds

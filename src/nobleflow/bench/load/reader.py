@@ -3,6 +3,7 @@
 import math
 import time
 from array import array
+from collections.abc import Iterator
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -48,6 +49,8 @@ class Reader(ResponseListener):
         self._is_moving = False
         """The second connection replaces the first even if that one delivers."""
         self._failover: Failover | None = None
+        self._hedge_plan: Iterator[tuple[str, float | None]] = iter(())
+        self._hedged_silence_start = 0.0
         rtt_seconds = client.plan.rtt_seconds
         self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
         """From an event at the socket to the arrival of a request on a new connection."""
@@ -67,11 +70,12 @@ class Reader(ResponseListener):
             assert self._response is not None
             has_recovered = self._response.silent_since - self._context.start_time > response.record.sent_at
             (response if has_recovered and not self._is_moving else self._response).finish("superseded")
+        elif self._hedge is not None:
+            self._hedge.finish("superseded")
 
     def handle_receipt(self, receipt: str) -> None:
         self._context.counts["accepted"] += self._is_first
         self._receipt = receipt
-        self._schedule_hedge(time.monotonic())
         if self.watched_offset == 0 and not self._is_slow:
             self._trigger_behaviour()
 
@@ -95,7 +99,7 @@ class Reader(ResponseListener):
         if response is self._hedge:
             self._hedge = None
             if self._response is not None:
-                self._schedule_hedge(time.monotonic())
+                self._handle_lost_hedge(response)
             return
         repeated_count = self._next_offset - record.next_offset
         self._response, self._next_offset = None, max(response.next_offset, self._next_offset)
@@ -180,9 +184,8 @@ class Reader(ResponseListener):
         return response
 
     def _schedule_hedge(self, silent_since: float) -> None:
-        """Like the product's clients, this one hedges only an accepted stream."""
         hedge_after_seconds = self._context.settings.workload.clients.hedge_after_s
-        if hedge_after_seconds is not None and self._receipt is not None:
+        if hedge_after_seconds is not None:
             due_time = silent_since + hedge_after_seconds + self._reaction_seconds
             self._timer = self._context.timers.call_at(due_time, self._send_hedge_if_silent)
 
@@ -191,12 +194,31 @@ class Reader(ResponseListener):
         assert response is not None and hedge_after_seconds is not None
         if time.monotonic() - response.silent_since < hedge_after_seconds + self._reaction_seconds - TICK_SECONDS:
             self._schedule_hedge(response.silent_since)
+            return
+        if self._hedged_silence_start != response.silent_since:
+            failover = self._get_failover()
+            failover.start_wait()
+            self._hedged_silence_start, self._hedge_plan = response.silent_since, failover.plan_hedges()
+        url, timeout_seconds = next(self._hedge_plan, ("", None))
+        if router := self._find_router(url):
+            hedge = self._send_hedge(router, response.next_offset, is_moving=False)
+            if timeout_seconds is not None:
+                self._timer = self._context.timers.call_later(timeout_seconds, partial(hedge.finish, "superseded"))
         else:
-            self._send_hedge(self._context.choose_router(self._router), response.next_offset, is_moving=False)
+            self._schedule_hedge(time.monotonic())
 
-    def _send_hedge(self, router: RouterEntry, next_offset: int, *, is_moving: bool) -> None:
+    def _send_hedge(self, router: RouterEntry, next_offset: int, *, is_moving: bool) -> Response:
         self._context.counts["retries"] += 1
         self._hedge, self._is_moving = self._open_response(router, next_offset), is_moving
+        return self._hedge
+
+    def _handle_lost_hedge(self, hedge: Response) -> None:
+        is_refused = not is_retryable(hedge.record.status)
+        if not self._is_moving and not self._get_failover().record_lost_hedge(hedge.router.url, is_refused=is_refused):
+            self._hedge_plan = iter(())
+        # The timer of an abandoned hedge has already run for the reaction time.
+        delay_seconds = 0 if hedge.record.outcome == "superseded" else self._reaction_seconds
+        self._timer = self._context.timers.call_later(delay_seconds, self._send_hedge_if_silent)
 
     def _trigger_behaviour(self) -> None:
         assert self._response is not None
