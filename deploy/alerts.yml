@@ -74,7 +74,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 stall is over 3 s."
+          runbook: docs/runbook.md#answers-stall
+      - alert: NobleflowHandoffsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(nobleflow_stream_handoff_stall_seconds_bucket[5m]))) > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 stall of streams that lost a worker is over 3 s."
           runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowEventLoopStalled
+        expr: increase(nobleflow_process_loop_stall_seconds_total[5m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Process {{ $labels.process }} of {{ $labels.instance }} stalled for over 2 s: {{ $labels.cause }}."
+          runbook: docs/runbook.md#answers-stall
       - alert: NobleflowRequestsRefused
         expr: sum(rate(nobleflow_stream_refused_total{code="overloaded"}[5m])) > 0.05 * sum(rate(nobleflow_stream_accepted_total[5m]))
         for: 5m

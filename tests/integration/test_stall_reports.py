@@ -45,6 +45,7 @@ async def test_wait_for_a_paused_router_is_reported_in_full(
     assert await sum_metric(probe, "nobleflow_stream_stall_seconds_sum") == stall["seconds"]
     loop_stall = max(list_loop_stalls(leader.node_id, leader.log_file), key=lambda item: item.seconds)
     assert loop_stall.cause == "stop_signal" and loop_stall.seconds > 6
+    assert await sum_metric(probe, "nobleflow_process_loop_stall_seconds_total", cause="stop_signal") > 6
 
     await cluster.kill([cluster.routers[1]])
     text = (await run_command("receipt", "show", stream.receipt, "--data-dir", cluster.config.directory)).stdout

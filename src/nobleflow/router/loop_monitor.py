@@ -23,6 +23,7 @@ MIN_STALL_SECONDS = 0.1
 """A stall's duration is the delay of a heartbeat, so it is too short by up to one interval."""
 STEAL_INTERVAL_SECONDS = 1.0
 STACK_DEPTH = 12
+CAUSES = ("code", "garbage_collection", "blocking_call", "cpu_contention", "hypervisor", "stop_signal")
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +39,7 @@ class _Clocks(NamedTuple):
 
 class LoopMonitor:
     def __init__(self) -> None:
-        self.stall_seconds_by_cause: dict[str, float] = {}
+        self.stall_seconds_by_cause = dict.fromkeys(CAUSES, 0.0)
         self._loop = asyncio.get_running_loop()
         self._stacks: Counter[tuple[str, ...]] = Counter()
         self._was_stopped = False
@@ -87,7 +88,7 @@ class LoopMonitor:
         causes["hypervisor"] = min(self._measure_steal(), remaining_seconds)
         causes["stop_signal" if self._was_stopped else "blocking_call"] = remaining_seconds - causes["hypervisor"]
         cause = max(causes, key=causes.__getitem__)
-        self.stall_seconds_by_cause[cause] = self.stall_seconds_by_cause.get(cause, 0.0) + seconds
+        self.stall_seconds_by_cause[cause] += seconds
         fields = {
             "seconds": round(seconds, 3),
             "cause": cause,

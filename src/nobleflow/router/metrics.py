@@ -44,9 +44,10 @@ METRIC_DEFINITIONS = (
     Definition("process_busy_ratio", "Busy share of the event loop.", lambda status: status.runtime.cpu_utilization),
     Definition("process_resident_bytes", "Resident memory.", lambda status: status.runtime.resident_bytes),
     Definition(
-        "process_gc_pause_max_seconds",
-        "Longest garbage collection since the start.",
-        lambda status: status.runtime.max_collection_seconds,
+        "process_loop_stall_seconds_total",
+        "Time in stalls of the event loop of at least 0.1 s.",
+        lambda status: status.runtime.loop_stall_seconds,
+        label="cause",
     ),
     Definition(
         "log_records_dropped_total",
@@ -89,9 +90,20 @@ METRIC_DEFINITIONS = (
     ),
     Definition(
         "stream_stall_seconds",
-        "Each ended stream's longest wait between two tokens.",
+        "Each ended stream's longest wait between two tokens. An interruption is infinite.",
         lambda status: status.streams.stall,
         bounds=STALL_BUCKET_SECONDS,
+    ),
+    Definition(
+        "stream_handoff_stall_seconds",
+        "The longest wait between two tokens of each ended stream that lost a worker.",
+        lambda status: status.streams.handoff_stall,
+        bounds=STALL_BUCKET_SECONDS,
+    ),
+    Definition(
+        "stream_duration_seconds_total",
+        "Time from acceptance to the last token of the streams that ended with stop or length.",
+        lambda status: status.streams.completed_stream_seconds,
     ),
     Definition(
         "stream_first_token_seconds",

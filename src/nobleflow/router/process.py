@@ -34,8 +34,9 @@ from nobleflow.router.core import TIMER_INTERVAL_SECONDS
 from nobleflow.router.data_directory import DataDirectory
 from nobleflow.router.defects import guard_methods, handle_loop_exception
 from nobleflow.router.driver import Driver
-from nobleflow.router.garbage_collection import GarbageCollector
+from nobleflow.router.garbage_collection import run_collections
 from nobleflow.router.huge_pages import maintain_huge_pages
+from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.peer_calls import (
     Answer,
     ForceCloseSegment,
@@ -73,7 +74,8 @@ async def serve_process(config: RouterConfig, process_index: int, log_handler: B
         process = RouterProcess(config, process_index, log_handler)
     except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
-    return await process.serve()
+    with process.loop_monitor.watch_loop():
+        return await process.serve()
 
 
 class RouterProcess:
@@ -86,7 +88,7 @@ class RouterProcess:
         self._peer_port = config.peer_port + process_index
         self._security = security = load_security(config)
         self._drain_requested = asyncio.Event()
-        self._garbage_collector = GarbageCollector()
+        self.loop_monitor = LoopMonitor()
         self._info = ProcessInfo(
             process_id=build_process_id(config.router_id, process_index),
             router_id=config.router_id,
@@ -149,7 +151,7 @@ class RouterProcess:
         self._storage.start(loop, self._core.handle_storage_completion)
         background_tasks = [
             asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
-            asyncio.create_task(self._garbage_collector.run_collections()),
+            asyncio.create_task(run_collections()),
             asyncio.create_task(reload_certificates(config, self._security, self._use_public_certificate)),
             asyncio.create_task(self._repeat_revocations()),
             asyncio.create_task(self._watch_process_directories()),
@@ -306,7 +308,7 @@ class RouterProcess:
                 cpu_utilization=self._driver.cpu_utilization,
                 cpu_seconds=time.process_time(),
                 resident_bytes=read_resident_bytes(),
-                max_collection_seconds=self._garbage_collector.max_pause_seconds,
+                loop_stall_seconds=self.loop_monitor.stall_seconds_by_cause,
                 client_connection_count=self._api_server.connection_count,
                 worker_connection_count=len(self._worker_endpoint.attached_sockets),
                 has_had_workers=self._has_had_workers,

@@ -23,7 +23,7 @@ class RuntimeMetrics(Struct, kw_only=True):
     cpu_utilization: float
     cpu_seconds: float
     resident_bytes: int
-    max_collection_seconds: float
+    loop_stall_seconds: dict[str, float]
     client_connection_count: int
     worker_connection_count: int
     has_had_workers: bool

@@ -13,7 +13,6 @@ from nobleflow.network.logs import configure_logging, install_handler
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
 from nobleflow.router.data_directory import DataDirectory
-from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.process import serve_process
 from nobleflow.router.security import load_security
 from nobleflow.router.supervisor import Supervisor
@@ -49,9 +48,4 @@ def run_router(config: RouterConfig) -> int:
 def _run_process(config: RouterConfig, process_index: int) -> int:
     pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
-
-    async def serve_with_monitor() -> int:
-        with LoopMonitor().watch_loop():
-            return await serve_process(config, process_index, log_handler)
-
-    return run_event_loop(serve_with_monitor())
+    return run_event_loop(serve_process(config, process_index, log_handler))

@@ -38,6 +38,7 @@ class StreamMetrics(Struct):
     """Settlements that contradicted the ledger. Any value above 0 needs an operator."""
     pending_settlement_count: int = 0
     """Ended streams whose settlement is not confirmed yet."""
+    completed_stream_seconds: float = 0.0
     refusal_counts: dict[str, int] = {}
     """Refused requests for a new stream, by error code."""
     handoff_counts: dict[str, int] = {}
@@ -67,6 +68,8 @@ class StreamMetrics(Struct):
         increment_count(self.end_counts, state.end.reason)
         if (seconds := measure_first_token(state.token_log.row, state.accepted_at)) is not None:
             self.first_token.record_value(seconds)
+            if state.end.reason in ("stop", "length"):
+                self.completed_stream_seconds += max(seconds, state.token_log.row.waiting_since - state.accepted_at)
         if state.end.is_interrupted:
             self.stall.record_infinity()
             self.handoff_stall.record_infinity()

@@ -18,7 +18,9 @@ def test_quantiles_interpolate_within_buckets_and_stop_at_the_last_bound() -> No
     assert [estimate_quantile(histogram.bucket_counts, quantile) for quantile in (0.25, 0.5, 0.99)] == [0.05, 0.15, 20]
 
 
-@pytest.mark.parametrize("path", ["deploy/alerts.yml", "docs/runbook.md", "docs/deployment.md"])
+@pytest.mark.parametrize(
+    "path", ["deploy/alerts.yml", "deploy/grafana-dashboard.json", "docs/runbook.md", "docs/deployment.md"]
+)
 def test_only_exported_metrics_are_named(path: str) -> None:
     exported_names = {"process_up", *(definition.name for definition in METRIC_DEFINITIONS)}
     names = {name.removesuffix("_bucket") for name in re.findall(r"nobleflow_(\w+)", (REPOSITORY / path).read_text())}
