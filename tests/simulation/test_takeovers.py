@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.config import REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
@@ -132,3 +133,22 @@ def test_search_does_not_end_after_its_leader_has_lost_the_quorum():
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("stop", 150)
+
+
+def test_resume_window_ends_although_the_leader_changes_more_often(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.caller.MIN_INHERITED_WINDOW_SECONDS", 4)
+    cluster = SimulatedCluster(config=CoreConfig(resume_window_seconds=30)).start(worker_count=1)
+    client = cluster.open_stream(answer_length=500)
+    cluster.run_until(lambda: client.token_times)
+    client.disconnect()
+    left_at = cluster.events.now
+
+    while not (end := cluster.query_stream(client.receipt).end):
+        assert cluster.events.now < left_at + 70
+        [leader] = [item for item in cluster.list_processes() if item.core.get_load().stream_count]
+        leader.router.pause()
+        cluster.advance_time(3)
+        leader.router.resume()
+        cluster.advance_time(6)
+
+    assert end.reason == "abandoned" and cluster.events.now > left_at + 30

@@ -10,10 +10,13 @@ CANCELLATION_DELAY_SECONDS = 2.0
 """How long a caller that closed its request has to resume it."""
 REATTACHMENT_SECONDS = 3.0
 """Longer than a reader searches, so a caller that is still connected can reach a new leader."""
+MIN_INHERITED_WINDOW_SECONDS = 60.0
+"""A return has no record before its first token, so a new leader waits for as long as our clients retry."""
 
 
 class Caller:
     __slots__ = (
+        "_inherited_unread_seconds",
         "_is_close_recorded",
         "_lacks_receipt",
         "_lends_slot_at",
@@ -36,6 +39,8 @@ class Caller:
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
         self._unread_since = now
+        has_no_reader = state.has_lent_slot and state.unread_since < now
+        self._inherited_unread_seconds = now - state.unread_since if has_no_reader else 0.0
         self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
         """The readers of an inherited stream are still reconnecting."""
 
@@ -74,6 +79,7 @@ class Caller:
         is_consuming = has_reader or self.consumes_without_reader
         if is_consuming != self.is_consuming:
             self.is_consuming, self._unread_since = is_consuming, now
+            self._inherited_unread_seconds = 0.0
         lends_slot = not is_consuming and now >= self._lends_slot_at
         is_news = (lends_slot and not self.lends_slot) or self.has_closed != self._is_close_recorded
         self.lends_slot, self._is_close_recorded = lends_slot, self.has_closed
@@ -92,4 +98,5 @@ class Caller:
         has_own_key = request.idempotency_key is not None and not is_key_derived
         if self._lacks_receipt and not has_own_key and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
-        return "abandoned" if unread_seconds > resume_window_seconds else None
+        remaining_seconds = max(resume_window_seconds - self._inherited_unread_seconds, MIN_INHERITED_WINDOW_SECONDS)
+        return "abandoned" if unread_seconds > min(remaining_seconds, resume_window_seconds) else None

@@ -1,6 +1,7 @@
 """The replicated state machine: what the committed records say about each stream, the same on every member."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Any, Protocol, get_args
 
 import msgspec
@@ -82,6 +83,7 @@ class StreamState:
         "opening",
         "prompt_token_count",
         "token_log",
+        "unread_since",
     )
 
     def __init__(self, opening: Open, store: TokenStore) -> None:
@@ -93,6 +95,8 @@ class StreamState:
         self.is_acknowledged = self.is_closed_by_caller = False
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
+        self.unread_since = inf
+        """When this member learned that the last reader had left, on its own monotonic clock. It is not replicated."""
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
@@ -188,6 +192,8 @@ class StreamState:
 
 
 class SegmentObserver(Protocol):
+    def get_monotonic_time(self) -> float: ...
+
     def add_intent(self, intent: Intent) -> None: ...
 
     def remove_intent(self, stream_index: int) -> None: ...
@@ -233,6 +239,9 @@ def _apply_text_tokens(streams: dict[int, StreamState], record: TextTokens, obse
 
 def _apply_transition(streams: dict[int, StreamState], record: Transition, observer: SegmentObserver) -> None:
     stream = streams[record.stream_index]
+    if type(record) is Unread:
+        is_repeated = record.is_reader_lost and stream.has_lent_slot  # By a new leader.
+        stream.unread_since = min(stream.unread_since if is_repeated else inf, observer.get_monotonic_time())
     stream.apply_record(record)
     if stream.listener is not None:
         stream.listener.handle_committed_record(record)
