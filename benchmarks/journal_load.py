@@ -3,7 +3,7 @@
     python benchmarks/journal_load.py DIRECTORY --backlog-mb 1400
 
 Each process proposes 12 KB every 10 ms and archives 190 items of 11 KB per second, next to 33 older open segments
-that hold the backlog. Applying an entry costs nothing here, so the figures are those of the journal alone.
+that hold the backlog. A snapshot has 550 KB. Applying an entry costs nothing here, so the figures are the journal's.
 """
 
 import argparse
@@ -70,7 +70,7 @@ class Process:
             self.latencies.append(time.monotonic() - self.proposal_times.popleft())
 
     def build_snapshot(self, segment_id: bytes) -> list[bytes]:
-        return [b"%d" % self.entry_counts.get(segment_id, 0), *[ITEM] * 1000]
+        return [b"%d" % self.entry_counts.get(segment_id, 0), *[ITEM] * 50]
 
     def restore_snapshot(self, segment_id: bytes, parts: list[bytes]) -> None:
         self.entry_counts[segment_id] = int(parts[0])

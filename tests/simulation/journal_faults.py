@@ -162,7 +162,9 @@ class FaultRun:
         random = self.random
         repair_time = self.cluster.now + random.choice([0, 0.05, 0.3, 1, 3])
         peers = [other for other in self.cluster.nodes if other is not node]
-        match random.choice(["crash", "crash", "crash all", "cut", "isolate", "pause", "disk", "snapshot", "flip"]):
+        match random.choice(
+            ["crash", "crash", "crash all", "cut", "isolate", "pause", "disk", "snapshot", "clock", "flip"]
+        ):
             case "crash":
                 self._crash_node(node, repair_time)
             case "crash all" if random.random() < 0.3:
@@ -187,6 +189,8 @@ class FaultRun:
                 self.repairs.append((repair_time, lambda: setattr(disk, "free_bytes", 1 << 40)))
             case "snapshot":
                 self.snapshots[node].append(node.disk.copy())
+            case "clock":
+                node.clock.skew_seconds = random.uniform(-1e6, 1e6)
             case "flip" if self._start_loss(node):
                 node.disk.flip_bit(random)
                 self.corrupt_nodes.add(node)

@@ -3,9 +3,8 @@
 import pytest
 
 from nobleflow.dataplane.token_store import LogRow
-from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.vocabulary import pack_vocabulary
 from nobleflow.streams.vocabularies import VocabularyCatalog
+from tests.simulation.cluster.attrition import add_router_of_another_model
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -20,10 +19,7 @@ def test_copy_of_an_archive_is_incomplete_until_it_has_its_vocabulary(monkeypatc
     cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
     old_routers = cluster.routers.copy()
     for _ in old_routers:
-        cluster.add_router()
-        cluster.routers[-1].kill()
-        cluster.routers[-1].vocabularies.by_model[SIMULATED_MODEL.name] = pack_vocabulary([b" other"])
-        cluster.routers[-1].start()
+        add_router_of_another_model(cluster)
 
     with monkeypatch.context() as patches:
         patches.setattr(VocabularyCatalog, "receive_message", lambda *_: None)
@@ -85,3 +81,26 @@ def test_snapshot_restores_every_field_of_streams_in_every_state():
 
     table.restore_snapshot(segment.segment_id, table.build_snapshot(segment.segment_id))
     assert describe_streams(segment) == expected and len(expected) == len(variants)
+
+
+def test_stream_that_is_deleted_before_its_settlement_is_still_billed_and_never_archived():
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(answer_length=20)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.run_until(lambda: client.is_finished)
+    outcomes = []
+    for index, process in enumerate(cluster.list_processes()):
+        process.core.stream_service.query_stream(
+            client.receipt, client.request.wallet_id, lambda outcome, _: outcomes.append(outcome), deletes=index == 0
+        )
+        cluster.advance_time(1)
+    assert [outcome.code for outcome in outcomes] == ["not_found"] * 3
+
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
+    cluster.advance_time(3)
+    record = cluster.ledger.get_record(client.receipt)
+    assert (record.charged, record.paid) == (20, 20)
+    assert cluster.workers[0].claim_results[-1][2] in ("paid", "expired")
+    assert not any(client.receipt.encode() in data for item in cluster.routers for data in item.disks[0].files.values())

@@ -90,9 +90,10 @@ class Archive:
         self._set_slot(item_index, (self._append_data(data), len(data), crc32(data)))
 
     def expect_item(self, item_index: int) -> None:
-        if not self.has_item(item_index) and item_index not in self.erased_indexes:
+        if not self.has_item(item_index):
             self._set_slot(item_index, _EXPECTED_SLOT)
-            self.missing_indexes[item_index] = None
+            if item_index not in self.erased_indexes:
+                self.missing_indexes[item_index] = None
 
     def remove_item(self, item_index: int) -> None:
         self._set_slot(item_index, (0, 0, 0))

@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.workloads import build_cluster, start_random_client
@@ -38,7 +40,28 @@ def run_attrition(random):
             random.choice([*router_faults, injector.inject_disk_loss])()
             cluster.run_until(lambda: not injector.active_fault_count)
             cluster.advance_time(SECONDS_BETWEEN_LOSSES)
+    if random.random() < 0.3:
+        _replace_all_routers(cluster)
     return cluster
+
+
+def add_router_of_another_model(cluster):
+    cluster.add_router()
+    router = cluster.routers[-1]
+    router.kill()
+    router.vocabularies.by_model[SIMULATED_MODEL.name] = pack_vocabulary([b" other"])
+    router.start()
+
+
+def _replace_all_routers(cluster):
+    """The final checks then read every answer from routers that were never configured with its vocabulary."""
+    cluster.run_until(lambda: not cluster.describe_remaining_work(), 120, step_seconds=0.5)
+    old_routers = cluster.routers.copy()
+    for _ in range(3):
+        add_router_of_another_model(cluster)
+    for router in old_routers:
+        cluster.advance_time(SECONDS_BETWEEN_LOSSES)
+        cluster.lose_router(router)
 
 
 def drain_router(cluster, router):

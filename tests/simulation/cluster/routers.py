@@ -66,9 +66,6 @@ class MemoryVocabularies:
         self.by_model = {model.name: get_simulated_vocabulary() for model in models}
         self.saved = {}
 
-    def read_vocabulary(self, digest):
-        return self.saved.get(digest)
-
     def save_vocabulary(self, vocabulary):
         self.saved[vocabulary.digest] = vocabulary
 
