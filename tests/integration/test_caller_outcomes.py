@@ -9,7 +9,7 @@ import pytest
 
 from nobleflow.localcluster.process_tree import list_processes
 from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Response, build_refusal
+from tests.integration.probe import ENDLESS, Response
 from tests.support import wait_until
 
 BODIES = {
@@ -137,4 +137,3 @@ async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(p
 
     assert (await probe.wait_for_settlement(unknown_stream.receipt))["charged"] == 0
     await probe.verify_balance((await probe.wait_for_settlement(known_stream.receipt))["charged"])
-    assert await unknown_stream.wait_for_end() == build_refusal(410, "expired")

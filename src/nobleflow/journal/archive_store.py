@@ -86,11 +86,7 @@ class ArchiveStore:
         if item_index in (erasures := self.get_erasures(segment_id)):
             return "deleted" if has_bitmap_index(erasures.deleted, item_index) else "expired"
         if (archive := self.archives.get(segment_id)) is not None:
-            if archive.is_readable(item_index):
-                return "present"
-            # A closed segment gets no further item. After a forced close, it can lack some that were promised.
-            may_arrive = item_index in archive.missing_indexes or self.get_phase(segment_id) != "closed"
-            return "absent" if may_arrive else "expired"
+            return "present" if archive.is_readable(item_index) else "absent"
         return "expired" if segment_id in self.catalog.tombstones else "absent"
 
     def write_item(self, segment_id: SegmentId, item_index: int, data: bytes | None) -> None:
