@@ -54,7 +54,7 @@ class ScriptedWorker:
         self.ignored_frame_type: type[frames.Frame] | None = None
         self.refusal: frames.RefusalReason | None = None
         self.connection_numbers: Iterator[int] = itertools.count(1)
-        self._credential = sign_worker_credential(cluster.secrets, self.worker_id)
+        self._credential = sign_worker_credential(cluster.secrets, self.worker_id, max_slots=2 * slot_count)
         self._first_token_id = (number + 1) * TOKEN_IDS_PER_WORKER
         self._slot_count = slot_count
         self._handles = itertools.cycle(range(frames.MAX_JOBS))

@@ -123,3 +123,17 @@ async def test_workers_keep_their_epochs_when_their_router_receives_nothing(
         await probe.cancel_stream(stream)
     assert [len(await probe.list_assignments(stream)) for stream in streams] == [1, 1, 1]
     await probe.verify_streams(*streams)
+
+
+async def test_declared_slots_count_only_as_far_as_the_enrolment_and_completed_answers_allow(
+    start_probe: ProbeFactory,
+) -> None:
+    probe = await start_probe(worker_count=1, worker_options={"slots": 64})
+    slot_counts = []
+    for _ in range(3):
+        page = await probe.get_document("/admin/workers", token=probe.cluster.admin_token)
+        slot_counts += [worker["connection"]["slot_count"] for worker in page["workers"]]
+        for stream in [probe.create_stream(5) for _ in range(3)]:
+            await probe.wait_for_settlement(await stream.wait_for_receipt())
+
+    assert slot_counts == [4, 7, 8]

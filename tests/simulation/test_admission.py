@@ -203,15 +203,17 @@ def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
     assert not any(counts["overloaded"] for counts in outcomes)
 
 
-def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares():
-    cluster = create_cluster()
+@pytest.mark.parametrize("seed", range(3))
+def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares(seed):
+    """The wallet that is a millisecond earlier fills the empty fleet, so the run must outlast those streams by far."""
+    cluster = create_cluster(seed=seed)
     fast = RequestLoops(cluster, 40, 0.1, router=cluster.routers[0], answer_length=10)
     slow = RequestLoops(cluster, 25, 0.5, router=cluster.routers[1], wallet_id=OTHER_WALLET_ID, answer_length=10)
 
-    cluster.advance_time(12)
+    cluster.advance_time(24)
 
     fast_count, slow_count = (count_outcomes(loops.clients)["stop"] for loops in (fast, slow))
-    assert 0.67 < slow_count / fast_count < 1.5
+    assert 0.75 < slow_count / fast_count < 1.33
 
 
 def test_prefill_counts_toward_the_share():

@@ -11,6 +11,7 @@ from nobleflow.protocol import worker as frames
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.scheduling.workers.estimates import MAX_PREFILL_TOKENS_PER_SECOND
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 COUNTS = [0, 1, 2, 20, 3000, 4095, 131_071, (1 << 31) - 1]
@@ -62,7 +63,9 @@ class ExtremeWorker(RawWorker):
         else:
             handle, receipt = choose(list(enumerate(self.positions))[-3:])
             options = {
-                60: frames.Accepted(receipt, handle, choose([20, 3000, choose(COUNTS)]), choose(COUNTS)),
+                60: frames.Accepted(
+                    receipt, handle, choose([20, 3000, choose(COUNTS)]), choose([0, 0, choose(COUNTS)])
+                ),
                 2: frames.Refused(receipt, choose(get_args(frames.RefusalReason)), choose(COUNTS)),
                 1: frames.Claim(receipt, choose(COUNTS)),
                 0.5: choose([frames.Notice(), frames.Moved()]),
@@ -87,14 +90,14 @@ class ExtremeWorker(RawWorker):
     def _draw_report(self):
         choose, runs, prefills = self._random.choice, [], []
         for handle, (receipt, (epoch, offset)) in list(enumerate(self.positions.items()))[-3:]:
-            positions = choose([[], [], [choose(COUNTS)], [(1 << 32) - 1], range(choose([20, 20, 1000]))])
+            positions = choose([[], [], [choose(COUNTS)], [(1 << 32) - 1], range(choose([20, 3000]))])
             prefills += [frames.PrefillProgress(handle, position) for position in positions]
             if self._random.random() < 0.3:
                 token_ids = [7] * choose([0, 1, 1, 1, 1, 5, frames.MAX_RUN_TOKENS])
                 reason = choose(frames.FINISH_REASONS) if self._random.random() < 0.1 else None
                 runs.append(frames.JobRun(handle, epoch, offset, token_ids, reason, None if epoch else offset))
                 self.positions[receipt] = epoch, offset + len(token_ids) * bool(epoch)
-        return frames.Report(runs, self._random.getrandbits(16), choose(SECONDS), prefills)
+        return frames.Report(runs, self._random.getrandbits(16), choose(SECONDS), prefills[:4000])
 
 
 def build_hello(*fields):
@@ -117,6 +120,7 @@ def test_random_extreme_frames_leave_the_predictions_finite_and_the_cluster_serv
             for session in process.core.get_worker_sessions().values():
                 seconds = session.worker.predict_first_token_seconds(1000, process.machine.monotonic())
                 assert isfinite(seconds) and seconds > 0
+                assert session.worker.estimates.seconds_per_work >= 1 / MAX_PREFILL_TOKENS_PER_SECOND
     assert any(worker.positions for worker in workers)
     for worker in workers:
         if worker.link:

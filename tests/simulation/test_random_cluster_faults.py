@@ -19,6 +19,7 @@ SEED_COUNTS = {
     "overload": (1, 4),
     "large": (2, 2),
     "attrition": (2, 5),
+    "models": (2, 4),
 }
 """For each kind of scenario, the number of tests and of seeds in each."""
 

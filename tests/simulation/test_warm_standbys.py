@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.worker import Assign, Move
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.scheduling.workers import history
 from tests.simulation.cluster.behaviors import FakePrefill
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -114,9 +115,9 @@ def test_standby_is_shed_before_a_request_is_refused(standby_slot_count, expecte
 @pytest.mark.parametrize(("is_silent", "max_delay_seconds"), [(False, 1.5), (True, 3.5)])
 def test_standbys_start_while_the_fleet_loses_workers_and_then_stop(is_silent, max_delay_seconds):
     cluster = create_cluster(warm_standbys="during_losses")
+    remote_workers = [cluster.add_worker(router=router) for router in 2 * cluster.routers[1:]]
+    cluster.advance_time(history.MIN_IDLE_CONNECTION_SECONDS)
     start_stream(cluster)
-    remote_workers = [cluster.add_worker(router=cluster.routers[1]) for _ in range(4)]
-    cluster.advance_time(0.5)
     assert not list_standbys(cluster)
 
     for worker in remote_workers[1:]:
@@ -176,7 +177,8 @@ def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
 
 
 @pytest.mark.parametrize(("lost_worker_count", "expects_fast_worker"), [(0, True), (4, False)])
-def test_short_handoff_in_a_burst_leaves_the_fast_worker_free(lost_worker_count, expects_fast_worker):
+def test_short_handoff_in_a_burst_leaves_the_fast_worker_free(monkeypatch, lost_worker_count, expects_fast_worker):
+    monkeypatch.setattr(history, "MIN_IDLE_CONNECTION_SECONDS", 0)
     cluster = create_cluster(worker_count=1, warm_standbys="never")
     client, worker = start_stream(cluster, prompt_length=700)
     fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)
@@ -331,3 +333,16 @@ def test_standby_competes_with_a_primary_that_only_pretends_to_prefill():
     cluster.run_until(lambda: client.token_ids, timeout_seconds=12)
 
     assert cluster.get_assigned_worker(client) is correct_worker
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_standby_lives_in_a_neighboring_pool_if_the_local_one_has_no_slot(is_silent):
+    cluster = create_cluster(worker_count=1)
+    remote_worker = cluster.add_worker(router=cluster.routers[1])
+    client, worker = start_stream(cluster, token_count=350)
+    assert len(remote_worker.list_jobs()) == 1
+    worker.drop(is_silent=is_silent)
+
+    finish_stream(cluster, client)
+
+    assert client.get_longest_stall() < (0.7 if is_silent else 0.35)

@@ -14,6 +14,7 @@ IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time
 STATE_MACHINE_MODULES = [
     *(f"streams/{name}" for name in ("leader", "caller", "subscriptions", "writer", "view")),
     *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "attempts", "job_proxy")),
+    *(f"scheduling/slots/{name}" for name in ("allocator", "directory", "pool")),
 ]
 DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md"]
 

@@ -28,7 +28,7 @@ from nobleflow.cli.common import (
 )
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
-from nobleflow.protocol.credentials import generate_id, sign_worker_credential
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, HIGHEST_MAX_SLOTS, generate_id, sign_worker_credential
 from nobleflow.protocol.ledger import (
     GetWorkerAccounts,
     ListSelfDealing,
@@ -43,6 +43,9 @@ app = typer.Typer()
 volunteer_app = typer.Typer(no_args_is_help=True, help="Enroll, list, pay and revoke volunteers.")
 app.add_typer(volunteer_app, name="volunteer")
 
+MaxSlotsOption = Annotated[
+    int, typer.Option(min=1, max=HIGHEST_MAX_SLOTS, help="The most answers at a time. A worker starts with half.")
+]
 _CONNECTION_COLUMNS = ("router", "model", "slots", "tokens/s", "prefill/s", "rtt ms")
 _LIST_COLUMNS = ("worker", *_CONNECTION_COLUMNS, "handoffs", "quarantines", "last cause", "earnings", "balance")
 
@@ -50,27 +53,32 @@ _LIST_COLUMNS = ("worker", *_CONNECTION_COLUMNS, "handoffs", "quarantines", "las
 @volunteer_app.command("enroll")
 def enroll_volunteer(
     worker_id: NewIdArgument = None,
+    max_slots: MaxSlotsOption = DEFAULT_MAX_SLOTS,
     data_dir: DataDirOption = DEFAULT_DATA_DIR,
     secrets_file: SecretsFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Create the first credential of one worker. For an id that was ever reissued, use `reissue` instead."""
     worker_id = worker_id or generate_id("worker")
-    credential = sign_worker_credential(resolve_secrets(secrets_file, data_dir), worker_id)
+    credential = sign_worker_credential(resolve_secrets(secrets_file, data_dir), worker_id, max_slots=max_slots)
     print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
 
 
 @volunteer_app.command("reissue")
 @expand_option_groups
 def reissue_credential(
-    ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
+    ledger: LedgerAccess,
+    worker_id: IdArgument,
+    max_slots: MaxSlotsOption = DEFAULT_MAX_SLOTS,
+    force: ForceOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Create a new credential for a worker, and refuse its earlier ones. It keeps its id and its earnings."""
     if not force:
         typer.confirm(f"Disconnect {worker_id=} and refuse its current credential?", abort=True, err=True)
     credential_id = generate_id("credential")
     ledger.execute(ReissueCredential(worker_id, credential_id))
-    credential = sign_worker_credential(ledger.read_secrets(), worker_id, credential_id)
+    credential = sign_worker_credential(ledger.read_secrets(), worker_id, credential_id, max_slots)
     print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
 
 

@@ -6,6 +6,7 @@ from random import Random
 from typing import Protocol, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
 from nobleflow.cluster.lease import Takeover
@@ -30,13 +31,11 @@ from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
-from nobleflow.scheduling.handoff import HandoffContext
+from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
-from nobleflow.scheduling.slots.remote_pools import RemotePoolCache
-from nobleflow.scheduling.slots.search import SlotSearch
+from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
-from nobleflow.scheduling.slots.standby_allocator import StandbyAllocator
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.own_health import STALL_SECONDS
 from nobleflow.scheduling.workers.penalties import PenaltyTable
@@ -123,13 +122,10 @@ class RouterCore:
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
         )
-        self._remote_pools = RemotePoolCache(membership)
-        self._search = SlotSearch(self._registry, self._remote_pools, outbox, random)
-        self._holds = SlotHolds(self._registry.slots, self._remote_pools, outbox, random)
-        self._standbys = StandbyAllocator(config, info.process_id, self._registry)
-        self._handoffs = HandoffContext(
-            config, outbox, self._search, penalties, self._standbys, self._registry.count_workers
-        )
+        directory, slots = self._registry.directory, self._registry.slots
+        self._acquirer = SlotAcquirer(slots, directory, outbox, random)
+        self._holds = SlotHolds(self._acquirer, directory, outbox)
+        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, penalties)
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
         self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
@@ -268,8 +264,7 @@ class RouterCore:
         for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
             stream.advance_handoff(now)
         self._deliver_local_messages()
-        self._remote_pools.clear()
-        self._search.check_timeouts(now)
+        self._acquirer.check_timeouts(read_at, now)
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         if now >= self._next_stream_check_at:
@@ -316,6 +311,11 @@ class RouterCore:
         return [name for name, has_passed in checks.items() if not has_passed]
 
     def get_load(self) -> ProcessLoad:
+        """For operators, who know a pool by the name of its model."""
+        load = self._build_load()
+        return replace(load, pools={self._registry.pools[key].model.name: pool for key, pool in load.pools.items()})
+
+    def _build_load(self) -> ProcessLoad:
         now = self._clock.monotonic()
         is_draining = self._drain is not None
         return ProcessLoad(
@@ -404,9 +404,9 @@ class RouterCore:
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
         self._adapt_batching()
-        self._registry.slots.review_pools(self._remote_pools, now)
-        for model in self._standbys.list_active_models():
-            self._standbys.start_standbys(model, [stream.standby for stream in self._streams.values()], now)
+        self._registry.slots.review_pools(now)
+        if self._drain is None:
+            start_standbys(self._handoffs, lambda: (stream.standby for stream in self._streams.values()), now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
@@ -416,7 +416,7 @@ class RouterCore:
                 rebalance_workers(self._registry, self._info, self._membership, self._random, now)
 
     def _publish_load(self) -> None:
-        load = self.get_load()
+        load = self._build_load()
         self._registry.accepts_workers = load.is_serving
         self._registry.refresh_router_urls()
         self._membership.publish_load(load)
@@ -448,7 +448,7 @@ class RouterCore:
         """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
         while True:
             if (messages := self._outbox.take_local_messages()) is None:
-                self._search.place_new_searches(self._clock.monotonic())
+                self._acquirer.advance_queued(self._clock.monotonic())
                 if (messages := self._outbox.take_local_messages()) is None:
                     return
             self._dispatch_messages(self._info.process_id, messages)

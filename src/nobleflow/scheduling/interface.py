@@ -6,9 +6,15 @@ from nobleflow.protocol.worker import ControlFrame, RouterFrame
 
 
 class WorkerConnection(Protocol):
-    """One authenticated connection. Neither method calls back into the pool."""
+    """One authenticated connection. No method calls back into the pool."""
+
+    max_slots: int
+    """Of the worker's credential."""
 
     def send_frame(self, frame: RouterFrame) -> None: ...
+
+    def set_urgent(self, is_urgent: bool) -> None:
+        """The frames of an urgent connection are passed on as they arrive, and not at the next tick."""
 
     def close(self) -> None: ...
 

@@ -24,12 +24,17 @@ JobRefusal = RefusalReason | Literal["preempted"]
 """Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot."""
 
 
-Denial = Literal["full", "above_share", "below_share", "queued"]
-"""Why a pool offers no slot. `below_share`: another wallet uses far more, so the next one is kept for this wallet."""
+Denial = Literal["full", "unsuitable", "above_share", "below_share", "contended"]
+"""Why a pool offers no slot.
+
+unsuitable   Its free workers are excluded or too slow for this request.
+below_share  Another wallet uses far more, so the next slot is kept for this one.
+contended    The prompt would wait behind long prefills, or slow other streams for long.
+"""
 
 
 class Priority(IntEnum):
-    """Of a request, and of a job's claim to its slot. A request may preempt a job with a greater value.
+    """Of a request, and of a job's claim to its slot. policy/priorities.py has the rules of each.
 
     A job has ADMISSION until it is prepared, UNREAD while its stream has no reader, and otherwise HANDOFF.
     """
@@ -48,32 +53,33 @@ class Priority(IntEnum):
 
 class RequestSlot(RelayMessage, tag="s_request"):
     receipt: str
-    model: str
+    pool_key: str
     context_token_count: int
     priority: Priority
-    excluded_worker_ids: tuple[str, ...]
+    excluded_worker_ids: tuple[str, ...] = ()
+    wallet_id: str = ""
     max_first_token_seconds: float | None = None
     """Set if the stream already has a slot, and only a quicker one is of use."""
-    needs_idle_worker: bool = False
-    wallet_id: str = ""
     is_stalling: bool = False
     """The stream has tokens and no other candidate, so its user sees it wait."""
-    avoids_prefill_queue: bool = False
-    """A slot behind long prefills is denied as `queued`, so that other pools are asked first."""
+    expects_success: bool = False
+    """The next free slot would help: the stream has failed on few workers, and does not exclude them all."""
+    slack_seconds: float = 0.0
+    """A warm standby need not be ready sooner, because the stream has no token until then."""
+    avoids_contention: bool = False
+    """A slot is denied if it is `contended`, so that other pools are asked first."""
     conversation_key: int = 0
     """Equal for all turns of a conversation; 0 if the request is not one."""
-    model_version: bytes = b""
-    """See NewStream.model_version."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
     """The registry holds a slot for the stream, or has none if `worker_id` is None."""
 
     receipt: str
-    worker_id: str | None
+    priority: Priority
+    """Of the request."""
+    worker_id: str | None = None
     first_token_seconds: float = 0.0
-    is_disruptive: bool = False
-    """The prefill would stall the worker's other streams for long."""
     denial: Denial = "full"
 
 

@@ -15,8 +15,6 @@ from functools import partial
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import NewStream
-from nobleflow.scheduling.messages import Priority, RequestSlot
-from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
@@ -107,7 +105,7 @@ class Admission:
         now = self._context.clock.monotonic()
         if len(self.pending_requests) < self._precheck.get_unchecked_hold_limit(len(self._context.streams), now):
             return False
-        return not self._holds.is_denial_certain(request.model, request.wallet_id, now)
+        return not self._holds.is_denial_certain(request, now)
 
     def _receive_precheck(self, request: NewStream, reader: Reader, refusal: ReserveStatus | None) -> None:
         if refusal is not None:
@@ -120,23 +118,12 @@ class Admission:
         now = self._context.clock.monotonic()
         if error := self._check_process():
             self._refuse_new_request(request, reader, error)
-        elif self._holds.is_denial_certain(request.model, request.wallet_id, now):
+        elif self._holds.is_denial_certain(request, now):
             self._refuse_new_request(request, reader, _describe_denial(request.model))
         else:
             segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
             self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, is_prechecked)
-            slot_request = RequestSlot(
-                intent.receipt,
-                request.model,
-                request.prompt_token_estimate,
-                Priority.ADMISSION,
-                excluded_worker_ids=(),
-                wallet_id=request.wallet_id,
-                avoids_prefill_queue=True,
-                conversation_key=compute_conversation_key(request.generation_request),
-                model_version=request.model_version,
-            )
-            self._holds.start_hold(slot_request, now)
+            self._holds.start_hold(intent.receipt, request, now)
 
     def handle_denial(self, receipt: str) -> None:
         pending = self.pending_requests[receipt]

@@ -49,7 +49,7 @@ class StreamDispatcher:
             refused_ids = self._context.handoffs.grants.renew_group(registry_id, message.renewal_ids, now)
             self._context.outbox.send(registry_id, ConfirmJobGroup(refused_ids))
             return
-        if self._holds.receive_message(registry_id, message, now):
+        if isinstance(message, JobReport) and self._holds.receive_report(registry_id, message, now):
             return
         leader = self._streams.get(message.receipt)
         if isinstance(message, JobReport):
@@ -63,7 +63,7 @@ class StreamDispatcher:
                 self._table.record_search(message.receipt, registry_id)
                 if registry_id == self._context.outbox.local_id:
                     self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
-        elif not self._context.handoffs.search.receive_offer(registry_id, message, now):
+        elif not self._context.handoffs.acquirer.receive_offer(registry_id, message, now):
             self._receive_extra_offer(registry_id, message, now)
 
     def receive_reader_message(self, process_id: ProcessId, message: SourceMessage, now: float) -> None:
@@ -106,5 +106,5 @@ class StreamDispatcher:
         assert offer.worker_id is not None
         if leader := self._streams.get(offer.receipt):
             leader.receive_extra_offer(registry_id, offer, now)
-        else:
+        elif not self._holds.has_slot(registry_id, offer):
             self._context.outbox.send(registry_id, StopJob(offer.receipt, offer.worker_id, 0))

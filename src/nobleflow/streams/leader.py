@@ -13,7 +13,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import SettleResult
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
-from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.caller import Caller
 from nobleflow.streams.context import LeaderContext, RecordSink
 from nobleflow.streams.messages import Query, QueryResult, Subscribe, Unsubscribe
@@ -311,9 +311,6 @@ class StreamLeader:
             case EndStream(reason, prompt_token_count):
                 self.end_stream(reason, now, prompt_token_count)
 
-    def build_slot_request(self) -> RequestSlot:
-        return self._handoff.build_slot_request()
-
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self._handoff.use_slot(registry_id, offer, now)
         self.advance_handoff(now)
@@ -345,12 +342,10 @@ class StreamLeader:
             increment_count(self._context.metrics.invalid_output_counts, str(error))
             fields = {"receipt": self.receipt, "worker_id": self.state.assignments[-1].worker_id, "reason": str(error)}
             logger.warning("invalid worker output", extra=fields)
-            if self._handoff.reject_output(str(error), now):
-                self.advance_handoff(now)
-                return
-            reason = "stop"
-        if reason:
-            self.end_stream(reason, now)
+            self._handoff.reject_output(str(error), now)
         else:
+            if reason:
+                self.end_stream(reason, now)
+                return
             self._handoff.handle_full_context(now)
-            self.advance_handoff(now)
+        self.advance_handoff(now)

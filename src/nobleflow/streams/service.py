@@ -50,7 +50,7 @@ class StreamService:
         return reader
 
     def count_workers(self, model: str) -> int:
-        return self._context.handoffs.count_workers(model)
+        return self._context.handoffs.directory.count_model_workers(model)
 
     def find_members(self, receipt: str) -> Sequence[int]:
         return self._context.outbox.find_members(receipt)

@@ -141,7 +141,7 @@ class SimulatedCluster:
             "grants": sum(len(core._handoffs.grants) + len(core._table.context.reader_grants) for core in cores),
             "requests": sum(len(core._admission.pending_requests) + len(core._holds.holds) for core in cores),
             "shares": sum(pool.shares.wallet_count + abs(pool.used_slot_count) for pool in pools),
-            "demand": sum(abs(pool.demand_count) for pool in pools),
+            "demand": sum(len(pool.demand) for pool in pools) + sum(len(core._acquirer.acquisitions) for core in cores),
             "registry jobs": sum(len(w.jobs) + len(w.prefilling_jobs) for pool in pools for w in pool.workers),
             "used slots": sum(abs(worker.used_slot_count) for pool in pools for worker in pool.workers),
             "failed checks": sum(len(core.list_failed_checks()) for core in cores),

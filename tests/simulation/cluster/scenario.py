@@ -16,6 +16,7 @@ from tests.simulation.cluster.large_clusters import run_large_cluster
 from tests.simulation.cluster.lasting_faults import run_lasting_faults
 from tests.simulation.cluster.limits import randomize_limits
 from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
+from tests.simulation.cluster.model_changes import run_model_change
 from tests.simulation.cluster.timing_checks import (
     check_billing_follows_reader,
     check_handoffs_have_causes,
@@ -145,6 +146,7 @@ SCENARIOS = {
     "large": run_large_cluster,
     "overload": run_overload,
     "attrition": run_attrition,
+    "models": run_model_change,
     "lasting": run_lasting_faults,
 }
 

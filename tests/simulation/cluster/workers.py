@@ -1,8 +1,10 @@
 """Workers: the production agent and generator, on connections that can be held, cut or filtered."""
 
+from functools import partial
 from random import Random
 
 from nobleflow.bench.load.stale_agent import StaleWorkerAgent
+from nobleflow.protocol.credentials import HIGHEST_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
@@ -22,6 +24,8 @@ class WorkerLink:
         self._worker = worker
         self._agent_listener = listener
         self._pool_listener = None
+        self.is_urgent = False
+        self._unread_input = []
         self._is_spare = isinstance(listener, SpareConnection)
         self._is_agent_open = self._is_router_open = True
         self._upstream = OrderedChannel(process.machine, worker.draw_delay)
@@ -69,11 +73,25 @@ class WorkerLink:
             self._downstream.send(self._call_agent, self._receive_at_agent, encode_frame(frame))
 
     def _send_upstream(self, callback, *arguments):
-        self._upstream.send(self.process.receive_worker_input, callback, *arguments)
+        self._upstream.send(self._arrive_at_router, partial(callback, *arguments), callback == self._close_at_router)
+
+    def _arrive_at_router(self, receive, is_close):
+        self._unread_input.append(receive)
+        if self.is_urgent or is_close:
+            self._read_socket()
+            self.process.core.handle_urgent_input()
+        else:
+            self.process.receive_worker_input(self._read_socket)
+
+    def _read_socket(self):
+        while self._unread_input:
+            self._unread_input.pop(0)()
 
     def _accept(self):
         self.process.connections[self] = None
-        self._pool_listener = self.process.core.attach_worker(self._worker.worker_id, RouterEnd(self))
+        self._pool_listener = self.process.core.attach_worker(
+            self._worker.worker_id, RouterEnd(self, self._worker.max_slots)
+        )
         self._downstream.send(self._call_agent, self._agent_listener.handle_open)
 
     def _receive_at_router(self, data):
@@ -111,9 +129,11 @@ class WorkerLink:
 
 
 class RouterEnd:
-    def __init__(self, link):
+    def __init__(self, link, max_slots):
+        self.max_slots = max_slots
         self.send_frame = link.send_to_agent
         self.close = link.reset
+        self.set_urgent = partial(setattr, link, "is_urgent")
 
 
 class Worker(WorkerObserver):
@@ -121,6 +141,7 @@ class Worker(WorkerObserver):
         self.cluster = cluster
         self.worker_id = worker_id
         self.profile = profile
+        self.max_slots = HIGHEST_MAX_SLOTS
         self.round_trip_seconds = round_trip_seconds
         self.router_urls = [router.url for router in cluster.routers]
         self.outage_until = 0.0

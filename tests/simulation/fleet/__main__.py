@@ -1,39 +1,17 @@
 """Measures the scheduling policy on a workload, in simulated time. The routers' CPU time is not simulated."""
 
 import argparse
-import gc
 import json
-import logging
-import pkgutil
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 
-from nobleflow.router.core_config import CoreConfig
-from tests.simulation.fleet.run import FleetRun
-from tests.simulation.fleet.scenarios import build_scenario
+from tests.simulation.fleet.run import run_seed
 
-TAIL_SHARE = 0.05
+TAIL_SHARE = 0.03
 """The mean of the worst samples varies far less between seeds than a percentile does."""
-
-
-def run_seed(options, seed):
-    logging.disable()
-    gc.disable()
-    workload, settings = build_scenario(options.scenario)
-    for name, value in (assignment.split("=") for assignment in options.set):
-        module_name, _, attribute = name.rpartition(".")
-        if module_name:
-            module = pkgutil.resolve_name(f"nobleflow.scheduling.{module_name}")
-            assert hasattr(module, attribute), f"{name=} does not exist"
-            setattr(module, attribute, json.loads(value))
-        else:
-            settings[name] = json.loads(value)
-    workload = replace(workload, seed=seed, duration_s=options.duration or workload.duration_s)
-    return FleetRun(workload, CoreConfig(**settings), scale=options.scale, router_count=options.routers).run_workload()
 
 
 def summarize_runs(results):
@@ -44,6 +22,13 @@ def summarize_runs(results):
             samples[name] += values
     summary = {
         "mean_duration": np.mean(samples.pop("duration")).round(2),
+        "dip_percent": (100 * np.mean(samples.pop("dip"))).round(1),
+        "relayed_percent": round(
+            100 * counts["remote_streams"] / (counts["remote_streams"] + counts["local_streams"]), 1
+        ),
+        "remote_standby_percent": round(
+            100 * counts["remote_others"] / (counts["remote_others"] + counts["local_others"]), 1
+        ),
         "rejected_percent": round(100 * counts["overloaded"] / counts["requests"], 2),
         "interrupted": counts["no_replacement"],
         "discarded_percent": round(100 * counts["discarded_seconds"] / counts["worker_seconds"], 1),
@@ -61,7 +46,7 @@ def main():
     parser = argparse.ArgumentParser("python -m tests.simulation.fleet", description=__doc__)
     parser.add_argument("scenario", help="a workload's name, or storm:NAME or bursts:NAME for many more losses")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--scale", type=float, default=1 / 32, help="default: four of the peak's 128 pools")
+    parser.add_argument("--scale", type=float, default=1 / 24, help="default: four pools of 312 workers")
     parser.add_argument("--routers", type=int, default=4)
     parser.add_argument("--duration", type=float)
     parser.add_argument("--processes", type=int, help="default: one for each seed")

@@ -1,5 +1,9 @@
 """Runs a workload's requests and worker faults through the production cores, agents and generators."""
 
+import gc
+import json
+import logging
+import pkgutil
 from collections import Counter, defaultdict
 from math import inf
 
@@ -10,9 +14,12 @@ from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, build_schedule
 from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerSlowdown
 from nobleflow.dataplane.readers import TokenFormat
 from nobleflow.ledger.rules import apply_operation
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
 from nobleflow.protocol.streams import NewStream
+from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.fleet.scenarios import build_scenario
 
 DRAIN_SECONDS = 5
 """The run continues for this long without requests or faults, so that the last stalls end."""
@@ -111,10 +118,15 @@ class FleetRun:
 
     def run_workload(self):
         """Return the samples and the counts of the time after the warm-up."""
+        token_counts = [0]
         for second in range(round(self.workload.duration_s) + DRAIN_SECONDS):
             self.cluster.advance_time(1)
+            token_counts.append(sum(client.token_count for client in self.clients))
             self._collect_jobs(is_measured=second >= self.workload.warmup_s)
         samples, counts = defaultdict(list), self._counts + self._worker_seconds
+        start = round(self.workload.warmup_s)
+        worst_rate = min(token_counts[second + 5] - token_counts[second] for second in range(start, start + 15)) / 5
+        samples["dip"].append(1 - worst_rate / ((token_counts[start] - token_counts[start - 10]) / 10))
         for client in self.clients:
             client.close_stall()
             if client.plan.flood_number:
@@ -136,6 +148,12 @@ class FleetRun:
         return dict(samples), counts
 
     def _collect_jobs(self, *, is_measured):
+        for process in self.cluster.list_processes() if is_measured else ():
+            for session in process.core.get_worker_sessions().values():
+                for job in session.worker.jobs.values():
+                    self._counts[
+                        ("local_" if job.lease.is_local else "remote_") + ("streams" if job.epoch else "others")
+                    ] += 1
         for worker in self.cluster.workers:
             for state in worker.simulated_jobs if is_measured else ():
                 seconds, job = state.prefill_seconds + state.decode_seconds, state.job
@@ -160,6 +178,7 @@ class FleetRun:
         worker.profile = worker.generator.profile = replace(
             worker.profile, standby_slot_count=worker_class.standby_slots
         )
+        worker.max_slots = DEFAULT_MAX_SLOTS
         return worker
 
     def _start_fault(self, worker, event):
@@ -186,3 +205,19 @@ class FleetRun:
         for job in worker.agent.jobs.values():
             if job.epoch and job.holds_slot and (client := self.clients_by_receipt.get(job.receipt)):
                 client.fault_names.add(fault_name if self.cluster.events.now >= self.measured_from else "warmup")
+
+
+def run_seed(options, seed):
+    logging.disable()
+    gc.disable()
+    workload, settings = build_scenario(options.scenario)
+    for name, value in (assignment.split("=") for assignment in options.set):
+        module_name, _, attribute = name.rpartition(".")
+        if module_name:
+            module = pkgutil.resolve_name(f"nobleflow.scheduling.{module_name}")
+            assert hasattr(module, attribute), f"{name=} does not exist"
+            setattr(module, attribute, json.loads(value))
+        else:
+            settings[name] = json.loads(value)
+    workload = replace(workload, seed=seed, duration_s=options.duration or workload.duration_s)
+    return FleetRun(workload, CoreConfig(**settings), scale=options.scale, router_count=options.routers).run_workload()

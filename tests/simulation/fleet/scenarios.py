@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from nobleflow.bench.workload import read_workload
 
 WORKLOAD_DIRECTORY = Path(__file__).parents[3] / "workloads"
-WARMUP_SECONDS = 30
-DURATION_SECONDS = 90
+WARMUP_SECONDS = 45
+DURATION_SECONDS = 145
 RETURN_SECONDS = 3.0
 
 
@@ -16,15 +16,17 @@ def build_dense_workload(name, build_faults):
     """Keep the requests, the fleet and the rate of outages of the workload `name`, and replace its losses."""
     workload = read_workload(WORKLOAD_DIRECTORY / f"{name}.toml")
     faults = {fault.name: fault for fault in workload.faults}
-    dense_faults = [faults["wifi"], *build_faults(faults["storm"], workload.fleet.count)]
+    wifi = faults["wifi"]
+    wifi = replace(wifi, spread_s=DURATION_SECONDS, count=round(wifi.count * DURATION_SECONDS / wifi.spread_s))
+    dense_faults = [wifi, *build_faults(faults["storm"], workload.fleet.count)]
     return replace(workload, warmup_s=WARMUP_SECONDS, duration_s=DURATION_SECONDS, faults=dense_faults)
 
 
 def build_storm(storm, worker_count):
-    """Eight times the rate of `game-release`. The workers return, so that the fleet keeps its size."""
-    spread_seconds = DURATION_SECONDS - WARMUP_SECONDS / 2
+    """Eight times the rate of `game-release`. The workers return, so that 2.7% are missing, as in its middle."""
+    spread_seconds = DURATION_SECONDS - WARMUP_SECONDS
     count = round(worker_count * spread_seconds / 300)
-    return [replace(storm, start_s=WARMUP_SECONDS / 2, spread_s=spread_seconds, count=count, duration_s=8.0)]
+    return [replace(storm, start_s=WARMUP_SECONDS, spread_s=spread_seconds, count=count, duration_s=8.0)]
 
 
 def build_bursts(storm, worker_count):

@@ -19,7 +19,7 @@ def list_alarms(worker_count, loss_factor, seconds, random):
     for index in range(int(seconds / REVIEW_SECONDS)):
         now = index * REVIEW_SECONDS
         while lost_at <= now:
-            monitor.record_loss(str(lost_at), lost_at)
+            monitor.record_loss(lost_at)
             lost_at += random.expovariate(loss_rate)
         alarms.append(monitor.update_alarm(monitor.compute_score(now), worker_count, now))
     return alarms
@@ -37,11 +37,3 @@ def test_storm_raises_the_alarm_soon_and_keeps_it_raised(worker_count, max_delay
 
     assert mean(alarms.index(True) for alarms in storms) * REVIEW_SECONDS < max_delay_seconds
     assert mean(mean(alarms[alarms.index(True) :]) for alarms in storms) > 0.95
-
-
-def test_worker_that_leaves_repeatedly_counts_once():
-    monitor = LossMonitor(USUAL_SHARE_PER_MINUTE)
-    for _ in range(10):
-        monitor.record_loss("worker", 0)
-
-    assert monitor.compute_score(0) == 1

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, MaxSlots
 from nobleflow.protocol.ledger import (
     MAX_CREDITS,
     Amount,
@@ -51,10 +52,12 @@ class KeyBody(RequestBody):
 
 class EnrollmentBody(RequestBody):
     worker_ids: Annotated[list[Identifier], Meta(min_length=1, max_length=MAX_ITEMS)]
+    max_slots: MaxSlots = DEFAULT_MAX_SLOTS
 
 
 class CredentialBody(RequestBody):
     credential_id: Identifier | None = None
+    max_slots: MaxSlots = DEFAULT_MAX_SLOTS
 
 
 class PayoutBody(RequestBody):

@@ -94,7 +94,7 @@ async def enroll_volunteers(context: ApiContext, body: documents.EnrollmentBody)
         raise RequestError("conflict", f"worker_ids={revoked_ids} are revoked permanently")
     get_credential_id = context.revocations.get_credential_id
     return documents.CredentialList(
-        [_issue_credential(context, id_, get_credential_id(id_)) for id_ in body.worker_ids]
+        [_issue_credential(context, id_, get_credential_id(id_), body.max_slots) for id_ in body.worker_ids]
     )
 
 
@@ -126,7 +126,7 @@ async def reissue_credential(
     """Create a new credential and refuse the earlier ones, once for each credential_id. The default is a random one."""
     credential_id = body.credential_id or generate_id("credential")
     await call_ledger(context, ledger.ReissueCredential(worker_id, credential_id))
-    return _issue_credential(context, worker_id, credential_id)
+    return _issue_credential(context, worker_id, credential_id, body.max_slots)
 
 
 @_add_endpoint("post", "/volunteers/{worker_id}/payouts")
@@ -206,5 +206,9 @@ async def _load_receipt(context: ApiContext, receipt: str) -> ManagedReceipt:
     return ManagedReceipt(*astuple(info))
 
 
-def _issue_credential(context: ApiContext, worker_id: str, credential_id: str) -> documents.IssuedCredential:
-    return documents.IssuedCredential(worker_id, sign_worker_credential(context.secrets, worker_id, credential_id))
+def _issue_credential(
+    context: ApiContext, worker_id: str, credential_id: str, max_slots: int
+) -> documents.IssuedCredential:
+    return documents.IssuedCredential(
+        worker_id, sign_worker_credential(context.secrets, worker_id, credential_id, max_slots)
+    )

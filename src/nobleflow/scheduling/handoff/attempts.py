@@ -5,8 +5,10 @@ from statistics import median_low
 _MAX_PARALLEL_JOBS = 32
 _MAX_PARALLEL_FAILURES = 256
 """Beyond this many failed workers the request is the likelier cause, so it is tried on one worker at a time."""
-_MIN_PROMPT_REFUSALS = 2
-_MAX_PROMPT_REFUSALS = 4
+_MIN_AGREEING_WORKERS = 2
+_MAX_AGREEING_WORKERS = 4
+EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
+"""A prompt can make the model itself produce these."""
 
 
 class FailedAttempts:
@@ -50,14 +52,11 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self._generator_failures.append(worker_id)
 
-    def record_suspect(self, worker_id: str, cause: str) -> bool:
-        """Return whether another worker has failed in the same way, which clears both."""
-        other_id = next((id_ for id_, other in self.suspects.items() if other == cause and id_ != worker_id), None)
-        if other_id is None:
-            self.suspects[worker_id] = cause
-        else:
-            del self.suspects[other_id]
-        return other_id is not None
+    def record_suspect(self, worker_id: str, cause: str) -> None:
+        self.suspects[worker_id] = cause
+
+    def count_empty_outputs(self) -> int:
+        return sum(cause in EMPTY_OUTPUT_VIOLATIONS for cause in self.suspects.values())
 
     def record_progress(self) -> dict[str, str]:
         """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.
@@ -83,9 +82,10 @@ class FailedAttempts:
             return 1
         return min(max(1, 2 * self.failure_count - 1), _MAX_PARALLEL_JOBS)
 
-    def is_prompt_invalid(self, *, is_search_exhausted: bool) -> bool:
-        """Two refusals suffice if no other worker is free. Otherwise more are asked, because two may collude."""
-        return self.prompt_refusal_count >= (_MIN_PROMPT_REFUSALS if is_search_exhausted else _MAX_PROMPT_REFUSALS)
-
     def get_prompt_token_count(self) -> int:
         return median_low(self._prompt_refusals.values())
+
+
+def is_request_at_fault(worker_count: int, *, is_search_exhausted: bool) -> bool:
+    """Two workers that agree suffice if no other is free. Otherwise more are asked, because two may collude."""
+    return worker_count >= (_MIN_AGREEING_WORKERS if is_search_exhausted else _MAX_AGREEING_WORKERS)

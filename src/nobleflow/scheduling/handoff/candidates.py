@@ -1,52 +1,51 @@
 """The jobs that may get a stream's next epoch, and the search for more of them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
+from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.attempts import FailedAttempts
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
-from nobleflow.scheduling.slots.search import SlotSearch, SlotSeeker
-from nobleflow.scheduling.slots.standby_allocator import StandbyAllocator
+from nobleflow.scheduling.slots.acquisition import SlotAcquirer, SlotSeeker
+from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.directory import PoolDirectory
+from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 from nobleflow.scheduling.workers.penalties import PenaltyTable
 
 MIN_GAIN_SECONDS = 0.1
-_IDLE_SEARCH_SECONDS = 0.3
-"""How long a prompt that would stall a worker's other streams waits for an idle worker."""
-_EXHAUSTION_SECONDS = 0.5
-"""A search without an offer for this long has asked the pools that advertise a slot."""
 _MAX_DEMAND_FAILURES = 3
 """After this many failed workers the request may be at fault, so its search no longer limits admission."""
 
 
 @dataclass(slots=True)
-class CandidateContext:
+class HandoffContext:
     config: SchedulingConfig
     outbox: Outbox
-    search: SlotSearch
+    allocator: SlotAllocator
+    acquirer: SlotAcquirer
+    directory: PoolDirectory
     penalties: PenaltyTable
-    standbys: StandbyAllocator
+    grants: GrantTable = field(default_factory=GrantTable)
 
 
 class SlotQuery(NamedTuple):
     priority: Priority
     max_first_token_seconds: float | None = None
-    needs_idle_worker: bool = False
 
 
 class Candidates:
-    __slots__ = ("_context", "_query", "_searched_since", "_stream", "attempts", "jobs")
+    __slots__ = ("_context", "_query", "_searched_since", "_stream", "attempts", "jobs", "pool_key")
 
-    def __init__(self, context: CandidateContext, stream: ManagedStream) -> None:
+    def __init__(self, context: HandoffContext, stream: ManagedStream) -> None:
         self._context = context
         self._stream = stream
+        self.pool_key = context.directory.find_pool_key(stream.request)
         self.jobs: list[JobProxy] = []
         self.attempts = FailedAttempts()
         self._query: SlotQuery | None = None
@@ -65,10 +64,8 @@ class Candidates:
             if job.condition != "healthy" or job.has_missed_deadline(now):
                 self.record_failure(job, now)
                 self.stop_job(job)
-            elif job.prepare_at is not None and now < job.prepare_at:
-                continue
             else:
-                if job.prepare_at is not None:
+                if not job.is_prepared:
                     job.send_prepare(now)
                 if job.is_unanswered(now):
                     self.attempts.record_failure(job.worker_id)
@@ -109,64 +106,55 @@ class Candidates:
 
     # The search.
 
-    def search_slot(self, seeker: SlotSeeker, query: SlotQuery, now: float) -> None:
+    def search_slot(self, seeker: SlotSeeker, query: SlotQuery, primary: JobProxy | None, now: float) -> None:
         """Start the search, or continue it if `query` is unchanged."""
         if query != self._query or (self.is_search_exhausted(now) and self.attempts.clear_exclusions()):
             self._query, self._searched_since = query, now
-            is_demand = self.attempts.failure_count < _MAX_DEMAND_FAILURES and query == SlotQuery(query.priority)
-            is_demand &= query.priority != Priority.RESUMPTION
-            self._context.search.start_search(seeker, now, is_demand=is_demand)
+            self._context.acquirer.start_acquisition(self.build_slot_request(query, primary), seeker, now)
 
     def cancel_search(self) -> None:
         if self._query is not None:
             self._query, self._searched_since = None, inf
-            self._context.search.cancel_search(self._stream.receipt)
+            self._context.acquirer.cancel_acquisition(self._stream.receipt)
 
     def is_search_exhausted(self, now: float) -> bool:
-        return now - self._searched_since > _EXHAUSTION_SECONDS
+        return now - self._searched_since > EXHAUSTION_SECONDS
 
-    def build_slot_request(self, primary: JobProxy | None, priority: Priority | None = None) -> RequestSlot:
-        """Without `priority`, it is that of the search."""
-        stream, query = self._stream, self._query if priority is None else SlotQuery(priority)
-        assert query is not None
+    def build_slot_request(self, query: SlotQuery, primary: JobProxy | None, slack_seconds: float = 0.0) -> RequestSlot:
+        stream, excluded_ids = self._stream, self._list_excluded_worker_ids(primary)
+        is_needed = query.priority <= Priority.FIRST_WORKER and query.max_first_token_seconds is None
         return RequestSlot(
             stream.receipt,
-            stream.request.model,
+            self.pool_key,
             stream.context_token_count,
             query.priority,
-            self._list_excluded_worker_ids(primary),
-            query.max_first_token_seconds,
-            query.needs_idle_worker,
+            excluded_ids,
             stream.request.wallet_id,
-            query == SlotQuery(Priority.HANDOFF) and stream.next_offset > 0 and not self.jobs,
-            model_version=stream.request.model_version,
+            query.max_first_token_seconds,
+            is_stalling=is_needed and stream.next_offset > 0 and not self.jobs,
+            expects_success=is_needed
+            and self.attempts.failure_count < _MAX_DEMAND_FAILURES
+            and not self._has_only_worker(primary),
+            slack_seconds=slack_seconds,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:
         """Take the slot that the search found. Looking for a quicker one does not delay its prefill."""
-        config, query = self._context.config, self._query
-        is_handoff = config.predictive_handoff and query == SlotQuery(Priority.HANDOFF) and not self.jobs
-        # In a burst the other pools are as busy, and the slots that they hold for an offer delay their own handoffs.
-        if is_handoff and offer.first_token_seconds > config.comparison_threshold_seconds * (
-            self._context.search.compute_burst_factor(self._stream.request.model, now)
-        ):
-            max_seconds = offer.first_token_seconds - MIN_GAIN_SECONDS
-            request = replace(self.build_slot_request(primary), max_first_token_seconds=max_seconds)
-            self._context.search.request_quicker_slots(request)
+        context, config = self._context, self._context.config
+        if config.predictive_handoff and self._query == SlotQuery(Priority.HANDOFF) and not self.jobs:
+            # In a burst the other pools are as busy, and the slots that they offer delay their own handoffs.
+            burst_factor = context.directory.compute_burst_factor(self.pool_key, now)
+            if offer.first_token_seconds > config.comparison_threshold_seconds * burst_factor:
+                query = SlotQuery(Priority.HANDOFF, offer.first_token_seconds - MIN_GAIN_SECONDS)
+                context.acquirer.request_quicker_slots(self.build_slot_request(query, primary))
         self.cancel_search()
-        for held_job in [job for job in self.jobs if job.prepare_at is not None]:
-            self.stop_job(held_job)
-        assert offer.worker_id is not None
-        job = JobProxy(self._context.outbox, self._stream, offer.worker_id, registry_id, now)
-        prepare_at = now + _IDLE_SEARCH_SECONDS if offer.is_disruptive and not primary else now
-        job.hold_slot(offer.first_token_seconds, prepare_at, now)
-        self.jobs.append(job)
+        self.jobs.append(JobProxy.from_offer(context.outbox, self._stream, registry_id, offer, now))
 
     def exchange_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> bool:
         """Take an offer that no search awaits instead of the only job, if it is quicker. Return whether it was."""
         if (
             len(self.jobs) != 1
-            or offer.is_disruptive
+            or offer.priority is not Priority.HANDOFF
             or now + offer.first_token_seconds + MIN_GAIN_SECONDS / 2 > self.jobs[0].predicted_at
             or offer.worker_id in self._list_excluded_worker_ids(primary)
         ):
@@ -174,6 +162,10 @@ class Candidates:
         self.stop_all(now)
         self.add_job(registry_id, offer, primary, now)
         return True
+
+    def _has_only_worker(self, primary: JobProxy | None) -> bool:
+        is_connected = primary is not None and primary.condition not in ("lost", "detached")
+        return is_connected and self._context.directory.count_workers(self.pool_key) <= 1
 
     def _list_excluded_worker_ids(self, primary: JobProxy | None) -> tuple[str, ...]:
         """A replaced worker must earn nothing, so it never returns. A preempted one is not replaced yet."""

@@ -5,7 +5,7 @@ The deadlines are set once, on the leader's clock. Nothing that the worker does 
 
 from collections.abc import Sequence
 from math import inf
-from typing import Protocol
+from typing import Protocol, Self
 
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
@@ -19,6 +19,7 @@ from nobleflow.scheduling.messages import (
     ExtendJob,
     JobRefusal,
     JobReport,
+    OfferSlot,
     PrepareJob,
     Priority,
     ReleaseJob,
@@ -98,8 +99,8 @@ class JobProxy:
         "detached_at",
         "heard_at",
         "is_failure_recorded",
+        "is_prepared",
         "predicted_at",
-        "prepare_at",
         "ready_at",
         "refusal",
         "registry_id",
@@ -110,7 +111,13 @@ class JobProxy:
     )
 
     def __init__(
-        self, outbox: Outbox, stream: ManagedStream, worker_id: str, registry_id: ProcessId | None, now: float
+        self,
+        outbox: Outbox,
+        stream: ManagedStream,
+        worker_id: str,
+        registry_id: ProcessId | None,
+        now: float,
+        offer: OfferSlot | None = None,
     ) -> None:
         """`registry_id` is None for the job of the last epoch that a new leader inherits, until that job reports."""
         self._outbox = outbox
@@ -123,16 +130,15 @@ class JobProxy:
         self.condition_since = self.heard_at = now
         self.detached_at = now if registry_id is None else -inf
         """When the job last left its connection or its leader."""
-        self.prepare_at: float | None = None
-        """Set while the slot is only held."""
-        self.predicted_at = now
+        self.predicted_at = now + (offer.first_token_seconds if offer else 0.0)
         """When the first token was predicted, at the offer and again at acceptance."""
         self.ready_at = inf
         """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
         self._accept_deadline = inf
         self.deadline = now if registry_id is None else inf
         """For acceptance, and then for the first token."""
-        self.decodes = self.is_failure_recorded = self.was_warm_standby = False
+        self.decodes = self.is_prepared = self.is_failure_recorded = False
+        self.was_warm_standby = offer is not None and offer.priority is Priority.STANDBY
         self.decodes_since: float | None = None
         """When it was first told to generate early."""
         self.start_offset = stream.assignments[-1].start_offset if registry_id is None else 0
@@ -140,6 +146,13 @@ class JobProxy:
         self._assigned_at = -inf
         self._grant: Grant | None = None
         self._assigned_connection_number: int | None = None
+
+    @classmethod
+    def from_offer(
+        cls, outbox: Outbox, stream: ManagedStream, registry_id: ProcessId, offer: OfferSlot, now: float
+    ) -> Self:
+        assert offer.worker_id is not None
+        return cls(outbox, stream, offer.worker_id, registry_id, now, offer)
 
     @property
     def is_accepted(self) -> bool:
@@ -193,13 +206,6 @@ class JobProxy:
         self.heard_at = self.condition_since = now
         self.postpone_deadlines(now)
 
-    def hold_slot(self, first_token_seconds: float, prepare_at: float, now: float) -> None:
-        self.predicted_at, self.prepare_at = now + first_token_seconds, prepare_at
-
-    def start_standby(self, first_token_seconds: float, now: float) -> None:
-        self.predicted_at, self.was_warm_standby = now + first_token_seconds, True
-        self.send_prepare(now)
-
     def start_epoch(self) -> None:
         self.start_offset = self._stream.next_offset
 
@@ -247,7 +253,7 @@ class JobProxy:
         stream = self._stream
         request = stream.request.generation_request
         transfer_seconds = len(request) / _PREPARE_BYTES_PER_SECOND
-        self.prepare_at = None
+        self.is_prepared = True
         self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
         self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS
         self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, stream.read_token_ids(0)))

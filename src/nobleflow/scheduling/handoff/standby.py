@@ -1,28 +1,29 @@
 """A stream's warm standby: a second job that prefills while the primary is healthy, and follows the growing prefix."""
 
+from collections.abc import Callable, Iterable
 from math import inf
 
-from msgspec.structs import replace
-
-from nobleflow.scheduling.handoff.candidates import MIN_GAIN_SECONDS, CandidateContext, Candidates
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.scheduling.handoff.candidates import MIN_GAIN_SECONDS, Candidates, HandoffContext, SlotQuery
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
-from nobleflow.scheduling.messages import Priority, RequestSlot
+from nobleflow.scheduling.messages import OfferSlot, Priority
 
 _MAX_LAG_SECONDS = 0.08
 """A standby is extended once the tokens that it lacks would take this long to prefill."""
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""
 _RETRY_SECONDS = 1.0
+_MAX_STARTS_PER_ROUND = 24
 _SHORT_CHUNK_FACTOR = 1.2
 """Predictions assume whole chunks. A standby is usually on a slow worker, where the time limit adds many."""
 
 
 class WarmStandby:
-    """Implements StandbySeeker."""
+    """Implements SlotSeeker."""
 
     __slots__ = ("_candidates", "_context", "_primary", "_retry_at", "_stream", "job")
 
-    def __init__(self, context: CandidateContext, stream: ManagedStream, candidates: Candidates) -> None:
+    def __init__(self, context: HandoffContext, stream: ManagedStream, candidates: Candidates) -> None:
         self._context = context
         self._stream = stream
         self._candidates = candidates
@@ -31,25 +32,22 @@ class WarmStandby:
         """Set while it is healthy, so that the stream may get a standby."""
         self._retry_at = -inf
 
-    # Calls from the allocator.
-
-    def count_unprotected_tokens(self, model: str, now: float) -> int:
-        if self.job or not self._primary or now < self._retry_at or model != self._stream.request.model:
+    def count_unprotected_tokens(self, pool_key: str, now: float) -> int:
+        """Return the context's length if the stream could use a standby of `pool_key` now, and otherwise 0."""
+        if self.job or not self._primary or now < self._retry_at or pool_key != self._candidates.pool_key:
             return 0
         return self._stream.context_token_count
 
-    def build_standby_request(self, now: float) -> tuple[RequestSlot, float]:
+    def acquire_slot(self, now: float) -> None:
         primary = self._primary
         assert primary is not None
-        request = self._candidates.build_slot_request(primary, Priority.STANDBY)
-        return request, 0.0 if primary.has_written else max(0.0, primary.predicted_at - now)
+        slack_seconds = 0.0 if primary.has_written else max(0.0, primary.predicted_at - now)
+        request = self._candidates.build_slot_request(SlotQuery(Priority.STANDBY), primary, slack_seconds)
+        self._context.acquirer.start_acquisition(request, self, now)
 
-    def use_standby_slot(self, worker_id: str, first_token_seconds: float, now: float) -> None:
-        outbox = self._context.outbox
-        job = self.job = JobProxy(outbox, self._stream, worker_id, outbox.local_id, now)
-        job.start_standby(first_token_seconds, now)
-
-    # Calls from the handoff.
+    def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        self.job = JobProxy.from_offer(self._context.outbox, self._stream, registry_id, offer, now)
+        self.job.send_prepare(now)
 
     def follow_primary(self, primary: JobProxy, now: float) -> None:
         """The primary is healthy. After a false alarm, take the standby back from the candidates."""
@@ -66,8 +64,7 @@ class WarmStandby:
 
     def hand_over(self, primary: JobProxy | None, now: float, *, decodes_early: bool) -> None:
         """Make the standby a candidate, unless a worker without its prefill would be earlier."""
-        job, self.job, self._primary = self.job, None, None
-        if job is None:
+        if (job := self._release_job()) is None:
             return
         self._candidates.adopt_job(job)
         job.send_classify(Priority.HANDOFF)
@@ -75,16 +72,21 @@ class WarmStandby:
         job.send_extend(now, decodes=decodes_early)
         max_seconds = _SHORT_CHUNK_FACTOR * (job.predicted_at - now) - MIN_GAIN_SECONDS
         if max_seconds > 0:
-            request = self._candidates.build_slot_request(primary, Priority.HANDOFF)
-            offer = self._context.standbys.hold_quicker_slot(replace(request, max_first_token_seconds=max_seconds), now)
+            request = self._candidates.build_slot_request(SlotQuery(Priority.HANDOFF, max_seconds), primary)
+            offer = self._context.allocator.grant_slot(request, self._context.outbox.local_id, now)
             if offer.worker_id is not None:
                 self._candidates.stop_job(job)
                 self._candidates.add_job(self._context.outbox.local_id, offer, primary, now)
 
     def stop(self) -> None:
-        if self.job:
-            self.job.send_stop()
-        self.job = self._primary = None
+        if job := self._release_job():
+            job.send_stop()
+
+    def _release_job(self) -> JobProxy | None:
+        if self._primary:  # Meanwhile the stream has had no other acquisition than the standby's.
+            self._context.acquirer.cancel_acquisition(self._stream.receipt)
+        job, self.job, self._primary = self.job, None, None
+        return job
 
     def _review_job(self, job: JobProxy, now: float) -> None:
         may_recover = job.condition in ("silent", "overdue") and now < job.condition_since + _SUSPICION_TIMEOUT_SECONDS
@@ -97,3 +99,15 @@ class WarmStandby:
             missing_count = self._stream.next_offset - job.report.prefix_token_count
             if missing_count * job.report.seconds_per_token > _MAX_LAG_SECONDS:
                 job.send_extend(now, decodes=False)
+
+
+def start_standbys(context: HandoffContext, list_standbys: Callable[[], Iterable[WarmStandby]], now: float) -> None:
+    """Ask for the standbys that this pool or a neighbor would grant, longest first. Call it a few times a second."""
+    for pool_key, pool in context.directory.local_pools.items():
+        loads = context.directory.get_neighbor_loads(pool_key).values()
+        thresholds = [pool.count_min_standby_tokens(), *(load.min_standby_tokens for load in loads)]
+        if min_token_count := min(filter(None, thresholds), default=0):
+            entries = [(standby.count_unprotected_tokens(pool_key, now), standby) for standby in list_standbys()]
+            entries = sorted((entry for entry in entries if entry[0] >= min_token_count), key=lambda entry: -entry[0])
+            for _, standby in entries[:_MAX_STARTS_PER_ROUND]:
+                standby.acquire_slot(now)

@@ -6,22 +6,21 @@ applies that state's rule, and returns the record to propose, if any.
 
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
-from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
-from nobleflow.scheduling.handoff.candidates import CandidateContext, Candidates, SlotQuery
+from nobleflow.scheduling.handoff.attempts import EMPTY_OUTPUT_VIOLATIONS, is_request_at_fault
+from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, SlotQuery
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, Fence, Rule, State
-from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, RequestSlot, StopJob
-from nobleflow.scheduling.slots.search import SlotSeeker
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
+from nobleflow.scheduling.slots.acquisition import SlotSeeker
 from nobleflow.scheduling.workers.estimates import MIN_PREFILL_TOKENS_PER_SECOND
 
 logger = logging.getLogger(__name__)
@@ -36,22 +35,11 @@ _LOSS_FENCE_FACTOR = 0.9
 """While the fleet loses workers, a silent one is less likely to return."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
-_IDLE_WORKER_SLOWNESS = 3
-"""A long prompt moves from a busy worker to an idle one that needs up to this many times as long."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
 """Nothing is due this soon after a new stream's first `Prepare`, and most workers have answered by then."""
-_MODEL_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
-"""A prompt can make the model itself produce these."""
-
-
-@dataclass(slots=True)
-class HandoffContext(CandidateContext):
-    count_workers: Callable[[str], int]
-    """Returns the number of a model's workers in the whole cluster."""
-    grants: GrantTable = field(default_factory=GrantTable)
 
 
 class StartEpoch(NamedTuple):
@@ -144,18 +132,16 @@ class Handoff:
         if self._primary and not self._is_committing:
             self._primary.request_resend(now)
 
-    def reject_output(self, violation: str, now: float) -> bool:
-        """Return False if two workers agree on the output, so that it is the model's and ends the answer."""
+    def reject_output(self, violation: str, now: float) -> None:
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
-        if violation not in _MODEL_OUTPUT_VIOLATIONS:
+        if violation in EMPTY_OUTPUT_VIOLATIONS:
+            attempts.record_suspect(primary.worker_id, violation)
+        else:
             self._context.penalties.start_quarantine(primary.worker_id, violation, now)
-        elif attempts.record_suspect(primary.worker_id, violation):
-            return False
         attempts.record_failure(primary.worker_id)
         primary.mark_failure_recorded()
         primary.set_condition("invalid", now)
-        return True
 
     def handle_full_context(self, now: float) -> None:
         """The context is full if the prompt is as long as the primary says."""
@@ -167,8 +153,9 @@ class Handoff:
     def handle_committed_end(self, now: float) -> None:
         if primary := self._primary:
             primary.send_stop()
-            for worker_id, cause in self._candidates.attempts.suspects.items():
-                if primary.has_written and worker_id != primary.worker_id:
+            suspects = self._candidates.attempts.suspects
+            if primary.has_written and primary.worker_id not in suspects:
+                for worker_id, cause in suspects.items():
                     self._context.penalties.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
         self._last_writer, self._primary = primary, None
 
@@ -200,9 +187,6 @@ class Handoff:
         elif report.epoch or not report.is_restored or self._has_recent_quorum():
             # A deposed leader must not stop a restored job: its successor may have assigned it.
             self._decline_job(registry_id, report.worker_id, report.epoch)
-
-    def build_slot_request(self) -> RequestSlot:
-        return self._candidates.build_slot_request(self._primary)
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self._candidates.add_job(registry_id, offer, self._primary, now)
@@ -327,10 +311,10 @@ class Handoff:
         candidates.review_jobs(now, decodes_early=decodes_early)
         if successor := self._select_successor(rule.fence, now):
             return self._promote_candidate(successor, state, now)
-        if self._is_prompt_invalid(state, now):
-            return EndStream("invalid_prompt", candidates.attempts.get_prompt_token_count())
+        if end := self._find_agreed_end(state, now):
+            return end
         if query := self._build_query(state, priority, now):
-            candidates.search_slot(seeker, query, now)
+            candidates.search_slot(seeker, query, self._primary, now)
         else:
             candidates.cancel_search()
         return None
@@ -350,9 +334,7 @@ class Handoff:
 
     def _awaits_first_answer(self, until: float) -> bool:
         jobs = self._candidates.jobs
-        return (
-            len(jobs) == 1 and not self.has_timeouts and jobs[0].prepare_at is None and not jobs[0].is_unanswered(until)
-        )
+        return len(jobs) == 1 and not self.has_timeouts and jobs[0].is_prepared and not jobs[0].is_unanswered(until)
 
     def _get_state(self, now: float) -> State:
         primary = self._primary
@@ -432,7 +414,7 @@ class Handoff:
             return -inf
         if fence is Fence.AFTER_DELAY:
             stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
-            factor = _LOSS_FENCE_FACTOR if self._context.standbys.is_losing_workers(self._stream.request.model) else 1.0
+            factor = _LOSS_FENCE_FACTOR if self._context.directory.is_losing_workers(self._candidates.pool_key) else 1.0
             return max(candidate.ready_at, stalled_since + factor * config.fence_delay_seconds)
         return candidate.ready_at
 
@@ -474,13 +456,11 @@ class Handoff:
             priority = Priority.RESUMPTION
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
-        if self._stream.next_offset == 0 and attempts.is_prompt_invalid(is_search_exhausted=False):
+        refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
+        if is_request_at_fault(max(refusal_count, attempts.count_empty_outputs()), is_search_exhausted=False):
             return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
-        if held_job := next((job for job in jobs if job.prepare_at is not None), None):
-            max_seconds = _IDLE_WORKER_SLOWNESS * (held_job.predicted_at - held_job.condition_since)
-            return SlotQuery(priority, max_seconds, needs_idle_worker=True)
         if now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS:
             # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
             max_seconds = min(job.predict_wait_seconds(now) for job in jobs) // 2
@@ -505,13 +485,20 @@ class Handoff:
             )
         )
 
-    def _is_prompt_invalid(self, state: State, now: float) -> bool:
-        candidates = self._candidates
+    def _find_agreed_end(self, state: State, now: float) -> EndStream | None:
+        """Return the end on which enough workers agree, if any."""
+        candidates, attempts = self._candidates, self._candidates.attempts
+        is_exhausted = candidates.is_search_exhausted(now)
+        if state not in (State.UNASSIGNED, State.FAILED) or candidates.list_responsive_jobs(now):
+            return None
+        if not self._stream.next_offset and is_request_at_fault(
+            attempts.prompt_refusal_count, is_search_exhausted=is_exhausted
+        ):
+            return EndStream("invalid_prompt", attempts.get_prompt_token_count())
         return (
-            state in (State.UNASSIGNED, State.FAILED)
-            and self._stream.next_offset == 0
-            and candidates.attempts.is_prompt_invalid(is_search_exhausted=candidates.is_search_exhausted(now))
-            and not candidates.list_responsive_jobs(now)
+            EndStream("stop")
+            if is_request_at_fault(attempts.count_empty_outputs(), is_search_exhausted=is_exhausted)
+            else None
         )
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
@@ -522,7 +509,7 @@ class Handoff:
             or not self._stream.is_accepted
             or any(job.is_accepted for job in self._candidates.jobs)
             # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
-            or (self._is_preempted() and self._context.search.has_busy_workers(self._stream.request.model))
+            or (self._is_preempted() and self._context.directory.has_busy_workers(self._candidates.pool_key))
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None
@@ -538,10 +525,10 @@ class Handoff:
     def _end_search(self) -> EndStream:
         """One worker's word on the prompt is believed only if the model has no other worker."""
         stream, attempts = self._stream, self._candidates.attempts
-        is_only_worker = self._context.count_workers(stream.request.model) <= 1
+        is_only_worker = self._context.directory.count_workers(self._candidates.pool_key) <= 1
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if is_only_worker and not _MODEL_OUTPUT_VIOLATIONS.isdisjoint(attempts.suspects.values()):
+        if is_only_worker and attempts.count_empty_outputs():
             return EndStream("stop")
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

@@ -4,11 +4,9 @@ Pools get equal shares of the requests but unequal shares of the workers. The to
 this is done only while standbys need the slots. See journal/storm-tail.md.
 """
 
-from collections.abc import Mapping
-from random import Random
+from collections.abc import Collection
 
-from nobleflow.cluster.interface import PoolLoad
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.cluster.pool_load import PoolLoad
 
 _TOLERATED_DIFFERENCE = 0.007
 _AMPLE_SPARE_RATIO = 0.35
@@ -18,22 +16,13 @@ _GAIN = 12.0
 _MAX_SHARE = 0.3
 
 
-class LoadSharing:
-    def __init__(self) -> None:
-        self._weights: dict[ProcessId, float] = {}
-        self._share = 0.0
-
-    def compare_pools(self, local_load: PoolLoad, remote_loads: Mapping[ProcessId, PoolLoad]) -> None:
-        min_ratio = _compute_spare_ratio(local_load) + _TOLERATED_DIFFERENCE
-        differences = {id_: _compute_spare_ratio(load) - min_ratio for id_, load in remote_loads.items()}
-        self._weights = {id_: difference for id_, difference in differences.items() if difference > 0}
-        self._share = min(_GAIN * sum(self._weights.values()) / (len(remote_loads) + 1), _MAX_SHARE)
-
-    def select_pool(self, random: Random) -> ProcessId | None:
-        """Return the process to ask first for a new stream's slot, or None for this one."""
-        if not self._share or random.random() >= self._share:
-            return None
-        return random.choices(list(self._weights), list(self._weights.values()))[0]
+def compute_exported_shares(local_load: PoolLoad, neighbor_loads: Collection[PoolLoad]) -> list[float]:
+    """Return the share of new streams for which each neighbor is asked first."""
+    min_ratio = _compute_spare_ratio(local_load) + _TOLERATED_DIFFERENCE
+    shares = [
+        _GAIN * max(0, _compute_spare_ratio(load) - min_ratio) / (len(neighbor_loads) + 1) for load in neighbor_loads
+    ]
+    return [share / max(1, sum(shares) / _MAX_SHARE) for share in shares]
 
 
 def _compute_spare_ratio(load: PoolLoad) -> float:

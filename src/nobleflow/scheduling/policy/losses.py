@@ -6,8 +6,6 @@ SILENT_LOSS_SECONDS = 2.0
 """A worker that is silent for this long counts as lost. Few network outages last longer."""
 
 _DECAY_SECONDS = 4.0
-_MEMORY_SECONDS = 15.0
-"""A worker counts once in this time, although it may first be silent and then be disconnected."""
 _START_DEVIATIONS = 3.0
 _CONTINUE_DEVIATIONS = 2.0
 _SCORE_MARGIN = 0.5
@@ -27,15 +25,15 @@ class LossMonitor:
 
     def __init__(self, usual_loss_share_per_minute: float) -> None:
         self._usual_score_per_worker = usual_loss_share_per_minute / 60 * _DECAY_SECONDS
-        self._lost_at: dict[str, float] = {}
+        self._loss_times: list[float] = []
         self._alarm_ends_at = -inf
 
-    def record_loss(self, worker_id: str, now: float) -> None:
-        self._lost_at.setdefault(worker_id, now)
+    def record_loss(self, now: float) -> None:
+        self._loss_times.append(now)
 
     def compute_score(self, now: float, decay_seconds: float = _DECAY_SECONDS) -> float:
-        self._lost_at = {id_: time for id_, time in self._lost_at.items() if now - time < _MEMORY_SECONDS}
-        return sum(exp((time - now) / decay_seconds) for time in self._lost_at.values())
+        self._loss_times = [time for time in self._loss_times if now - time < _HOLD_SECONDS]
+        return sum(exp((time - now) / decay_seconds) for time in self._loss_times)
 
     def compute_burst_factor(self, worker_count: int, now: float) -> float:
         """Return 1, or more while so many of the pool's workers leave at once that handoffs compete for fast ones."""

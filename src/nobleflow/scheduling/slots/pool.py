@@ -1,190 +1,288 @@
-"""The workers of one model that are connected to this process, and their free slots."""
+"""The workers of one version of a model that are connected to this process. Only this class writes its fields."""
 
 from collections.abc import Mapping
-from math import inf
+from math import ceil, inf
+from random import Random
+from statistics import median_low
 
-from nobleflow.cluster.interface import PoolLoad
+from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
-from nobleflow.protocol.generation import compute_prefill_work
+from nobleflow.protocol.generation import ModelConfig, compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.messages import Priority
-from nobleflow.scheduling.policy.load_sharing import LoadSharing
+from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
+from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
 from nobleflow.scheduling.policy.losses import LossMonitor
+from nobleflow.scheduling.policy.priorities import POLICIES
+from nobleflow.scheduling.policy.snapshot import PoolSnapshot
+from nobleflow.scheduling.policy.standbys import StandbyThresholds, compute_standby_thresholds, count_standby_starts
 from nobleflow.scheduling.slots.fair_share import WalletShares
 from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
+EXHAUSTION_SECONDS = 0.5
+"""An acquisition without an offer for this long has asked the pools that advertise a slot."""
 _SLOW_STEP_FACTOR = 5
 _MAX_THRESHOLD_GROWTH = 1.02
 """For each ranking. In a tiny pool the median follows a worker that slows down, which would hide that worker."""
 _GOSSIP_SECONDS = 1.5
-_TYPICAL_WORK_SAMPLE_COUNT = 200
+_RECENT_JOB_COUNT = 200
+"""The typical prompt and the workers' shares are averages over about this many jobs."""
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
-_LONG_HANDOFF_SECONDS = 0.5
-"""The reserve is chosen for a context that the quick workers prefill in this time."""
+_RESERVED_SHARE_PER_WALLET = 0.002
 
 
 class WorkerPool:
-    def __init__(self, config: SchedulingConfig, context_tokens: int, model_version: bytes) -> None:
+    def __init__(self, config: SchedulingConfig, model: ModelConfig, local_id: ProcessId) -> None:
         self._config = config
-        self.context_tokens = context_tokens
-        self.model_version = model_version
+        self._local_id = local_id
+        self.model = model
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
-        self.slot_count = self.standby_slot_count = 0
-        self.free_slot_count = 0
-        self.standby_count = 0
+        self.snapshot = PoolSnapshot()
+        self.slow_step_seconds = inf
+        self.slot_count = self.free_slot_count = self.standby_count = 0
         self.used_slot_count = 0
         """Without the restored jobs that no leader has confirmed, because a worker can invent those."""
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
+        self.demand: dict[str, float] = {}
+        """By receipt, since when a stream of this process has needed a slot that it has not found."""
         self.shares = WalletShares()
         self.affinity = ConversationAffinity()
-        self.fleet_keeps_new_wallet_slot = False
-        """A large enough fleet keeps a slot for a wallet that has none, in case no stream ends for a long time."""
-        self.has_larger_open_pool = False
-        """A larger pool advertises a slot, so that one keeps it."""
-        self.last_join_at = -inf
-        self.demand_count = 0
-        """Streams led by this process that have lost their worker and hold no slot yet."""
-        self.starved_until = -inf
-        """A handoff of another process found no slot here, so admission pauses to let one become free."""
-        self.slow_step_seconds = inf
-        self.median_seconds_per_work = self.quick_seconds_per_work = 1e-3
-        """The prefill speed of the median worker, and that of the few fastest, which a long handoff gets."""
-        self.typical_prefill_work = 500.0
-        """The geometric mean over recent new streams, which a few huge prompts barely move."""
-        self._first_prefills: dict[Job, WorkerState] = {}
-        self.losses = LossMonitor(config.usual_loss_share_per_minute)
         self.is_losing_workers = False
-        self.needs_standbys = False
-        """Whether warm standbys may take ordinary slots."""
-        self.load_sharing = LoadSharing()
+        self._losses = LossMonitor(config.usual_loss_share_per_minute)
+        self._first_prefills: dict[Job, WorkerState] = {}
+        self._typical_prefill_work = self.snapshot.typical_prefill_work
+        self._idle_slot_count = self._standby_slot_count = self._standby_start_count = 0
+        self._lends_ordinary_slots = False
+        """To warm standbys."""
+        self._exported_shares: dict[ProcessId, float] = {}
+        self._remote_demand_count = 0
+        """This pool's part of the other processes' demand."""
+        self._new_wallet_slot_seconds = 0.0
+        """For how long after a worker has joined the pool keeps a slot for a wallet that has none."""
+        self._last_join_at = -inf
 
-    def add_worker(self, worker: WorkerState) -> None:
+    # Workers and their jobs.
+
+    def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
-        self.slot_count += worker.slot_count
-        self.standby_slot_count += worker.standby_slot_count
+        self._last_join_at = now
+        self._count_slots(worker, 1)
         self.update_free_slots(worker)
         if len(self.workers) == 1:
             self.rank_workers()
 
     def remove_worker(self, worker: WorkerState) -> None:
         self.workers.remove(worker)
-        self.slot_count -= worker.slot_count
-        self.standby_slot_count -= worker.standby_slot_count
-        self.free_slot_count -= worker.free_slot_count
+        self._count_slots(worker, -1)
 
-    def review_fleet(self, remote_loads: Mapping[ProcessId, PoolLoad], now: float) -> None:
-        """Decide whether the streams need standbys, and whether other pools have more room for them."""
-        local_load, mode = self.get_load(now), self._config.warm_standbys
-        loads = [local_load, *remote_loads.values()]
-        score, worker_count = sum(load.loss_score for load in loads), sum(load.worker_count for load in loads)
-        self.is_losing_workers = self.losses.update_alarm(score, worker_count, now)
-        self.needs_standbys = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
-        self.load_sharing.compare_pools(local_load, remote_loads if self.needs_standbys else {})
+    def record_loss(self, worker: WorkerState, now: float) -> None:
+        if worker.history.record_loss(worker.connected_at, now):
+            self._losses.record_loss(now)
 
-    def compute_burst_factor(self, now: float) -> float:
-        return self.losses.compute_burst_factor(len(self.workers), now)
+    def update_free_slots(self, worker: WorkerState) -> None:
+        self._count_slots(worker, -1)
+        worker.update_slot_counts()
+        self._count_slots(worker, 1)
+
+    def _count_slots(self, worker: WorkerState, sign: int) -> None:
+        self.slot_count += sign * worker.slot_count
+        self.free_slot_count += sign * worker.free_slot_count
+        self._standby_slot_count += sign * worker.standby_slot_count
+        self._idle_slot_count += sign * max(0, min(worker.idle_slot_count, worker.free_slot_count))
+
+    def add_job(self, job: Job, worker: WorkerState) -> None:
+        """`job` holds a slot. Its wallet and priority must not change until `remove_job`."""
+        if job.priority in self.preemptible_jobs:
+            self.preemptible_jobs[job.priority][job] = worker
+        if job.priority in (Priority.HANDOFF, Priority.ADMISSION):
+            self.shares.add_job(job, worker)
+        self._count_job(job, worker, 1)
+
+    def remove_job(self, job: Job, worker: WorkerState) -> None:
+        if job.priority in self.preemptible_jobs:
+            del self.preemptible_jobs[job.priority][job]
+        if job.priority in (Priority.HANDOFF, Priority.ADMISSION):
+            self.shares.remove_job(job)
+        self._count_job(job, worker, -1)
+
+    def _count_job(self, job: Job, worker: WorkerState, sign: int) -> None:
+        worker.count_job(job, sign)
+        if job.is_standby:
+            self.standby_count += sign
+        elif job.priority is not None:
+            self.used_slot_count += sign
+        self.update_free_slots(worker)
+
+    def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
+        worker.history.record_job(is_standby=request.priority is Priority.STANDBY)
+        self._standby_start_count -= request.priority is Priority.STANDBY
+        self.affinity.record_turn(request, worker.worker_id, self.slot_count)
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
-        ratio = compute_prefill_work(job.context_token_count) / self.typical_prefill_work
-        self.typical_prefill_work *= ratio ** (1 / _TYPICAL_WORK_SAMPLE_COUNT)
+        ratio = compute_prefill_work(job.context_token_count) / self._typical_prefill_work
+        self._typical_prefill_work *= ratio ** (1 / _RECENT_JOB_COUNT)
         self._first_prefills[job] = worker
-
-    def compute_prefill_scale(self) -> float:
-        """Return by how much a typical prefill exceeds the one for which costs and thresholds were chosen."""
-        return max(1.0, self.typical_prefill_work * self.median_seconds_per_work / _REFERENCE_PREFILL_SECONDS)
 
     def list_first_prefills(self) -> dict[Job, WorkerState]:
         """Return the jobs that prefill for a stream without a token."""
         self._first_prefills = {job: worker for job, worker in self._first_prefills.items() if job.is_prefilling}
         return self._first_prefills
 
-    def update_free_slots(self, worker: WorkerState) -> None:
-        free_slot_count = worker.count_usable_slots()
-        self.free_slot_count += free_slot_count - worker.free_slot_count
-        worker.free_slot_count = free_slot_count
+    # Slots for new streams.
 
-    def add_job(self, job: Job, worker: WorkerState) -> None:
-        """`job` holds a slot. Its wallet and priority must not change until `remove_job`."""
-        worker.standby_origin_count += job.may_use_standby_slot
-        if job.is_standby:
-            worker.standby_count += 1
-            self.standby_count += 1
-            return
-        worker.stream_count += 1
-        self.used_slot_count += job.priority is not None
-        if job.priority in self.preemptible_jobs:
-            self.preemptible_jobs[job.priority][job] = worker
-        if job.priority not in (None, Priority.UNREAD):
-            self.shares.add_job(job, worker)
+    def add_demand(self, receipt: str, now: float) -> None:
+        self.demand[receipt] = now
 
-    def remove_job(self, job: Job, worker: WorkerState) -> None:
-        worker.standby_origin_count -= job.may_use_standby_slot
-        if job.is_standby:
-            worker.standby_count -= 1
-            self.standby_count -= 1
-            return
-        worker.stream_count -= 1
-        self.used_slot_count -= job.priority is not None
-        if job.priority in self.preemptible_jobs:
-            del self.preemptible_jobs[job.priority][job]
-        if job.priority not in (None, Priority.UNREAD):
-            self.shares.remove_job(job)
+    def remove_demand(self, receipt: str) -> None:
+        self.demand.pop(receipt, None)
 
-    def count_preemptible_slots(self, priority: Priority) -> int:
-        return sum(len(jobs) for job_priority, jobs in self.preemptible_jobs.items() if job_priority > priority)
-
-    def count_spare_slots(self, now: float, priority: Priority = Priority.ADMISSION) -> int:
+    def count_spare_slots(self, priority: Priority = Priority.ADMISSION) -> int:
         """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
-        spare_count = self.free_slot_count + self.count_preemptible_slots(priority) - self.demand_count
-        if priority >= Priority.ADMISSION:
-            # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
-            spare_count -= int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
-        return min(spare_count, 0) if now < self.starved_until else spare_count
+        policy, spare_count = POLICIES[priority], self.free_slot_count - len(self.demand) - self._remote_demand_count
+        for preempted in policy.preempts:
+            spare_count += len(self.preemptible_jobs[preempted])
+        if policy.uses_headroom:
+            return spare_count
+        # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
+        return spare_count - int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
 
     def keeps_new_wallet_slot(self, now: float) -> bool:
-        """A worker that has just joined may have brought the slot that its previous pool still advertises."""
-        has_new_worker = now - self.last_join_at < _GOSSIP_SECONDS
-        return self.fleet_keeps_new_wallet_slot and (has_new_worker or not self.has_larger_open_pool)
+        return now - self._last_join_at < self._new_wallet_slot_seconds
+
+    def check_share(self, wallet_id: str, priority: Priority, now: float) -> Denial | None:
+        """Record the wallet's request, and return why it gets no slot here, if it does not."""
+        usage = self.shares.compute_usage(wallet_id)
+        self.shares.record_request(wallet_id, usage, now)
+        if self.count_slots_within_share(wallet_id, priority, now) > 0:
+            return None
+        dominant_usage = self.shares.get_dominant_usage(self.slot_count)
+        if dominant_usage >= usage + 2:
+            return "below_share"
+        return "above_share" if dominant_usage or self.count_spare_slots(priority) > 0 else "full"
+
+    def count_slots_within_share(self, wallet_id: str, priority: Priority, now: float) -> int:
+        spare_count, usage = self.count_spare_slots(priority), self.shares.compute_usage(wallet_id)
+        if not usage or spare_count <= 0:
+            return spare_count
+        wallet_count = max(self.shares.count_lighter_wallets(wallet_id, usage, now), self.keeps_new_wallet_slot(now))
+        if not wallet_count:
+            return spare_count
+        reserved_count = wallet_count * max(1, int(self.slot_count * _RESERVED_SHARE_PER_WALLET))
+        return spare_count - reserved_count - self.shares.count_blocked_slots(self._config.max_first_token_seconds)
+
+    def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
+        """Return the process to ask before this one, if any."""
+        shares = self._exported_shares
+        if not shares or request.priority is not Priority.ADMISSION or self.affinity.find_previous_turn(request):
+            return None
+        return random.choices([*shares, None], [*shares.values(), 1 - sum(shares.values())])[0]
+
+    # Slots for warm standbys.
+
+    def list_standby_workers(self, token_count: int) -> list[WorkerState]:
+        """Return the workers that have a slot for which a context of `token_count` qualifies."""
+        thresholds = self._compute_standby_thresholds()
+        if token_count >= thresholds.ordinary_slot:
+            return [worker for worker in self.workers if worker.idle_slot_count + worker.has_free_standby_slot > 0]
+        if token_count >= thresholds.standby_slot:
+            return [worker for worker in self.workers if worker.has_free_standby_slot and worker.idle_slot_count >= 0]
+        return []
+
+    def count_min_standby_tokens(self) -> int:
+        """Return the shortest context that gets a standby here now, or 0 if none does."""
+        token_count = min(self._compute_standby_thresholds())
+        return 0 if token_count == inf else int(token_count)
+
+    def _compute_standby_thresholds(self) -> StandbyThresholds:
+        if self._standby_start_count <= 0 or not self.slot_count:
+            return StandbyThresholds()
+        spare_share = self.count_spare_slots(Priority.STANDBY) / self.slot_count
+        idle_share = self._idle_slot_count / self.slot_count if self._lends_ordinary_slots else 0
+        thresholds = compute_standby_thresholds(
+            self.snapshot, self._config.warm_standby_seconds, spare_share, idle_share
+        )
+        return thresholds if self._standby_slot_count else thresholds._replace(standby_slot=inf)
+
+    # Periodic work.
+
+    def compute_burst_factor(self, now: float) -> float:
+        return self._losses.compute_burst_factor(len(self.workers), now)
 
     def get_load(self, now: float) -> PoolLoad:
         return PoolLoad(
             len(self.workers),
             self.free_slot_count,
-            max(0, self.count_spare_slots(now)),
-            self.count_preemptible_slots(Priority.HANDOFF),
+            max(0, self.count_spare_slots()),
+            sum(map(len, self.preemptible_jobs.values())),
             self.used_slot_count,
             self.slot_count,
-            self.losses.compute_score(now),
+            self._losses.compute_score(now),
+            sum(now - since > EXHAUSTION_SECONDS for since in self.demand.values()),
+            self.count_min_standby_tokens(),
         )
 
-    def _select_reserve(self) -> None:
-        reserve_count = int(len(self.workers) * self._config.reserve_share)
-        work = _LONG_HANDOFF_SECONDS * self.compute_prefill_scale() / self.quick_seconds_per_work
-        fast_workers = [worker for worker in self.workers if worker.estimates.is_prefill_measured][: 4 * reserve_count]
-        fast_workers.sort(key=lambda w: w.estimates.round_trip_seconds + work * w.estimates.seconds_per_work)
-        reserve = set(fast_workers[:reserve_count])
-        for worker in self.workers:
-            worker.is_in_reserve = worker in reserve
+    def review_fleet(self, others: PoolLoad, neighbor_loads: Mapping[ProcessId, PoolLoad], now: float) -> None:
+        """`others` is the sum over all other pools."""
+        load, mode = self.get_load(now), self._config.warm_standbys
+        fleet_slot_count = max(1, load.slot_count + others.slot_count)
+        self._remote_demand_count = ceil(others.demand_count * load.slot_count / fleet_slot_count)
+        self.shares.refresh_heaviest_wallet()
+
+        # A large enough fleet keeps a slot for a new wallet, in case no stream ends for long. Of neighboring pools, the
+        # largest with a slot does so. A worker that has just joined may have brought that pool's slot along.
+        has_larger_pool = any(
+            other.free_slot_count
+            and other.spare_slot_count
+            and (other.slot_count, id_) > (load.slot_count, self._local_id)
+            for id_, other in neighbor_loads.items()
+        )
+        is_fleet_large = round(fleet_slot_count * self._config.headroom_share) > 0
+        self._new_wallet_slot_seconds = (_GOSSIP_SECONDS if has_larger_pool else inf) if is_fleet_large else 0.0
+
+        score, worker_count = load.loss_score + others.loss_score, load.worker_count + others.worker_count
+        self.is_losing_workers = self._losses.update_alarm(score, worker_count, now)
+        self._lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
+        self._exported_shares, self._standby_start_count = {}, 0
+        if self._lends_ordinary_slots:
+            shares = compute_exported_shares(load, neighbor_loads.values())
+            self._exported_shares = dict(zip(neighbor_loads, shares, strict=True))
+        if self._lends_ordinary_slots or (self._standby_slot_count and mode != "never"):
+            prefilling_count = sum(job.is_standby for worker in self.workers for job in worker.prefilling_jobs)
+            self._standby_start_count = count_standby_starts(
+                load.worker_count, prefilling_count, self.compute_burst_factor(now)
+            )
 
     def rank_workers(self) -> None:
-        """Choose the reserve, and the step time that counts as slow, from the speeds measured so far."""
+        """Take the snapshot, and choose the reserve and the step time that counts as slow."""
         self.list_first_prefills()
-        if not self.workers:
+        if not (workers := self.workers):
             return
-        fastest_first = self.workers
-        fastest_first.sort(key=lambda worker: worker.estimates.seconds_per_work)
-        self.median_seconds_per_work = fastest_first[(len(fastest_first) - 1) // 2].estimates.seconds_per_work
-        self.quick_seconds_per_work = fastest_first[int(len(fastest_first) * _QUICK_SHARE)].estimates.seconds_per_work
-        self._select_reserve()
+        workers.sort(key=lambda worker: worker.estimates.seconds_per_work)
+        median_seconds_per_work = workers[(len(workers) - 1) // 2].estimates.seconds_per_work
+        job_count = sum(worker.history.recent_job_count for worker in workers)
+        self.snapshot = snapshot = PoolSnapshot(
+            median_seconds_per_work,
+            workers[int(len(workers) * _QUICK_SHARE)].estimates.seconds_per_work,
+            self._typical_prefill_work,
+            max(1.0, self._typical_prefill_work * median_seconds_per_work / _REFERENCE_PREFILL_SECONDS),
+            median_low(worker.slot_count for worker in workers),
+            1 / min(max(job_count, _RECENT_JOB_COUNT / 10), _RECENT_JOB_COUNT),
+        )
+        # The reserve is quickest for the shortest context that is worth a standby.
+        work = self._config.warm_standby_seconds * snapshot.prefill_scale / snapshot.quick_seconds_per_work
+        measured = [worker for worker in workers if worker.estimates.is_prefill_measured]
+        measured.sort(key=lambda worker: worker.estimates.round_trip_seconds + work * worker.estimates.seconds_per_work)
+        reserve = set(measured[: int(len(workers) * self._config.reserve_share)])
+        for worker in workers:
+            worker.set_reserve(worker in reserve)
+            worker.history.decay_recent_jobs(_RECENT_JOB_COUNT / max(job_count, _RECENT_JOB_COUNT))
         if self._config.slow_worker_replacement:
-            step_times = sorted(worker.estimates.decode_step_seconds for worker in self.workers)
-            median_seconds = step_times[(len(step_times) - 1) // 2]
+            median_seconds = median_low(worker.estimates.decode_step_seconds for worker in workers)
             relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
             self.slow_step_seconds = min(
                 relative_seconds, MAX_SLOW_STEP_SECONDS, _MAX_THRESHOLD_GROWTH * self.slow_step_seconds

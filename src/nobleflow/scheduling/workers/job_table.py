@@ -4,6 +4,7 @@ from bisect import insort
 from typing import Literal
 
 from nobleflow.dataplane.liveness import expect_report
+from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Priority
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
@@ -15,12 +16,16 @@ _FULL_RATE_SEARCH_COUNT = 8
 
 
 class JobTable:
-    __slots__ = ("_context", "_pool", "_worker")
+    __slots__ = ("_connection", "_context", "_pool", "_urgent_jobs", "_worker")
 
-    def __init__(self, context: SessionContext, pool: WorkerPool, worker: WorkerState) -> None:
+    def __init__(
+        self, context: SessionContext, pool: WorkerPool, worker: WorkerState, connection: WorkerConnection
+    ) -> None:
         self._context = context
         self._pool = pool
         self._worker = worker
+        self._connection = connection
+        self._urgent_jobs: set[Job] = set()
 
     def add_job(self, job: Job, now: float) -> None:
         worker = self._worker
@@ -36,7 +41,6 @@ class JobTable:
             worker.used_slot_count += 1
             worker.held_slot_count += not job.is_prepared
             self._pool.add_job(job, worker)
-            self._pool.update_free_slots(worker)
 
     def classify_job(self, job: Job, wallet_id: str, priority: Priority, now: float) -> None:
         if (wallet_id, priority) == (job.wallet_id, job.priority):
@@ -46,7 +50,6 @@ class JobTable:
         job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now
         if job.holds_slot:
             self._pool.add_job(job, self._worker)
-            self._pool.update_free_slots(self._worker)
             self._sort_prefills(now)
 
     def mark_prepared(self, job: Job, now: float) -> None:
@@ -58,7 +61,14 @@ class JobTable:
         if not job.is_standby:
             self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
+    def set_urgent(self, job: Job, *, is_urgent: bool) -> None:
+        """A job is urgent while a stalled stream waits for its first token."""
+        if is_urgent != (job in self._urgent_jobs):
+            self._urgent_jobs ^= {job}
+            self._connection.set_urgent(bool(self._urgent_jobs))
+
     def remove_job(self, job: Job) -> None:
+        self.set_urgent(job, is_urgent=False)
         if job.is_prepared and not job.is_accepted:
             self._worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
         self.release_slot(job)
@@ -74,7 +84,6 @@ class JobTable:
             worker.used_slot_count -= 1
             worker.held_slot_count -= not job.is_prepared
             self._pool.remove_job(job, self._worker)
-            self._pool.update_free_slots(worker)
             if worker.used_slot_count == worker.held_slot_count and not worker.detector.is_silent:
                 expect_report(worker.row)
 

@@ -4,12 +4,15 @@ import logging
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec import msgpack
+
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.scheduling.messages import QuarantineWorker
 
 logger = logging.getLogger(__name__)
 
+_TOPIC = "quarantine"
 _MIN_QUARANTINE_SECONDS = 2.0
 _MAX_QUARANTINE_SECONDS = 300.0
 _MAX_DOUBLING_COUNT = 8
@@ -35,6 +38,7 @@ class PenaltyTable:
         """The quarantines that this process started."""
         self._suspecting_wallet_ids: dict[str, str] = {}
         """By worker id."""
+        membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def record_suspicion(self, worker_id: str, wallet_id: str, cause: str, now: float) -> None:
         """A wallet can provoke this failure on a correct worker, so a quarantine takes the streams of two."""
@@ -53,10 +57,16 @@ class PenaltyTable:
         self.cause_counts[cause] += 1
         logger.warning("worker quarantined", extra={"worker_id": worker_id, "reason": cause, "seconds": seconds})
         self._outbox.send(self._outbox.local_id, message)
-        for peer in self._membership.list_peers():
-            if peer.is_alive:
-                self._outbox.send(peer.info.process_id, message)
+        for peer in self._membership.list_neighbors():
+            self._outbox.send(peer.info.process_id, message)
+        self._membership.announce_to_peers(_TOPIC, msgpack.encode(message))
         return self.record_quarantine(message, now)
+
+    def _receive_announcement(self, data: bytes) -> None:
+        message = msgpack.decode(data, type=QuarantineWorker)
+        known = self.penalties.get(message.worker_id)
+        if known is None or known.quarantine_count < message.quarantine_count:
+            self._outbox.send(self._outbox.local_id, message)
 
     def record_quarantine(self, message: QuarantineWorker, now: float) -> float:
         """Merge a quarantine that any process started, and return when it ends."""

@@ -22,11 +22,13 @@ def rebalance_workers(
     """Move the latest arrivals, so a router that returns gets its own workers back. They keep their jobs."""
     for model, pool in registry.pools.items():
         sessions = [registry.sessions[worker.worker_id] for worker in pool.workers]
-        arrival_count = sum(now - session.opened_at < REBALANCE_INTERVAL_SECONDS for session in sessions)
+        arrival_count = sum(now - session.worker.connected_at < REBALANCE_INTERVAL_SECONDS for session in sessions)
         if arrival_count >= _TOLERANCE_SHARE * len(sessions):
             continue  # The fleet is still connecting, so the shares mean nothing yet.
         moved_share, deficits = _compare_routers(info, len(sessions), membership.list_serving_peers(model), model)
-        sessions.sort(key=lambda session: (-session.opened_at // _ARRIVAL_CLASS_SECONDS, len(session.worker.jobs)))
+        sessions.sort(
+            key=lambda session: (-session.worker.connected_at // _ARRIVAL_CLASS_SECONDS, len(session.worker.jobs))
+        )
         for session in sessions[: int(len(sessions) * moved_share + random.random())]:
             [url] = random.choices(list(deficits), list(deficits.values()))
             registry.move_worker(session, url, now)

@@ -1,11 +1,14 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from itertools import islice
 from random import Random
 
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.pool_load import build_pool_key
 from nobleflow.cluster.reachability import Reachability
+from nobleflow.cluster.router_urls import RouterUrls
 from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
@@ -43,9 +46,11 @@ from nobleflow.scheduling.messages import (
 )
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
+from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
 
@@ -58,7 +63,7 @@ _MOVE_INTERVAL_SECONDS = 1.0
 _RECENT_SESSION_SECONDS = 3.0
 """A worker that has just arrived may have fled a partition to the same side, so it is sent to a member."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
-_MAX_ADVERTISED_ROUTERS = 16
+_MAX_HISTORY_COUNT = 20_000
 
 
 class WorkerRegistry:
@@ -77,17 +82,21 @@ class WorkerRegistry:
         self._membership = membership
         self._reachability = reachability
         self._random = random
-        self._router_urls: list[str] = []
-        self.pools = {
-            model.name: WorkerPool(
-                self._config, model.context_tokens, vocabularies[model.name].digest + model.compute_fingerprint_digest()
-            )
+        self._pool_keys = {
+            model.name: build_pool_key(model.name, vocabularies[model.name].digest + model.compute_fingerprint_digest())
             for model in self._config.models
         }
+        self.pools = {
+            self._pool_keys[model.name]: WorkerPool(self._config, model, info.process_id)
+            for model in self._config.models
+        }
+        self.directory = PoolDirectory(self.pools, membership)
+        self._router_urls = {name: RouterUrls(info, membership, key, random) for name, key in self._pool_keys.items()}
+        self._get_history = lru_cache(_MAX_HISTORY_COUNT)(lambda _worker_id: WorkerHistory())
         self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
-        self.slots = SlotAllocator(self._config, info.process_id, self.pools, self.sessions, random)
+        self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
 
     # Connections.
 
@@ -100,10 +109,11 @@ class WorkerRegistry:
         if previous_session := self.sessions.get(worker_id):
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()
-        pool = self.pools[hello.model]
-        session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection, now)
-        pool.add_worker(session.worker)
-        pool.last_join_at = now
+        pool, history = self.pools[self._pool_keys[hello.model]], self._get_history(worker_id)
+        session = self.sessions[worker_id] = WorkerSession(
+            self._context, pool, worker_id, hello, history, connection, now
+        )
+        pool.add_worker(session.worker, now)
         if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
             session.suspend_offers(penalty.ends_at)
         self._send_welcome(session)
@@ -121,7 +131,7 @@ class WorkerRegistry:
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         if not keeps_jobs and not self.slots.is_draining:
-            session.pool.losses.record_loss(session.worker.worker_id, self._context.clock.monotonic())
+            session.pool.record_loss(session.worker, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
@@ -143,24 +153,22 @@ class WorkerRegistry:
 
     def has_movable_workers(self) -> bool:
         """Return whether a worker is connected here, and another router would accept it."""
-        return bool(self.sessions) and any(url != self._info.worker_url for url in self._router_urls)
+        return any(pool.workers and self._router_urls[pool.model.name].other_urls for pool in self.pools.values())
 
     def move_workers(self, max_count: int, now: float) -> None:
         """Send workers to other routers. Close the connections of those that have no job to carry along."""
         self.slots.is_draining = True
-        urls = [url for url in self._router_urls if url != self._info.worker_url]
         due_sessions = (session for session in self.sessions.values() if now >= session.next_move_at)
         for session in list(islice(due_sessions, max_count)):
             if session.worker.jobs:
+                urls = self._router_urls[session.worker.model].other_urls
                 self.move_worker(session, self._random.choice(urls) if urls else None, now, prefers_spare=True)
             else:
                 self.close_session(session, keeps_jobs=False)
 
     def _send_welcome(self, session: WorkerSession) -> None:
-        urls = session.known_router_urls = self._router_urls
-        sampled_urls = self._random.sample(urls, min(len(urls), _MAX_ADVERTISED_ROUTERS))
-        spare_url = next((url for url in sampled_urls if url != self._info.worker_url), None)
-        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, sampled_urls, spare_url))
+        urls = session.advertised_urls = self._router_urls[session.worker.model].select_urls(session.advertised_urls)
+        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls))
 
     def _check_hello(self, hello: Hello) -> Rejected | None:
         if rejection := check_model(hello, self._config.models):
@@ -171,17 +179,9 @@ class WorkerRegistry:
 
     # Slots and jobs.
 
-    def count_workers(self, model: str) -> int:
-        """Count those of every live process."""
-        loads = (peer.load.pools.get(model) for peer in self._membership.list_peers() if peer.is_alive)
-        local_count = len(self.pools[model].workers) if model in self.pools else 0
-        return local_count + sum(load.worker_count for load in loads if load)
-
     def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
-            offer = self.slots.hold_slot(message, sender_id, now)
-            if offer.worker_id or message.max_first_token_seconds is None:
-                self._context.outbox.send(sender_id, offer)
+            self._context.outbox.send(sender_id, self.slots.grant_slot(message, sender_id, now))
             return
         if isinstance(message, ConfirmJobGroup):
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
@@ -267,13 +267,13 @@ class WorkerRegistry:
 
     def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
         session.monitor.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
-        if session.known_router_urls is not self._router_urls:
+        if self._router_urls[session.worker.model].is_outdated(session.advertised_urls):
             self._send_welcome(session)
         row = session.worker.row
         if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
             self.close_session(session, keeps_jobs=False)
         elif row.is_silent and read_at - row.heard_at > SILENT_LOSS_SECONDS:
-            session.pool.losses.record_loss(session.worker.worker_id, now)
+            session.pool.record_loss(session.worker, now)
 
     # Timers.
 
@@ -304,14 +304,10 @@ class WorkerRegistry:
             session.jobs.publish_condition(now)
 
     def refresh_router_urls(self) -> None:
-        urls = (
-            peer.info.worker_url for peer in self._membership.list_peers() if peer.is_alive and peer.load.is_serving
-        )
-        router_urls = sorted({self._info.worker_url, *urls})
-        if router_urls != self._router_urls:
-            self._router_urls = router_urls
-            for session in self.sessions.values():
-                session.worker.row.needs_review = True
+        for pool in self.pools.values():
+            if self._router_urls[pool.model.name].refresh_urls():
+                for worker in pool.workers:
+                    worker.row.needs_review = True
 
     def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
         search_seconds = job.lease.get_search_seconds(now)
@@ -327,4 +323,6 @@ class WorkerRegistry:
         if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             members = self._reachability.list_serving_routers(job.receipt)
             url = members[0].worker_url if members else None
-            self.move_worker(session, url, now, prefers_spare=now - session.opened_at > _RECENT_SESSION_SECONDS)
+            self.move_worker(
+                session, url, now, prefers_spare=now - session.worker.connected_at > _RECENT_SESSION_SECONDS
+            )

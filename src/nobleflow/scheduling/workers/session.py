@@ -3,6 +3,7 @@
 import msgspec
 
 from nobleflow.cluster.lease import SourceLease
+from nobleflow.cluster.router_urls import AdvertisedUrls
 from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import expect_report, expect_step
@@ -19,9 +20,11 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRuns, RequestSlot
+from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.slots.prompt_caches import CacheScopes
 from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
 from nobleflow.scheduling.workers.monitor import WorkerMonitor
@@ -39,13 +42,12 @@ class WorkerSession:
     __slots__ = (
         "_cache_scopes",
         "_context",
+        "advertised_urls",
         "connection",
         "is_closed",
         "jobs",
-        "known_router_urls",
         "monitor",
         "next_move_at",
-        "opened_at",
         "pool",
         "worker",
     )
@@ -56,21 +58,28 @@ class WorkerSession:
         pool: WorkerPool,
         worker_id: str,
         hello: Hello,
+        history: WorkerHistory,
         connection: WorkerConnection,
         now: float,
     ) -> None:
         self._context = context
         self.pool = pool
         self.worker = worker = WorkerState(
-            worker_id, hello, pool.model_version, context.config, context.ingress.workers.allocate_row(self), now
+            worker_id,
+            hello,
+            history,
+            connection.max_slots,
+            context.config,
+            context.ingress.workers.allocate_row(self),
+            now,
         )
         self.connection = connection
-        self.jobs = JobTable(context, pool, worker)
+        self.jobs = JobTable(context, pool, worker, connection)
         self.monitor = WorkerMonitor(context, pool, worker, self.jobs)
         self._cache_scopes = CacheScopes(hello.slot_count)
         self.is_closed = False
-        self.known_router_urls: list[str] = []
-        self.next_move_at = self.opened_at = now
+        self.advertised_urls = AdvertisedUrls([], None)
+        self.next_move_at = now
 
     # Frames from the worker.
 
@@ -79,6 +88,7 @@ class WorkerSession:
         if event == IngressEvent.PREFILLED:
             self._record_prefill(job, value, now)
         elif event == IngressEvent.DECODING:
+            self.jobs.set_urgent(job, is_urgent=False)
             if job.is_stalled or job.is_prefilling:
                 self._record_decoding(job, now)
         elif event == IngressEvent.FINISHED:
@@ -102,7 +112,7 @@ class WorkerSession:
         job = worker.jobs.get(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
-        if accepted.prompt_token_count >= self.pool.context_tokens:
+        if accepted.prompt_token_count >= self.pool.model.context_tokens:
             # The worker's own context may be larger than the model's entry allows.
             self.receive_refused(Refused(accepted.receipt, "invalid_prompt", accepted.prompt_token_count), now)
             return
@@ -155,8 +165,7 @@ class WorkerSession:
     def hold_slot(self, request: RequestSlot, leader_id: int, now: float) -> None:
         lease = SourceLease(request.receipt, self._context.outbox.local_id, leader_id, now)
         job = Job(request.receipt, lease, max(1, request.context_token_count), wallet_id=request.wallet_id)
-        is_preemptible = request.priority in (Priority.ADMISSION, Priority.STANDBY)
-        job.priority = request.priority if is_preemptible else Priority.HANDOFF
+        job.priority = POLICIES[request.priority].job_priority
         job.may_use_standby_slot = job.is_standby
         config = self._context.config
         if config.interference_limit:
@@ -181,6 +190,7 @@ class WorkerSession:
         self.jobs.mark_prepared(job, now)
         job.progress_at = now
         job.prefix_token_count = len(command.prefix_token_ids)
+        self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
         if not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
         request = msgspec.Raw(command.generation_request)
@@ -209,6 +219,7 @@ class WorkerSession:
                 self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
             self._extend_prefix(job, token_count, now)
             job.decodes = command.decodes
+            self.jobs.set_urgent(job, is_urgent=not job.is_standby and not job.has_early_tokens)
             self.jobs.send_report(job, now)
 
     def assign_job(self, job: Job, leader_id: int, command: AssignJob, now: float) -> None:
@@ -218,6 +229,7 @@ class WorkerSession:
         start_offset = command.prefix_offset + len(command.prefix_token_ids)
         if not job.epoch:
             self._extend_prefix(job, start_offset, now)
+            self.jobs.set_urgent(job, is_urgent=start_offset > 0 and not job.has_early_tokens)
         token_ids, finish_code = self._find_held_tokens(job, command)
         job.early_token_ids = []
         if job.awaits_assign or job.has_sent_last_token:
@@ -252,6 +264,8 @@ class WorkerSession:
             self._start_quarantine("no_progress", now)
         elif job.has_sent_last_token:
             self._context.penalties.record_finished_job(self.worker.worker_id, now)
+            self.worker.history.record_completed_job()
+            self.pool.update_free_slots(self.worker)
 
     def suspend_offers(self, until: float) -> None:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
@@ -282,6 +296,7 @@ class WorkerSession:
             job.early_token_ids += token_ids[: MAX_RUN_TOKENS - len(job.early_token_ids)]
             if not job.has_early_tokens and (token_ids or is_finished):
                 job.has_early_tokens = True
+                self.jobs.set_urgent(job, is_urgent=False)
                 self._record_decoding(job, now)
 
     def _record_prefill(self, job: Job, position: int, now: float) -> None:

@@ -9,7 +9,8 @@ from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Condition
 from nobleflow.scheduling.workers.detector import FailureDetector
-from nobleflow.scheduling.workers.estimates import WorkerEstimates
+from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS, WorkerEstimates
+from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 
 _UNMEASURED_PREFILL_FACTOR = 1.5
@@ -20,43 +21,33 @@ _PING_ORDER_SECONDS = 0.05
 
 
 class WorkerState:
-    __slots__ = (
-        "_withdrawn_at",
-        "backoff_until",
-        "connection_number",
-        "detector",
-        "estimates",
-        "free_slot_count",
-        "has_given_notice",
-        "jobs",
-        "model",
-        "model_version",
-        "prefilling_jobs",
-        "row",
-        "slot_count",
-        "slow_until",
-        "standby_count",
-        "standby_origin_count",
-        "standby_slot_count",
-        "stream_count",
-        "worker_id",
-    )
+    """Implements WorkerView."""
 
     used_slot_count = RowField[int]()
     held_slot_count = RowField[int]()
     """The used slots whose job is not prepared, so that the worker does not know of it."""
     prefill_progress_at = RowField[float]()
     """When the running prefill chunk began, as seen from here."""
-    is_in_reserve = RowField[bool]()
 
     def __init__(
-        self, worker_id: str, hello: Hello, model_version: bytes, config: SchedulingConfig, row: WorkerRow, now: float
+        self,
+        worker_id: str,
+        hello: Hello,
+        history: WorkerHistory,
+        max_slots: int,
+        config: SchedulingConfig,
+        row: WorkerRow,
+        now: float,
     ) -> None:
         self.row = row
         self.worker_id = worker_id
-        self.model, self.model_version = hello.model, model_version
+        self.model = hello.model
+        self.history = history
+        self.max_slots = max_slots
+        """Of its credential."""
+        self.connected_at = now
         self.connection_number = hello.connection_number
-        self.slot_count = hello.slot_count
+        self._declared_slot_counts = hello.slot_count, hello.standby_slot_count
         self.estimates = WorkerEstimates(hello, row)
         self.detector = FailureDetector(config, row, now)
         self.jobs: dict[str, Job] = {}
@@ -65,14 +56,17 @@ class WorkerState:
         self.prefill_progress_at = now
         self.stream_count = self.standby_count = 0
         """They sum to `used_slot_count`."""
-        self.standby_slot_count = hello.standby_slot_count
-        self.standby_origin_count = 0
+        self._standby_origin_count = 0
         """The jobs that may use a standby slot: the warm standbys, and the streams that began as one."""
+        self.slot_count = self.standby_slot_count = 0
+        """The declared slots, as far as its history allows."""
         self.free_slot_count = 0
-        """Slots that may be offered now. The pool maintains it."""
+        """The slots that may be offered now, those of warm standbys included."""
+        self.idle_slot_count = 0
+        """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
-        self.has_given_notice = False
+        self.has_given_notice = self.is_in_reserve = self.has_free_standby_slot = False
         self._withdrawn_at: dict[str, float] = {}
 
     def detach_row(self, row: WorkerRow) -> None:
@@ -88,22 +82,29 @@ class WorkerState:
         return not (detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf)
 
     @property
-    def idle_slot_count(self) -> int:
-        """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
-        return (
-            self.slot_count
-            + min(self.standby_origin_count, self.standby_slot_count)
-            - self.stream_count
-            - self.standby_count
-        )
+    def decodes_quickly(self) -> bool:
+        return not self.is_slow and self.estimates.decode_step_seconds < MAX_SLOW_STEP_SECONDS / 2
 
-    @property
-    def has_free_standby_slot(self) -> bool:
-        return self.standby_origin_count < self.standby_slot_count
+    def set_reserve(self, is_in_reserve: bool) -> None:
+        self.is_in_reserve = self.row.is_in_reserve = is_in_reserve
 
-    @property
-    def has_room_for_standby(self) -> bool:
-        return self.idle_slot_count + self.has_free_standby_slot > 0
+    def count_job(self, job: Job, sign: int) -> None:
+        self._standby_origin_count += sign * job.may_use_standby_slot
+        if job.is_standby:
+            self.standby_count += sign
+        else:
+            self.stream_count += sign
+
+    def update_slot_counts(self) -> None:
+        """Only the pool calls it, because it keeps the sums."""
+        limit, origin_count = self.history.compute_slot_limit(self.max_slots), self._standby_origin_count
+        self.slot_count = min(self._declared_slot_counts[0], limit)
+        self.standby_slot_count = min(self._declared_slot_counts[1], 2 * limit)
+        self.has_free_standby_slot = origin_count < self.standby_slot_count
+        unused_count = self.slot_count - self.stream_count
+        self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
+        promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
+        self.free_slot_count = max(0, unused_count + promoted_count) if self.is_usable else 0
 
     def record_withdrawal(self, receipt: str, now: float) -> None:
         """A job was deleted before its acceptance arrived."""
@@ -131,10 +132,8 @@ class WorkerState:
             if job.is_standby and job.context_token_count - job.prefill_position > _MAX_TOP_UP_TOKENS
         )
 
-    def count_usable_slots(self) -> int:
-        """Those of warm standbys are included."""
-        promoted_count = min(self.standby_origin_count - self.standby_count, self.standby_slot_count)
-        return max(0, self.slot_count + promoted_count - self.stream_count) if self.is_usable else 0
+    def get_shortest_standby_work(self) -> float:
+        return compute_prefill_work(self.find_shortest_standby().context_token_count)
 
     def get_condition(self, job: Job) -> Condition:
         if job.has_sent_last_token and not self.detector.is_silent:
@@ -194,6 +193,11 @@ class WorkerState:
             wait_seconds = max(wait_seconds + self._predict_standby_chunk_wait(now), queue_seconds)
         # The epoch is granted after the worker accepts, so a short prefill waits for a second round trip.
         return max(wait_seconds + prefill_seconds, 2 * estimates.round_trip_seconds + _COMMIT_SECONDS)
+
+    def predict_standby_seconds(self, context_token_count: int, now: float) -> float:
+        """Return the time until a new warm standby, which is last in the queue, would be ready."""
+        queue_seconds = self.predict_queue_seconds(now, self.prefilling_jobs[-1]) if self.prefilling_jobs else 0.0
+        return queue_seconds + self.estimates.predict_prefill_seconds(0, context_token_count)
 
     def _predict_standby_chunk_wait(self, now: float) -> float:
         """A warm standby's prefill yields only between chunks. Return the wait of a job that is sent now."""

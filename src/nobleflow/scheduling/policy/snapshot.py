@@ -1,0 +1,41 @@
+"""All that the costs and thresholds read of a pool and of a worker. A model can supply both."""
+
+from typing import NamedTuple, Protocol
+
+from nobleflow.scheduling.workers.estimates import WorkerEstimates
+from nobleflow.scheduling.workers.history import WorkerHistory
+
+
+class PoolSnapshot(NamedTuple):
+    median_seconds_per_work: float = 1e-3
+    quick_seconds_per_work: float = 1e-3
+    """The prefill speed of the few fastest workers, which a long handoff gets."""
+    typical_prefill_work: float = 500.0
+    """The geometric mean over recent new streams, which a few huge prompts barely move."""
+    prefill_scale: float = 1.0
+    """By how much a typical prefill exceeds the one for which the costs and thresholds were chosen; at least 1."""
+    median_slot_count: int = 1
+    share_per_job: float = 0.0
+    """Converts a worker's `recent_job_count` into its share of the pool's recent prompts."""
+
+
+class WorkerView(Protocol):
+    estimates: WorkerEstimates
+    history: WorkerHistory
+    slot_count: int
+    free_slot_count: int
+    idle_slot_count: int
+    stream_count: int
+    standby_count: int
+    is_in_reserve: bool
+    has_free_standby_slot: bool
+
+    def predict_queue_seconds(self, now: float) -> float: ...
+
+    def predict_first_token_seconds(self, context_token_count: int, now: float) -> float: ...
+
+    def predict_standby_seconds(self, context_token_count: int, now: float) -> float: ...
+
+    def sum_unready_standby_work(self) -> float: ...
+
+    def get_shortest_standby_work(self) -> float: ...

@@ -1,0 +1,218 @@
+"""Acquires a slot for a stream of this process, for any purpose. policy/priorities.py has what differs between them.
+
+    ask this process's pool -> ask a wave of other pools -> ... -> no pool is left -> pause and repeat, or fail
+
+The first offer ends an acquisition. A wave follows when the previous one is answered or late, and is as wide as all
+before it, so a round over n pools takes log n round trips. Neighbors come first: a message to them costs no frame.
+"""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+from typing import Protocol
+
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.pool_load import PoolLoad
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
+from nobleflow.scheduling.policy.priorities import POLICIES, SlotPolicy
+from nobleflow.scheduling.slots.allocator import SlotAllocator
+from nobleflow.scheduling.slots.directory import PoolDirectory, read_loads
+
+_OFFER_TIMEOUT_SECONDS = 0.15
+_DENIAL_MEMORY_SECONDS = 0.25
+"""For this long, a pool that was full or did not answer gets no request of the same priority from this process."""
+_SCARCITY_SECONDS = 0.1
+"""Long enough for several other pools to answer."""
+_COMPARED_POOL_COUNT = 4
+
+
+class SlotSeeker(Protocol):
+    def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None: ...
+
+
+class DenialHandler(Protocol):
+    def __call__(self, receipt: str, denials: Collection[Denial], now: float) -> None: ...
+
+
+@dataclass(slots=True)
+class _Acquisition:
+    request: RequestSlot
+    policy: SlotPolicy
+    seeker: SlotSeeker
+    handle_denials: DenialHandler | None
+    started_at: float
+    denials: dict[ProcessId, Denial] = field(default_factory=dict)
+    """The pools that this round has asked. One that has not answered counts as full."""
+    awaited_ids: set[ProcessId] = field(default_factory=set)
+    next_wave_at: float = -inf
+
+
+class SlotAcquirer:
+    def __init__(self, allocator: SlotAllocator, directory: PoolDirectory, outbox: Outbox, random: Random) -> None:
+        self._allocator = allocator
+        self._directory = directory
+        self._outbox = outbox
+        self._random = random
+        self.acquisitions: dict[str, _Acquisition] = {}
+        """By receipt."""
+        self._skipped_until: dict[tuple[ProcessId, str, Priority], float] = {}
+        self._has_queued_acquisitions = False
+
+    def start_acquisition(
+        self, request: RequestSlot, seeker: SlotSeeker, now: float, handle_denials: DenialHandler | None = None
+    ) -> None:
+        """Replace the stream's acquisition, if any, and continue its round.
+
+        One that repeats until it succeeds is queued, so that the streams of a lost worker are placed by their rank.
+        Any other may end during this call.
+        """
+        previous = self.cancel_acquisition(request.receipt)
+        policy, pool = POLICIES[request.priority], self._directory.local_pools.get(request.pool_key)
+        acquisition = _Acquisition(request, policy, seeker, handle_denials, now, previous.denials if previous else {})
+        self.acquisitions[request.receipt] = acquisition
+        if pool and policy.limits_admission and request.expects_success:
+            pool.add_demand(request.receipt, now)
+        if policy.retry_seconds is not None:
+            self._has_queued_acquisitions = True
+            self._outbox.request_flush()
+        elif (
+            pool
+            and (process_id := pool.select_emptier_pool(request, self._random))
+            and self._may_ask(acquisition, process_id, now)
+        ):
+            self._send_wave(acquisition, [process_id], now)
+        else:
+            self._advance(acquisition, now)
+
+    def cancel_acquisition(self, receipt: str) -> _Acquisition | None:
+        acquisition = self.acquisitions.pop(receipt, None)
+        if acquisition and (pool := self._directory.local_pools.get(acquisition.request.pool_key)):
+            pool.remove_demand(receipt)
+        return acquisition
+
+    def request_quicker_slots(self, request: RequestSlot) -> None:
+        """Ask a few neighbors once, for a stream that has a slot. Their offers belong to no acquisition."""
+        loads = self._directory.get_neighbor_loads(request.pool_key)
+        for process_id in self._sample_pools(loads, request, _COMPARED_POOL_COUNT):
+            self._outbox.send(process_id, request)
+
+    def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:
+        """Return False if the offer holds a slot that no acquisition needs."""
+        acquisition = self.acquisitions.get(offer.receipt)
+        if acquisition is None or offer.priority != acquisition.request.priority:
+            return offer.worker_id is None
+        if offer.worker_id in acquisition.request.excluded_worker_ids:
+            return False
+        if offer.worker_id is not None:
+            self._complete(acquisition, sender_id, offer, now)
+        elif sender_id in acquisition.awaited_ids:
+            acquisition.awaited_ids.remove(sender_id)
+            acquisition.denials[sender_id] = offer.denial
+            if offer.denial == "full" and acquisition.policy.retry_seconds is not None:
+                self._skip_pool(sender_id, acquisition.request, now)
+            if not acquisition.awaited_ids:
+                acquisition.next_wave_at = -inf
+                self._advance(acquisition, now)
+        return True
+
+    def advance_queued(self, now: float) -> None:
+        if self._has_queued_acquisitions:
+            self.check_timeouts(now, now)
+
+    def check_timeouts(self, read_at: float, now: float) -> None:
+        """Every answer that arrived before `read_at` has been received."""
+        self._has_queued_acquisitions = False
+        for acquisition in sorted(self.acquisitions.values(), key=_rank_acquisition):
+            is_due = acquisition.policy.limits_admission or read_at >= acquisition.next_wave_at
+            if is_due and self.acquisitions.get(acquisition.request.receipt) is acquisition:
+                self._advance(acquisition, now)
+
+    def _advance(self, acquisition: _Acquisition, now: float) -> None:
+        request, policy, local_id = acquisition.request, acquisition.policy, self._outbox.local_id
+        grant_slot = self._allocator.grant_slot
+        is_starved = now - acquisition.started_at > _SCARCITY_SECONDS
+        offer = grant_slot(
+            request, local_id, now, may_preempt=not policy.borrows_before_preempting, is_starved=is_starved
+        )
+        wave: dict[ProcessId, PoolLoad] = {}
+        if offer.worker_id is None:
+            if now < acquisition.next_wave_at:
+                return
+            for process_id in acquisition.awaited_ids:
+                self._skip_pool(process_id, request, now)
+            wave = self._select_wave(acquisition, now)
+            has_free_slot = any(load.spare_slot_count > load.preemptible_slot_count for load in wave.values())
+            if policy.borrows_before_preempting and not has_free_slot:
+                offer = grant_slot(request, local_id, now)
+        if offer.worker_id is not None:
+            self._complete(acquisition, local_id, offer, now)
+        elif wave:
+            self._send_wave(acquisition, wave, now)
+        elif policy.retry_seconds is not None:
+            acquisition.denials, acquisition.awaited_ids = {}, set()
+            acquisition.next_wave_at = now + policy.retry_seconds
+        else:
+            self.cancel_acquisition(request.receipt)
+            if acquisition.handle_denials:
+                acquisition.handle_denials(request.receipt, {offer.denial, *acquisition.denials.values()}, now)
+
+    def _complete(self, acquisition: _Acquisition, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
+        self.cancel_acquisition(offer.receipt)
+        acquisition.seeker.use_slot(registry_id, offer, now)
+
+    def _send_wave(self, acquisition: _Acquisition, process_ids: Collection[ProcessId], now: float) -> None:
+        acquisition.awaited_ids, acquisition.next_wave_at = set(process_ids), now + _OFFER_TIMEOUT_SECONDS
+        for process_id in process_ids:
+            acquisition.denials[process_id] = "full"
+            self._outbox.send(process_id, acquisition.request)
+
+    def _select_wave(self, acquisition: _Acquisition, now: float) -> dict[ProcessId, PoolLoad]:
+        """Return neighbors that advertise a slot, or else other pools that do, or else neighbors that may have one."""
+        request, policy, asked_count = acquisition.request, acquisition.policy, len(acquisition.denials)
+        width = int(min(max(1, asked_count), policy.max_pool_count - asked_count))
+        if width <= 0:
+            return {}
+        loads = self._directory.get_neighbor_loads(request.pool_key)
+        loads = {id_: load for id_, load in loads.items() if self._may_ask(acquisition, id_, now)}
+        wave = self._sample_pools(loads, request, width)
+        # If neighbors keep denying what they advertise, the whole neighborhood is probably full.
+        if (wave and asked_count < policy.max_pool_count / 4) or not policy.leaves_neighborhood:
+            return wave
+        peers = self._directory.list_peers_with_slots(request.pool_key)
+        peers = [peer for peer in peers if self._may_ask(acquisition, peer.info.process_id, now)]
+        # Reading a load costs far more than listing its peer.
+        peers = self._random.sample(peers, min(len(peers), _COMPARED_POOL_COUNT * (width + 1)))
+        distant_loads = read_loads(peers, request.pool_key)
+        return self._sample_pools(distant_loads, request, width) or dict(list((loads | distant_loads).items())[:width])
+
+    def _sample_pools(
+        self, loads: dict[ProcessId, PoolLoad], request: RequestSlot, count: int
+    ) -> dict[ProcessId, PoolLoad]:
+        """Sample without replacement, weighted by the advertised slots (Efraimidis and Spirakis)."""
+        weights = {id_: _count_advertised_slots(load, request) for id_, load in loads.items()}
+        keys = sorted((self._random.expovariate(weight), id_) for id_, weight in weights.items() if weight)
+        return {id_: loads[id_] for _, id_ in keys[:count]}
+
+    def _may_ask(self, acquisition: _Acquisition, process_id: ProcessId, now: float) -> bool:
+        key = process_id, acquisition.request.pool_key, acquisition.request.priority
+        return process_id not in acquisition.denials and now >= self._skipped_until.get(key, -inf)
+
+    def _skip_pool(self, process_id: ProcessId, request: RequestSlot, now: float) -> None:
+        self._skipped_until[process_id, request.pool_key, request.priority] = now + _DENIAL_MEMORY_SECONDS
+
+
+def _count_advertised_slots(load: PoolLoad, request: RequestSlot) -> float:
+    """All slots that must be preempted count less than one that is free."""
+    if request.priority is Priority.STANDBY:
+        return load.spare_slot_count * (0 < load.min_standby_tokens <= request.context_token_count)
+    if POLICIES[request.priority].uses_headroom:
+        return load.free_slot_count + load.preemptible_slot_count / (1 + load.slot_count)
+    return load.spare_slot_count
+
+
+def _rank_acquisition(acquisition: _Acquisition) -> tuple[int, float, int]:
+    """Older ones come first, but those of about the same age go by length."""
+    request = acquisition.request
+    return request.priority, acquisition.started_at // _DENIAL_MEMORY_SECONDS, -request.context_token_count

@@ -1,0 +1,60 @@
+"""The pools of all processes. What gossip advertises may be stale, so only a pool's answer is binding."""
+
+from collections.abc import Mapping, Sequence
+
+from nobleflow.cluster.interface import MembershipView, Peer
+from nobleflow.cluster.pool_load import PoolLoad, build_pool_key
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.streams import NewStream
+from nobleflow.scheduling.slots.pool import WorkerPool
+
+
+class PoolDirectory:
+    def __init__(self, local_pools: Mapping[str, WorkerPool], membership: MembershipView) -> None:
+        self.local_pools = local_pools
+        self._membership = membership
+
+    def find_pool_key(self, request: NewStream) -> str:
+        """A stream of an earlier journal format knows only the start of its model's version."""
+        key = build_pool_key(request.model, request.model_version)
+        if request.fingerprint_digest:
+            return key
+        keys = [*self.local_pools, *(key for peer in self._membership.list_neighbors() for key in peer.load.pools)]
+        return next((full_key for full_key in keys if full_key.startswith(key)), key)
+
+    def get_neighbor_loads(self, pool_key: str) -> dict[ProcessId, PoolLoad]:
+        return read_loads(self._membership.list_neighbors(), pool_key)
+
+    def list_peers_with_slots(self, pool_key: str) -> Sequence[Peer]:
+        return self._membership.list_peers_with_slots(pool_key)
+
+    def sum_peer_loads(self, pool_key: str) -> PoolLoad:
+        return self._membership.sum_peer_loads(pool_key)
+
+    def count_workers(self, pool_key: str) -> int:
+        pool = self.local_pools.get(pool_key)
+        return (len(pool.workers) if pool else 0) + self.sum_peer_loads(pool_key).worker_count
+
+    def count_model_workers(self, model: str) -> int:
+        """Count those of the whole cluster that serve this process's version of `model`."""
+        return sum(self.count_workers(key) for key, pool in self.local_pools.items() if pool.model.name == model)
+
+    def has_busy_workers(self, pool_key: str) -> bool:
+        """Return whether any stream in the cluster holds a slot, which it will free when it ends."""
+        pool = self.local_pools.get(pool_key)
+        return bool((pool and pool.used_slot_count) or self.sum_peer_loads(pool_key).used_slot_count)
+
+    def is_losing_workers(self, pool_key: str) -> bool:
+        pool = self.local_pools.get(pool_key)
+        return pool is not None and pool.is_losing_workers
+
+    def compute_burst_factor(self, pool_key: str, now: float) -> float:
+        pool = self.local_pools.get(pool_key)
+        return pool.compute_burst_factor(now) if pool else 1.0
+
+
+def read_loads(peers: Sequence[Peer], pool_key: str) -> dict[ProcessId, PoolLoad]:
+    """Leave out the peers that have no such worker."""
+    return {
+        peer.info.process_id: load for peer in peers if (load := peer.load.pools.get(pool_key)) and load.worker_count
+    }

@@ -1,0 +1,107 @@
+"""A worker's declarations and reconnections buy it no share of users' prompts."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
+from nobleflow.protocol.worker import MAX_SLOTS, Prepare, Refused
+from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+class ServeNoStream(Trait):
+    def filter_received(self, worker, frame):
+        if isinstance(frame, Prepare) and not frame.is_standby:
+            worker.link.send_frame(Refused(frame.receipt, "full"))
+            return []
+        return [frame]
+
+
+def create_cluster(worker_count, **first_profile):
+    cluster = SimulatedCluster().start()
+    for index in range(worker_count):
+        cluster.add_worker(router=cluster.routers[index % 3], slot_count=3).max_slots = DEFAULT_MAX_SLOTS
+    first = cluster.workers[0]
+    first.profile = first.generator.profile = replace(first.profile, **first_profile)
+    cluster.advance_time(2.5)
+    return cluster
+
+
+def count_prompts(cluster, request_count, interval_seconds, **fields):
+    for _ in range(request_count):
+        cluster.open_stream(**fields)
+        cluster.advance_time(interval_seconds)
+    return Counter({worker: len(worker.list_jobs()) for worker in cluster.workers})
+
+
+def test_declared_slots_win_no_more_answers_than_others_get():
+    cluster = create_cluster(30, slot_count=MAX_SLOTS)
+    assert count_prompts(cluster, 300, 0.05, answer_length=20)[cluster.workers[0]] <= 1.5 * 300 / 30
+
+
+def test_slots_start_at_half_of_the_enrolment_and_grow_with_completed_answers():
+    cluster = create_cluster(1, slot_count=MAX_SLOTS)
+    accepted_counts = []
+    for _ in range(3):
+        clients = [cluster.open_stream(router=cluster.routers[0], answer_length=10) for _ in range(20)]
+        cluster.advance_time(3)
+        accepted_counts.append(sum(bool(client.end) for client in clients))
+
+    assert accepted_counts == [4, 8, 8]
+
+
+def test_worker_that_serves_no_stream_gets_few_standbys_also_if_it_reconnects():
+    cluster = create_cluster(15, standby_slot_count=MAX_SLOTS)
+    collector = cluster.workers[0]
+    for _ in range(3):
+        collector.restart([ServeNoStream()])
+        counts = count_prompts(cluster, 15, 0.8, router=cluster.routers[0], answer_length=10, prompt_length=3000)
+
+    assert counts[collector] == DEFAULT_MAX_SLOTS / 2
+
+
+def test_workers_that_reconnect_do_not_raise_the_loss_alarm():
+    cluster = create_cluster(30)
+    pools = [pool for process in cluster.list_processes() for pool in process.core._registry.pools.values()]
+    for _ in range(5):
+        for worker in cluster.workers[:3]:
+            worker.restart()
+        cluster.advance_time(8)
+        assert not any(pool.is_losing_workers for pool in pools)
+
+    for worker in cluster.workers[3:6]:
+        worker.drop()
+    cluster.advance_time(2)
+    assert all(pool.is_losing_workers for pool in pools)
+
+
+def test_workers_that_serve_between_their_reconnections_raise_the_alarm_once():
+    cluster = create_cluster(3)
+    [pool] = cluster.routers[0].processes[0].core._registry.pools.values()
+    alarms = []
+    for _ in range(5):
+        for router in cluster.routers:
+            cluster.open_stream(router=router, answer_length=1)
+        cluster.advance_time(6)
+        for worker in cluster.workers:
+            worker.restart()
+        cluster.advance_time(2)
+        alarms.append(pool.is_losing_workers)
+
+    assert alarms[0] and not any(alarms[3:])
+
+
+def test_pool_admits_at_once_after_a_late_step_of_its_only_worker():
+    cluster = create_cluster(1)
+    client = cluster.open_stream(router=cluster.routers[1], answer_length=100)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.workers[0].generator.suspend()
+    cluster.advance_time(1.5)
+    cluster.workers[0].generator.resume()
+    cluster.advance_time(0.1)
+
+    clients = [cluster.open_stream(router=router, answer_length=1) for router in cluster.routers[:2]]
+    cluster.advance_time(1)
+
+    assert [client.end for client in clients] == [("stop", 1)] * 2
