@@ -194,6 +194,20 @@ def test_background_stream_waits_for_a_caller_that_left_while_its_acknowledgemen
     cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
 
 
+def test_repeat_of_a_background_response_that_has_ended_is_not_reported_as_queued():
+    cluster = create_cluster()
+    fields = {"api": "responses", "is_streaming": False, "is_background": True, "idempotency_key": "key"}
+    first = cluster.open_stream(answer_length=100, **fields)
+    cluster.run_until(lambda: first.receipt)
+    first.cancel()
+    cluster.run_until(lambda: first.end)
+
+    repeat = cluster.send_request(first.request)
+    cluster.run_until(lambda: repeat.end)
+
+    assert repeat.responses[0].end == first.end
+
+
 def test_background_stream_continues_without_a_reader_after_a_takeover_before_its_first_token():
     cluster = create_cluster()
     client = cluster.open_stream(router=cluster.routers[0], answer_length=5, prompt_length=3000, is_background=True)

@@ -104,6 +104,10 @@ async def create_response(request: Request) -> Response | None:
     if body.background:
         acceptance = AcceptanceSink(request)
         await acceptance.run_reader(open_reader)
+        if new_stream.idempotency_key is not None:  # A repeat may find a stream that has ended.
+            summary, _ = await query_stream(request, acceptance.info.receipt, api_key.wallet_id)
+            if summary.end:
+                return await _describe_response(request, summary)
         return build_json_response(build_response(acceptance.info, "queued"))
     answer = await wait_for_answer(request, new_stream, open_reader)
     if answer.stream_end.is_failed:
