@@ -22,6 +22,8 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
 | [Reconnect storms](reconnect-storms.md) | Admitting TLS handshakes, and the order of recovery after a restart of all routers |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
+| [Kernel cache](kernel-cache.md) | Starting with the right machine code from any state of the cache |
+| [Memory](memory.md) | Reference cycles, streams that never ended, and what may block the event loop |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
 
 | Replicated journal | |
@@ -66,6 +68,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
 | [Load generator](load-generator.md) | Thousands of clients and workers on real connections, and which of their work is native |
+| [Instruments](instruments.md) | Noticing crashes, the cause of a stalled event loop, and a stream's stall across leaders |
 | [History checker](history-checker.md) | Judging the promises from what clients and workers recorded |
 | [Independent check](independent-check.md) | The promises checked by a program written from the manual alone |
 | [Comparison](peer-comparison.md) | Dynamo, sglang-router and nginx |

@@ -175,6 +175,61 @@ The plaintext runs above, with seeds 1, 2 and 3. Prompts and answers have other 
 
 The added latency includes the generator's own lag, which fell. The machine became quicker during these runs, which favors the second.
 
+## A third pass: lateness, and no halving
+
+Runs of the peak were invalid because this generator lagged, with 4 cores for 100,000 to 150,000 TLS tokens/s. The goal was half its CPU time. **It was missed.**
+
+| Share of the CPU time at 37,000 tokens/s, with TLS | Hold 50 ms, tick 30 ms | Hold 0, tick 60 ms |
+|---|---|---|
+| Kernel | 45% | 55% |
+| Of the total: `send`; `recv`; acknowledgements within `recv` | 17; 18; 13% | 34; 13; 9% |
+| Of the total: softirqs within those calls, which on loopback are the router's side of TCP | 18% | 25% |
+| Python | 26% | 18% |
+| The module | 11% | 12% |
+| libcrypto | 7% | 6% |
+
+So without a hold, removing all user-space work would not halve it. These variants ran side by side as the four processes of one run,
+in three runs on a busy machine. None gains more than the noise, so none was kept.
+
+| Variant, at hold 0 | µs per token |
+|---|---|
+| Unchanged | 20.5, 20.3, 20.4 |
+| Nettle's AES-GCM for records, without OpenSSL's parameter lookups | 19.1, 21.3, 19.2 |
+| Nettle, and no second thread | 20.4 |
+| Nettle, and a tick's sends in a row | 20.0, 19.8 |
+| Those two with Reno instead of BBR | 21.0 |
+| All four | 18.2, 20.8 |
+
+Not built: delayed acknowledgements, whose timers would run on the routers' cores, and merging a worker's frames, which would make the routers look cheaper.
+
+**Pinning each process to a CPU** reduces lateness. Four processes on four CPUs of an otherwise idle machine, at a hold of 50 ms, in three alternating pairs.
+The routers had huge pages only in the unpinned runs.
+
+| Tokens/s | Late, % of the time: unpinned | Pinned | µs per token: unpinned | Pinned |
+|---|---|---|---|---|
+| 141,000 | 0.74, 0.47, 0.16 | 0.14, 0.12, 0.14 | 14.1, 15.1, 14.0 | 14.7, 13.7, 13.5 |
+| 179,000 | 0.98, 0.58, 0.19 | 0.36, 0.07, 0.20 | 13.6, 14.7, 13.7 | 14.3, 13.3, 13.1 |
+
+**The measure of lag changed after those runs, so do not compare lateness across it.** It was the length of two whole passes. A router's tick makes one pass long with reads,
+and the next long with the timers that became due meanwhile, but no event waits for both. Reads and each 2 ms of timers now have their own bound.
+A test on a simulated clock shows that it is never below an event's true lag. The limits are unchanged.
+
+One worker in 200 now runs without the module, instead of one in 50. That is an estimated 2%, and was not measured.
+
+## Hedging as the shipped clients do
+
+After a zone's power loss, outside tests measured a stall p99 of 10.1 s, and suspected these clients: they waited out their idle timeout on a hedge or a new request to a dead router.
+They now take each hedge's router and timeout from the product's `Failover`. One run each of `zone-loss --routers 9 --ledger postgres --tls --scale 0.01`,
+on a busy machine and on builds half an hour of other changes apart. Both were valid and had no violation.
+
+| Clients | Stall p50 / p99, s (streams) | First token p99, s | Kept their worker |
+|---|---|---|---|
+| Before | 1.62 / 10.2 (185) | 11.6 | 98.9% |
+| After | 1.49 / 4.1 (182) | 4.1 | 96.0% |
+
+The target of 3 s is missed. The worst streams sent two hedges in a row into the dead zone, at 1.2 s each, because each client here has its routers in a random order.
+Others stalled for 3.0 to 3.6 s although their first hedge was answered; their workers were not examined.
+
 ## Decisions
 
 | Question | Options | Choice |

@@ -59,6 +59,8 @@ processes choose their times at random.
 
 ### Full collections only on evidence
 
+The schedule that this section chose was [later removed](memory.md#what-could-block-the-loop).
+
 With an interval that doubled from 15 s to 240 s, 90% of the worst stalls of unaffected streams still coincided with a
 full collection. A census at each one, during `game-release`, showed that **they found nothing**: 0 objects of garbage in
 nine collections, three of them in the storm, and in sixteen more at a higher load or with TLS. The pause is the visit itself: 1.3 to 2.2 µs for each live object, of which a

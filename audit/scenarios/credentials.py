@@ -54,7 +54,8 @@ async def check_retired_signing_secret(testbed: Testbed) -> None:
     for step in ("add", "promote", "retire"):
         await asyncio.sleep(2)
         testbed.expect(f"the stream runs before {step}", reading.end is None)
-        await testbed.run_cli("secrets", "rotate", testbed.secrets_file, "--kind", "signing", "--step", step, "--force")
+        options = ["--leaked"] if step == "add" else ["--force"]  # Otherwise the workers' credentials are renewed.
+        await testbed.run_cli("secrets", "rotate", testbed.secrets_file, "--kind", "signing", "--step", step, *options)
     await asyncio.sleep(4)
     exit_codes = [testbed.processes[worker_id].returncode for worker_id in worker_ids]
     testbed.expect("the workers exit with 1", exit_codes == [1, 1, 1], exit_codes=exit_codes)
