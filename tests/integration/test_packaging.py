@@ -12,8 +12,8 @@ from tests.integration.dev_process import run_dev
 
 CHECKOUT = Path(__file__).parents[2]
 UNTRACKED_NAMES = [".git", *(line.rstrip("/") for line in (CHECKOUT / ".gitignore").read_text().splitlines())]
-MAX_CLIENT_MEGABYTES = 20
-MAX_WORKER_MEGABYTES = 50
+MAX_CLIENT_MEGABYTES = 16
+MAX_WORKER_MEGABYTES = 35
 
 
 async def copy_project(project: Path) -> None:
@@ -25,7 +25,8 @@ async def copy_project(project: Path) -> None:
 
 
 def get_size_megabytes(directory: Path) -> float:
-    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file()) / 1e6
+    """Without bytecode, whose size depends on the Python version."""
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file() and path.suffix != ".pyc") / 1e6
 
 
 async def verify_missing_extra(program: Path, command: str, extra: str) -> None:
