@@ -29,7 +29,7 @@ from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
-from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_tick_share
+from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_hold_share, compute_tick_share
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -386,7 +386,8 @@ class RouterCore:
 
     def _adapt_batching(self) -> None:
         share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
-        self._sessions.token_hold_seconds = share * self._config.max_token_hold_seconds
+        self._sessions.initial_hold_seconds = hold_seconds = share * self._config.max_token_hold_seconds
+        self._sessions.token_hold_seconds = compute_hold_share(self._shedder.utilization) * hold_seconds
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
         self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
         self._host.defer_worker_reads(self._ticks.tick_seconds > 0)

@@ -4,6 +4,8 @@ from math import inf
 
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
+_MIN_HOLD_UTILIZATION = 0.7
+_MAX_HOLD_UTILIZATION = 0.85
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
 _STARVED_LAG_SECONDS = 0.08
@@ -23,6 +25,14 @@ def compute_tick_share(batching_share: float) -> float:
     return next(share for share in (1.0, 0.5, 0.25, 0.0) if batching_share >= share)
 
 
+def compute_hold_share(utilization: float) -> float:
+    """The tick alone batches until the CPU is nearly full. Workers then hold tokens too, which saves reads and writes.
+
+    A longer tick would do the same, but the peers' ticks would no longer coincide with it.
+    """
+    return min(max((utilization - _MIN_HOLD_UTILIZATION) / (_MAX_HOLD_UTILIZATION - _MIN_HOLD_UTILIZATION), 0.0), 1.0)
+
+
 class LoadShedder:
     """Limits the open streams to about the number at which the event loop saturated.
 
@@ -31,7 +41,7 @@ class LoadShedder:
 
     def __init__(self) -> None:
         self.stream_limit = inf
-        self._utilization = 0.0
+        self.utilization = 0.0
         self._lag_seconds = 0.0
 
     def record_timer_lag(self, seconds: float) -> None:
@@ -39,8 +49,8 @@ class LoadShedder:
 
     def record_utilization(self, ratio: float, stream_count: int) -> None:
         """Called four times a second."""
-        self._utilization += (ratio - self._utilization) / 3
-        is_saturated = self._utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS
+        self.utilization += (ratio - self.utilization) / 3
+        is_saturated = self.utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS
         if is_saturated or self._lag_seconds > _STARVED_LAG_SECONDS:
             self.stream_limit = max(_BUSY_STREAM_COUNT, 0.99 * min(self.stream_limit, stream_count))
         elif self.stream_limit > 1.5 * stream_count:

@@ -55,8 +55,8 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """The silence after which a worker is replaced if speculative_standby is off."""
     progress_timeout_seconds: DetectionSeconds = 3.0
     """The time without progress, beyond a predicted prefill chunk, after which a job has failed."""
-    max_token_hold_seconds: Annotated[float, Meta(ge=0, le=1)] = 0.05
-    """The longest time that a worker holds a token to share a frame, when the router is busy."""
+    max_token_hold_seconds: Annotated[float, Meta(ge=0, le=1)] = 0.1
+    """The longest time that a worker holds a token to share a frame, when the router's CPU is nearly full."""
 
     def __post_init__(self) -> None:
         names = [model.name for model in self.models]

@@ -22,7 +22,6 @@ from nobleflow.protocol.worker import (
     ClaimResult,
     Hello,
     Move,
-    Ping,
     Rejected,
     Welcome,
     check_model,
@@ -117,7 +116,7 @@ class WorkerRegistry:
         if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
             session.suspend_offers(penalty.ends_at)
         self._send_welcome(session)
-        connection.send_frame(self._build_ping(PING_INTERVAL_SECONDS, now))
+        session.send_ping(compute_ping_sequence(now), PING_INTERVAL_SECONDS, now)
         # Workers that reconnect together must not be reviewed together ever after.
         session.worker.row.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
         for status in hello.jobs:
@@ -262,9 +261,6 @@ class WorkerRegistry:
                     session.connection.send_frame(Rejected("a report is malformed", is_permanent=False))
                     self.close_session(session, keeps_jobs=False)
 
-    def _build_ping(self, idle_report_interval_seconds: float, now: float) -> Ping:
-        return Ping(compute_ping_sequence(now), self._context.token_hold_seconds, idle_report_interval_seconds)
-
     def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
         session.monitor.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
         if self._router_urls[session.worker.model].is_outdated(session.advertised_urls):
@@ -281,11 +277,11 @@ class WorkerRegistry:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
         self.parse_reports()
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
-        pings = self._build_ping(PING_INTERVAL_SECONDS, now), self._build_ping(REPORT_INTERVAL_SECONDS, now)
+        ping_sequence = compute_ping_sequence(now)
         for kind, handle, value in list_events(review_workers(workers.rows, jobs.rows, read_at, now)):
             session = workers.get_owner(handle)
             if kind == ReviewEvent.PING:
-                session.connection.send_frame(pings[value])
+                session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
             elif kind == ReviewEvent.LATE:
                 session.monitor.expire_deadlines(read_at, now)
             else:

@@ -14,6 +14,7 @@ from nobleflow.protocol.worker import (
     Extend,
     Hello,
     JobStatus,
+    Ping,
     Prepare,
     Refused,
     Stop,
@@ -30,6 +31,8 @@ from nobleflow.scheduling.workers.job_table import JobTable
 from nobleflow.scheduling.workers.monitor import WorkerMonitor
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
+INITIAL_HOLD_PERIOD_SECONDS = 30.0
+
 _REFUSAL_BACKOFF_SECONDS = 0.2
 _HANDOFF_CHUNK_FACTOR = 1.25
 
@@ -42,6 +45,7 @@ class WorkerSession:
     __slots__ = (
         "_cache_scopes",
         "_context",
+        "_initial_hold_seconds",
         "advertised_urls",
         "connection",
         "is_closed",
@@ -80,6 +84,13 @@ class WorkerSession:
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at = now
+        self._initial_hold_seconds = context.initial_hold_seconds
+
+    def send_ping(self, sequence: int, idle_report_interval_seconds: float, now: float) -> None:
+        hold_seconds = self._context.token_hold_seconds
+        if now < self.worker.connected_at + INITIAL_HOLD_PERIOD_SECONDS:
+            hold_seconds = max(hold_seconds, self._initial_hold_seconds)
+        self.connection.send_frame(Ping(sequence, hold_seconds, idle_report_interval_seconds))
 
     # Frames from the worker.
 
