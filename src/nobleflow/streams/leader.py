@@ -97,7 +97,8 @@ class StreamLeader:
         accepted_at = self._segment.convert_to_unix_time(now)
         self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
         self._handoff.use_slot(registry_id, offer, now)
-        self.receive_subscribe(self._context.outbox.local_id, subscription, now)
+        self._subscriptions.add_caller(subscription)
+        self._review_consumers(now)
 
     def resume_stream(self, now: float) -> None:
         """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
@@ -123,33 +124,32 @@ class StreamLeader:
 
     def handle_committed_record(self, record: Record) -> None:
         state, metrics, now = self.state, self._context.metrics, self._context.clock.monotonic()
-        match record:
-            case Accept():
-                metrics.count_accepted_stream()
-                self._send_receipt(now)
-            case Assign():
-                if record.epoch > 1:
-                    increment_count(metrics.handoff_counts, record.cause)
-                    fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
-                    logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
-                self._handoff.handle_committed_assignment(now)
-                self.advance_handoff(now)
-            case End():
-                metrics.record_end(state)
-                self._handoff.handle_committed_end(now)
-                self._subscriptions.publish_update()
-                self._settle_credits(now)
-                for process_id, query in self._waiting_queries.values():
-                    self.receive_query(process_id, query, now)
-            case Settled():
-                if self._paid_amount is not None and not record.is_refused:
-                    self._handoff.report_payment(self._paid_amount)
-                self.release_stream()
-            case Acknowledge():
-                self._caller.handle_committed_acknowledgement()
-                self._send_receipt(now)
-            case Unread():
-                self._review_consumers(now)
+        if type(record) is Accept:
+            metrics.count_accepted_stream()
+            self._send_receipt(now)
+        elif type(record) is Assign:
+            if record.epoch > 1:
+                increment_count(metrics.handoff_counts, record.cause)
+                fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
+                logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
+            self._handoff.handle_committed_assignment(now)
+            self.advance_handoff(now)
+        elif type(record) is End:
+            metrics.record_end(state)
+            self._handoff.handle_committed_end(now)
+            self._subscriptions.publish_update()
+            self._settle_credits(now)
+            for process_id, query in self._waiting_queries.values():
+                self.receive_query(process_id, query, now)
+        elif type(record) is Settled:
+            if self._paid_amount is not None and not record.is_refused:
+                self._handoff.report_payment(self._paid_amount)
+            self.release_stream()
+        elif type(record) is Acknowledge:
+            self._caller.handle_committed_acknowledgement()
+            self._send_receipt(now)
+        elif type(record) is Unread:
+            self._review_consumers(now)
 
     # Timers.
 
@@ -168,6 +168,8 @@ class StreamLeader:
         if not subscriptions.vocabulary and self._load_vocabulary() and self.state.info and self._phase < Phase.ENDING:
             self.resume_stream(now)
         subscriptions.check_timeouts(read_at)
+        if self._phase >= Phase.ENDING:
+            return
         self._review_consumers(now)
         self._handoff.expire_leases(read_at, now)
         self.advance_handoff(now)
@@ -299,6 +301,8 @@ class StreamLeader:
         else:
             self._context.handoff_deadlines.pop(self, None)
         match effect:
+            case None:
+                pass
             case StartEpoch(worker_id, prompt_token_count, cause, decodes_since):
                 epoch, unix_time = (
                     self._writer.start_epoch(prompt_token_count, decodes_since),

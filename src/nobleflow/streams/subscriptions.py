@@ -112,6 +112,13 @@ class Subscriptions:
         if self._subscriptions:
             self._update_readers()
 
+    def add_caller(self, request: Subscribe) -> None:
+        """Attach the local reader of a new stream, which has nothing to tell it yet."""
+        self._subscriptions[request.reader_id] = _Subscription(
+            self._outbox.local_id, inf, not request.is_paused, None, 0
+        )
+        self._update_readers()
+
     def answer_request(self, process_id: ProcessId, request: Subscribe, now: float, *, is_withheld: bool) -> bool:
         """Attach the reader or renew its lease. Return False if it was refused or sent to another source."""
         state, is_buffered = self._state, self._state.opening.request.is_buffered
