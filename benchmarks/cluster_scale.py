@@ -14,6 +14,7 @@ import logging
 from collections import Counter
 from statistics import mean, quantiles
 
+from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import SteadyLoad
 
@@ -25,7 +26,11 @@ OUTAGES_PER_WORKER_SECOND = 1 / 1200
 class ScaleRun:
     def __init__(self, options):
         self.cluster = SimulatedCluster(
-            seed=options.seed, router_count=options.routers, process_count=options.processes, zone_count=options.zones
+            seed=options.seed,
+            router_count=options.routers,
+            process_count=options.processes,
+            zone_count=options.zones,
+            config=CoreConfig(max_flush_interval_seconds=options.tick_seconds),
         ).start()
         self.load = SteadyLoad(self.cluster)
         self.load.add_workers(options.workers * options.routers * options.processes)
@@ -114,6 +119,7 @@ def main():
     parser.add_argument("--processes", type=int, default=4, help="per router")
     parser.add_argument("--workers", type=int, default=40, help="per process")
     parser.add_argument("--zones", type=int, default=1)
+    parser.add_argument("--tick-seconds", type=float, default=CoreConfig().max_flush_interval_seconds)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     logging.disable()
