@@ -9,8 +9,8 @@ from typing import Generic, TypeVar
 from nobleflow.cluster.interface import Peer, ProcessInfo
 from nobleflow.protocol.identifiers import ProcessId
 
-MIN_CELL_SIZE = 8
-"""The ring is cut into cells of 8 to 15 processes, the dead ones included. A process's neighbors are its cell."""
+NEIGHBOR_DISTANCE = 3
+"""A process's neighbors are this many live processes on each side of it on the ring."""
 GOSSIP_TARGET_COUNT = 4
 _MIN_GROUP_COUNT = 3
 
@@ -30,13 +30,9 @@ class Topology(Generic[PeerType]):
 
 def build_topology(info: ProcessInfo, members: Mapping[ProcessId, PeerType]) -> Topology[PeerType]:
     ring = build_ring([info, *(member.info for member in members.values())])
-    cell_count = max(len(ring) // MIN_CELL_SIZE, 1)
-    cell_index = ring.index(info.process_id) * cell_count // len(ring)
-    cell_ids = [process_id for index, process_id in enumerate(ring) if index * cell_count // len(ring) == cell_index]
-    cell = [members[process_id] for process_id in _list_successors(cell_ids, info.process_id)]
-    others = [members[key] for key in _list_successors(ring, info.process_id) if key not in cell_ids]
-    peers = [*cell[: len(cell) // 2], *others, *cell[len(cell) // 2 :]]
-    neighbors = [peer for peer in cell if peer.is_alive and not peer.info.is_retiring]
+    peers = [members[process_id] for process_id in _list_successors(ring, info.process_id)]
+    neighbors = [peer for peer in peers if peer.is_alive and not peer.info.is_retiring]
+    del neighbors[NEIGHBOR_DISTANCE:-NEIGHBOR_DISTANCE]
     alive_ids = sorted([info.process_id, *(peer.info.process_id for peer in peers if peer.is_alive)])
     alive_peers = [members[process_id] for process_id in _list_successors(alive_ids, info.process_id)]
     indexes = {round(len(alive_peers) ** (step / GOSSIP_TARGET_COUNT)) - 1 for step in range(GOSSIP_TARGET_COUNT)}
