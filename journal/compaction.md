@@ -40,6 +40,11 @@ Users also could not delete a stored response, and the event loop read archives 
 - **Log files are no longer preallocated.** That had saved [about 10 to 70 µs per write](journal-storage.md#how-to-write).
   Where the C library emulates `posix_fallocate`, it made 4,096 synchronous writes, and took 13 s per file.
 
+## Cost
+On a shared 32-vCPU machine, building a snapshot takes 3 to 11 µs of the event loop per unsettled stream, and restoring one
+14 µs. With 470 streams per process, `full-restart` wrote 115 to 121 bytes per token, snapshots included. After 11 minutes of it,
+the largest process had 203 MB of memory and its data directory 667 MB.
+
 ## Vocabularies
 A holder that fetched an archive did not fetch its vocabularies, so retiring the last router of an old model made charged
 answers unreadable. The stream layer now sees every item that comes from a peer or that the scrubber reads, and fetches
@@ -53,5 +58,7 @@ would have been cheaper, but would not cover the archives of earlier releases, o
   and the other disk was then emptied before the repair. Before snapshots, a restart rebuilt such an archive from the log.
   `status` did report the missing item, so the run was outside the assumption, and the simulation now waits as an operator
   must. It also showed that a repair became durable only with the next snapshot, which is now written at once.
+- **A deleted response came back.** Its third router was down from before the deletion until the others had expired the
+  segment and forgotten its bitmaps. A check from outside found it. A peer's tombstone now ends a closed copy at once.
 - **Reading the source missed one file access on the event loop.** A test that traces the calls of a running router found
   that aiofastnet writes each peer's certificate to a temporary file. Routers now keep those in `/dev/shm`.

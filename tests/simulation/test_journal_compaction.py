@@ -154,3 +154,16 @@ def test_deleted_item_leaves_every_disk_even_an_old_one(cluster: JournalCluster,
     for node in cluster.nodes:
         assert node.read_archive(segment_id) == [PAYLOADS[0], None, PAYLOADS[2]] and not has_payload(node, PAYLOADS[1])
         assert node.journal.get_statistics().corruption_count == node.journal.get_statistics().missing_item_count == 0
+
+
+def test_holder_that_missed_a_deletion_and_the_expiry_drops_its_copy_when_it_returns(cluster: JournalCluster) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster, PAYLOADS[:1]))
+    cluster.advance_time(3)
+    node, _, absent = cluster.nodes
+    absent.crash()
+    cluster.run_until(lambda: node.journal.delete_archive_item(segment_id, 0))
+    cluster.advance_time(RETENTION_SECONDS + 3)
+    absent.start()
+    cluster.advance_time(0.5)
+
+    assert absent.journal.get_phase(segment_id) == "deleted" and not has_payload(absent, PAYLOADS[0])

@@ -187,11 +187,11 @@ class ArchiveStore:
         self._finish_segment(segment_id)
 
     def add_tombstones(self, ranges: bytes) -> None:
-        """A segment that is closed here still stays until its own retention ends."""
+        """A copy goes before its own countdown ends, because the peers have forgotten which items were deleted."""
         if self.catalog.tombstones.add_ranges(ranges):
             self.writer.write_catalog()
-            for segment_id in [*self.catalog.departures, *self.catalog.erasures]:
-                if self.get_phase(segment_id) == "deleted":
+            for segment_id in sorted({*self.catalog.markers, *self.catalog.departures, *self.catalog.erasures}):
+                if segment_id in self.catalog.tombstones:
                     self.delete_segment(segment_id)
 
     def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:

@@ -162,7 +162,7 @@ class MessageDispatcher:
             case ConfigurationNotice():
                 self._receive_configuration_notice(notice.segment_id, notice.configuration, replica)
             case SegmentClosed():
-                self._receive_close_notice(notice, replica)
+                self._receive_close_notice(sender, notice, replica)
 
     def _receive_configuration_notice(
         self, segment_id: SegmentId, configuration: VoterConfiguration, replica: Replica | None
@@ -185,8 +185,9 @@ class MessageDispatcher:
             replica.adopt_configuration(configuration)
             self._replicas.apply_eagerly(replica)
 
-    def _receive_close_notice(self, notice: SegmentClosed, replica: Replica | None) -> None:
+    def _receive_close_notice(self, sender: ProcessId, notice: SegmentClosed, replica: Replica | None) -> None:
         if replica is None and self._store.get_phase(notice.segment_id) == "deleted":
+            self._anti_entropy.send_notice(notice.segment_id, [sender])
             return
         self._store.add_holders(notice.segment_id, notice.added_ids)
         if replica is None:
