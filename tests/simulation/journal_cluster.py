@@ -74,7 +74,7 @@ class Node:
             observer=self,
             send_message=lambda receiver_id, message: self.cluster.send_message(self, receiver_id, message),
             request_flush=lambda: setattr(self, "needs_flush", True),
-            list_alive_peers=lambda: [
+            list_alive_peers=lambda origin_ids: [
                 node.process_id for node in self.cluster.nodes if node.is_up and node is not self
             ],
         )

@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.locator import BROADCAST_BURST_SECONDS, BROADCASTS_PER_SECOND
+from nobleflow.journal.locator import SWEEP_BURST_SECONDS, SWEEP_QUERIES_PER_SECOND, SWEEP_STEP_COUNT
 from nobleflow.journal.messages import Append, SegmentQuery, TermQuery, VoteRequest
 from nobleflow.journal.replica import Replica
 from nobleflow.journal.terms import get_first_term
@@ -356,7 +356,7 @@ def test_searches_for_invented_segments_are_rationed(cluster: ConfigurationClust
         for segment_id in segment_ids:
             outsider.journal.find_members(segment_id)
         cluster.advance_time(0.2)
-    assert 0 < len(queries) <= BROADCASTS_PER_SECOND * (BROADCAST_BURST_SECONDS + 2)
+    assert 0 < len(queries) <= SWEEP_QUERIES_PER_SECOND / SWEEP_STEP_COUNT * (SWEEP_BURST_SECONDS + 2)
 
 
 def test_added_holders_of_a_closed_segment_outlive_its_members(cluster: ConfigurationCluster) -> None:

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from nobleflow.cluster.outbox import Outbox, RelayMessage
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 
 RENEWAL_INTERVAL_SECONDS = 0.2
 LEASE_TIMEOUT_SECONDS = 0.7
@@ -33,12 +33,15 @@ class SourceLease:
         "receipt",
         "renewal_id",
         "search_slowdown",
+        "segment_id",
         "source_id",
     )
 
     def __init__(self, receipt: str, local_id: ProcessId, source_id: ProcessId | None, now: float) -> None:
         self.source_id = source_id
         self.receipt = receipt
+        self.segment_id: SegmentId | None = None
+        """Known once it has searched."""
         self._local_id = local_id
         self.renewal_id = self._skips_left = 0
         self.search_slowdown = 1.0
@@ -61,11 +64,11 @@ class SourceLease:
     def get_search_seconds(self, now: float) -> float:
         return 0.0 if self.source_id is not None else now - self._search_started_at
 
-    def is_renewal_due(self, now: float) -> bool:
+    def is_renewal_due(self, outbox: Outbox, now: float) -> bool:
         """Also starts a search if the source has been silent for LEASE_TIMEOUT_SECONDS."""
         if self.is_local:
             return False
-        if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS:
+        if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS * outbox.timeout_factor:
             self.start_search(now)
         return now >= self.next_send_at
 
@@ -75,17 +78,19 @@ class SourceLease:
             outbox.send(self.source_id, message)
             return
         self._skips_left = _MAX_SKIPPED_SEARCHES
-        self._schedule_search(now)
-        outbox.send_to_members(self.receipt, message)
+        self._schedule_search(outbox, now)
+        self.segment_id = self.segment_id or parse_receipt(self.receipt).segment_id
+        for process_id in outbox.find_segment_members(self.segment_id):
+            outbox.send(process_id, message)
 
-    def skip_search(self, now: float) -> bool:
+    def skip_search(self, outbox: Outbox, now: float) -> bool:
         """Leave out the repetition of a search that is due, or return False if it must be sent."""
         if self.source_id is not None or not self._skips_left:
             return False
         self._skips_left -= 1
-        self._schedule_search(now)
+        self._schedule_search(outbox, now)
         return True
 
-    def _schedule_search(self, now: float) -> None:
-        backoff_seconds = SEARCH_INTERVAL_SECONDS + self.get_search_seconds(now) / 8
+    def _schedule_search(self, outbox: Outbox, now: float) -> None:
+        backoff_seconds = SEARCH_INTERVAL_SECONDS * outbox.timeout_factor + self.get_search_seconds(now) / 8
         self.next_send_at = now + self.search_slowdown * min(backoff_seconds, MAX_SEARCH_INTERVAL_SECONDS)

@@ -91,13 +91,14 @@ class LeaseTable(Generic[Holder]):
         return [
             holder
             for lease, holder in self.ungrouped.items()
-            if lease.source_id is None and parse_receipt(lease.receipt).segment_id == segment_id
+            if lease.source_id is None and lease.segment_id == segment_id
         ]
 
     def check_timeouts(self, now: float) -> list[Holder]:
         """Renew the groups, and return the holders whose renewal is due. Those of a silent source begin to search."""
         self._search_count = 0
-        for group in [group for group in self._groups.values() if now - group.confirmed_at > LEASE_TIMEOUT_SECONDS]:
+        expired_before = now - LEASE_TIMEOUT_SECONDS * self._outbox.timeout_factor
+        for group in [group for group in self._groups.values() if group.confirmed_at < expired_before]:
             for lease, _ in list(group.members.values()):
                 self._leave_group(lease)
         if now >= self._next_group_renewal_at:
@@ -107,13 +108,13 @@ class LeaseTable(Generic[Holder]):
         return [
             holder
             for lease, holder in self.ungrouped.items()
-            if (lease.source_id is not None or now >= lease.next_send_at) and lease.is_renewal_due(now)
+            if (lease.source_id is not None or now >= lease.next_send_at) and lease.is_renewal_due(self._outbox, now)
         ]
 
     def skip_renewal(self, lease: SourceLease, now: float) -> bool:
         """Return whether a due renewal is left out, because too many leases are searching."""
         self._search_count += lease.source_id is None
-        return self._search_count > SEARCHES_PER_CHECK and lease.skip_search(now)
+        return self._search_count > SEARCHES_PER_CHECK and lease.skip_search(self._outbox, now)
 
     def _leave_group(self, lease: SourceLease) -> None:
         if lease.source_id not in self._groups:

@@ -24,6 +24,8 @@ class Outbox:
         self.request_proposal = request_proposal
         """Has the journal's pending records proposed, and the messages sent, without waiting for the next tick."""
         self.find_segment_members = find_members
+        self.timeout_factor = 1.0
+        """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     def send(self, process_id: ProcessId, message: Struct) -> None:
@@ -48,7 +50,6 @@ class Outbox:
     def take_local_messages(self) -> list[Struct] | None:
         return self._batches.pop(self.local_id, None)
 
-    def take_batches(self) -> dict[ProcessId, list[Struct]]:
+    def take_batches(self, is_due: Callable[[ProcessId], bool] = lambda _: True) -> dict[ProcessId, list[Struct]]:
         assert self.local_id not in self._batches, "local messages are never repeated, so they must be taken first"
-        batches, self._batches = self._batches, {}
-        return batches
+        return {key: self._batches.pop(key) for key in list(self._batches) if is_due(key)}

@@ -89,7 +89,7 @@ class Reachability:
         self._read_at = read_at
         if now < self._next_probe_at:
             return
-        self._next_probe_at = now + PROBE_INTERVAL_SECONDS
+        self._next_probe_at = now + PROBE_INTERVAL_SECONDS * self._outbox.timeout_factor
         self._watched_until = {key: time for key, time in self._watched_until.items() if time > now}
         failing_peers = [peer for peer in map(self._membership.get_peer, self._list_failing_ids()) if peer]
         if len({peer.info.router_id for peer in failing_peers if peer.is_alive}) > 1:
@@ -113,7 +113,8 @@ class Reachability:
             self._surveyed_peers = list(infos.values())[:_MAX_SURVEYED_ROUTERS]
 
     def _is_unreachable(self, process_id: ProcessId) -> bool:
-        return self._unanswered_since.get(process_id, inf) < self._read_at - PROBE_TIMEOUT_SECONDS
+        timeout_seconds = PROBE_TIMEOUT_SECONDS * self._outbox.timeout_factor
+        return self._unanswered_since.get(process_id, inf) < self._read_at - timeout_seconds
 
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""
@@ -121,6 +122,7 @@ class Reachability:
         for member_id in remote_ids:
             is_new = member_id not in self._watched_until
             if is_new and (peer := self._membership.get_peer(member_id)) and not peer.is_alive:
-                self._unanswered_since[member_id] = -inf  # Gossip's verdict holds until a probe is answered.
-            self._watched_until[member_id] = self._read_at + _WATCH_SECONDS
+                # Gossip's verdict stands for a short silence, which decides nothing while peers are slow.
+                self._unanswered_since[member_id] = self._read_at - 2 * PROBE_TIMEOUT_SECONDS
+            self._watched_until[member_id] = self._read_at + _WATCH_SECONDS * self._outbox.timeout_factor
         return list(filter(self._is_unreachable, remote_ids))

@@ -96,7 +96,7 @@ class MessageDispatcher:
                 self._eraser.receive_erasures(sender, message)
 
     def _exchange_configurations(self) -> None:
-        """Tell former members where a segment went, and ask everyone about segments that may have gone on elsewhere."""
+        """Tell former members where a segment went, and ask others about segments that may have gone on elsewhere."""
         for replica in self._replicas.by_id.values():
             if replica.leadership is not None and replica.log.configuration.generation:
                 holder_ids = self._context.list_other_holders(replica.segment_id)
@@ -106,7 +106,7 @@ class MessageDispatcher:
         leaderless_ids = {key for key, replica in self._replicas.by_id.items() if replica.leader_id is None}
         stuck_ids, self._leaderless_ids = sorted(leaderless_ids & self._leaderless_ids), leaderless_ids
         for segment_id in self._context.random.sample(stuck_ids, min(len(stuck_ids), MAX_STUCK_SEGMENT_QUERIES)):
-            self._locator.broadcast_query(segment_id)
+            self._locator.advance_sweep(segment_id)
 
     def _receive_replica_message(self, sender: ProcessId, message: ReplicaMessage, replica: Replica | None) -> None:
         segment_id, configuration = message.segment_id, message.configuration

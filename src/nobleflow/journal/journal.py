@@ -51,9 +51,12 @@ class Journal:
         observer: JournalObserver,
         send_message: Callable[[ProcessId, JournalMessage], None],
         request_flush: Callable[[], None],
-        list_alive_peers: Callable[[], Iterable[ProcessId]],
+        list_alive_peers: Callable[[Iterable[ProcessId]], Sequence[ProcessId]],
     ) -> None:
-        """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release."""
+        """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release.
+
+        `list_alive_peers` returns first those that are nearest to the given processes.
+        """
         running_clock = RunningClock(clock)
         self._list_alive_peers = list_alive_peers
         self._context = context = Context(
@@ -235,7 +238,7 @@ class Journal:
 
     def is_recovered(self) -> bool:
         source_ids = self._store.list_possible_sources()
-        is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers())
+        is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers(source_ids))
         has_archives = self._scrubber.has_verified_archives and not is_fetching
         return has_archives and all(replica.is_serving() for replica in self._replicas.values())
 

@@ -50,6 +50,9 @@ class EndedStreams:
         elif not self.can_answer(request.receipt):
             self._table.record_search(request.receipt, process_id)
             self._release_local_reader(process_id, request)
+            is_leaderless = journal.get_phase(key.segment_id) == "active" and journal.get_leader(key.segment_id) is None
+            if is_leaderless and isinstance(request, Subscribe) and request.needs_info:
+                send(process_id, ReleaseReader(request.reader_id, is_leaderless=True))
         elif (state := self._get_ended_state(key)) is not None:
             self._send_answer(
                 process_id, request, (state.build_summary(includes_prompt=True), state.token_log.get_view)

@@ -82,6 +82,8 @@ class ReleaseReader(RelayMessage, tag="r_release"):
     """The sender no longer serves the reader: it has lost the leadership, or the reader asked to cancel."""
 
     reader_id: int
+    is_leaderless: bool = False
+    """The sender is a member in whose copy the stream has not ended, and it knows of no leader."""
 
 
 class QueryResult(RelayMessage, tag="r_result"):

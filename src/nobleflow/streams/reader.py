@@ -225,17 +225,26 @@ class Reader:
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        if self.lease.get_search_seconds(now) > SEARCH_TIMEOUT_SECONDS or self._should_leave_partition():
-            message = "this router cannot reach the stream's quorum; resume on another"
-            self.fail(self._context.build_unavailable_error(self._receipt, message))
+        timeout_seconds = SEARCH_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
+        if self.lease.get_search_seconds(now) > timeout_seconds or (self._is_cut_off() and self.is_started):
+            self._send_to_other_router()
         elif not self._context.leases.skip_renewal(self.lease, now):
             self.subscribe(now)
 
-    def _should_leave_partition(self) -> bool:
-        """A client that cannot resume waits for the partition to heal. A new one may need only a single member."""
+    def handle_leaderless_member(self) -> None:
+        """A new reader may need only one member, so it leaves a partition only when that member cannot answer."""
+        if self.lease is not None and self._is_cut_off():
+            self._send_to_other_router()
+
+    def _is_cut_off(self) -> bool:
+        """A client that cannot resume waits for the partition to heal."""
         assert self.lease is not None
         is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
-        return is_cut_off and self.is_started and self.sink.is_resumable
+        return is_cut_off and self.sink.is_resumable
+
+    def _send_to_other_router(self) -> None:
+        message = "this router cannot reach the stream's quorum; resume on another"
+        self.fail(self._context.build_unavailable_error(self._receipt, message))
 
     def _build_request(self, renewal_id: int = 0) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue

@@ -126,6 +126,8 @@ class ReaderRegistry:
                 reader.receive_update(source_id, message, now)
             elif reader.lease and reader.lease.source_id == source_id:
                 reader.search_source(now)
+            elif message.is_leaderless:
+                reader.handle_leaderless_member()
         elif isinstance(message, ReleaseReader):
             self._context.pending_closes.pop(message.reader_id, None)
 
@@ -183,9 +185,9 @@ class ReaderRegistry:
                 lease.start_search(now)
             elif lease.get_search_seconds(now) > _CLOSE_SEARCH_SECONDS:
                 del self._context.pending_closes[reader_id]
-            elif lease.is_renewal_due(now):
+            elif lease.is_renewal_due(self._outbox, now):
                 lease.send_renewal(self._outbox, message, now)
 
     def _ask_members(self, query: _PendingQuery, now: float) -> None:
-        query.retry_at = now + _QUERY_RETRY_SECONDS
+        query.retry_at = now + _QUERY_RETRY_SECONDS * self._outbox.timeout_factor
         self._outbox.send_to_members(query.message.receipt, query.message)

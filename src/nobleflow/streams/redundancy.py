@@ -29,7 +29,7 @@ class RedundancyController:
         self._membership = membership
         self._review_at = 0.0
         self._running_seconds = 0.0
-        """Counted in reviews, so that a stall of this process is not held against others."""
+        """Counted in reviews, so that a stall of this process is not held against others, and slower while peers are."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
         self._peers: Sequence[Peer] = ()
@@ -38,16 +38,16 @@ class RedundancyController:
         self._redundant_ids: set[SegmentId] = set()
         """The closed segments that need no review until a peer's health changes."""
 
-    def review_segments(self, now: float, *, is_draining: bool) -> None:
+    def review_segments(self, now: float, timeout_factor: float, *, is_draining: bool) -> None:
         if now < self._review_at:
             return
         self._review_at = now + REVIEW_INTERVAL_SECONDS
-        self._running_seconds += REVIEW_INTERVAL_SECONDS
+        self._running_seconds += REVIEW_INTERVAL_SECONDS / timeout_factor
         self._update_health()
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._review_open_segment(segment_id, retained_ids, is_draining)
-        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS:
+        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + REVIEW_INTERVAL_SECONDS:
             self._redundant_ids.clear()
         closed_ids = set(self._journal.list_closed_segments())
         self._redundant_ids &= closed_ids

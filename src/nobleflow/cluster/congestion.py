@@ -1,0 +1,102 @@
+"""Tells slow peers from dead ones by how late their frames arrive. See journal/overload.md.
+
+Each timeout that expires causes work: an election, a search, a reconnection. If the peer was only slow, that work
+makes it slower. So late frames lengthen the waits for peers, space out the frames to them, and stop new streams.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from nobleflow.cluster.outbox import RelayMessage
+from nobleflow.protocol.identifiers import ProcessId, count_routers
+
+NORMAL_DELAY_SECONDS = 0.125
+"""A busy peer stays below it, and one retransmission by TCP exceeds it."""
+MAX_TIMEOUT_FACTOR = 10.0
+MAX_FRAME_INTERVAL_SECONDS = 0.25
+_MIN_FRAME_INTERVAL_SECONDS = 0.04
+_HALF_LIFE_SECONDS = 1.5
+_CLOCK_DRIFT_RATIO = 0.05
+"""How fast a lasting difference between two clocks stops counting as a delay."""
+_REVIEW_INTERVAL_SECONDS = 0.25
+_RECENT_SECONDS = 1.0
+_CONGESTED_REVIEW_COUNT = 3
+"""A pause or a healed partition delivers its late frames within one or two reviews."""
+
+
+class SendTime(RelayMessage, tag="st"):
+    """Part of every frame."""
+
+    boot_id: int
+    monotonic_time: float
+
+
+@dataclass(slots=True)
+class _Link:
+    boot_id: int
+    clock_offset: float
+    """The local time minus the sender's, for a frame without delay."""
+    received_at: float
+    late_at: float = -inf
+
+
+class CongestionMonitor:
+    def __init__(self) -> None:
+        self.timeout_factor = 1.0
+        """For every wait for a peer. It follows the latest frames of any peer, and this process's own stalls."""
+        self._links: dict[ProcessId, _Link] = {}
+        self._frame_intervals: dict[ProcessId, float] = {}
+        self._next_send_times: dict[ProcessId, float] = {}
+        self._reviewed_at = -inf
+        self._congested_review_count = 0
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether frames from most routers keep arriving late, so that the cause is here or everywhere."""
+        return self._congested_review_count >= _CONGESTED_REVIEW_COUNT
+
+    def record_frame(self, sender_id: ProcessId, stamp: SendTime, read_at: float, now: float) -> None:
+        """Every frame that arrived before `read_at` had been read by then, so a later wait was in this process."""
+        offset, link = now - stamp.monotonic_time, self._links.get(sender_id)
+        if link is None or link.boot_id != stamp.boot_id:
+            link = self._links[sender_id] = _Link(stamp.boot_id, offset, now)
+        link.clock_offset = min(offset, link.clock_offset + _CLOCK_DRIFT_RATIO * (now - link.received_at))
+        link.received_at = now
+        if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
+            return
+        self.timeout_factor = max(self.timeout_factor, min(delay_seconds / NORMAL_DELAY_SECONDS, MAX_TIMEOUT_FACTOR))
+        if (network_seconds := delay_seconds - (now - read_at)) > NORMAL_DELAY_SECONDS:
+            interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)
+            self._frame_intervals[sender_id] = max(self._frame_intervals.get(sender_id, 0.0), interval_seconds)
+            link.late_at = now
+
+    def reserve_frame(self, receiver_id: ProcessId, now: float) -> bool:
+        """Return False if the messages to that peer must wait, and share a later frame."""
+        if (interval_seconds := self._frame_intervals.get(receiver_id)) is None:
+            return True
+        if now < self._next_send_times.get(receiver_id, now):
+            return False
+        self._next_send_times[receiver_id] = now + interval_seconds
+        return True
+
+    def check_timeouts(self, now: float) -> None:
+        if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
+            return
+        decay = 0.5 ** (_REVIEW_INTERVAL_SECONDS / _HALF_LIFE_SECONDS)
+        self.timeout_factor = max(self.timeout_factor * decay, 1.0)
+        self._frame_intervals = {
+            key: seconds * decay
+            for key, seconds in self._frame_intervals.items()
+            if seconds > _MIN_FRAME_INTERVAL_SECONDS
+        }
+        if not self._frame_intervals:
+            self._congested_review_count = 0
+        elif not self._are_most_routers_slow(now):
+            self._congested_review_count //= 2
+        elif any(self._links[key].late_at > self._reviewed_at for key in self._frame_intervals):
+            self._congested_review_count += 1
+        self._reviewed_at = now
+
+    def _are_most_routers_slow(self, now: float) -> bool:
+        recent_ids = [key for key, link in self._links.items() if link.received_at > now - _RECENT_SECONDS]
+        return 2 * count_routers(self._frame_intervals) > count_routers([*recent_ids, *self._frame_intervals])
