@@ -13,6 +13,9 @@ STREAM_WEIGHT = 8
 FRAME_SECONDS = 100e-6
 MESSAGE_SECONDS = 25e-6
 CONNECTION_SECONDS = 1.5e-3
+HANDSHAKE_CPU_SHARE = 0.5
+MAX_HANDSHAKE_WAIT_SECONDS = 0.2
+"""Both stand for the product's queue of workers' handshakes, which serves the newest first."""
 SOCKET_CALL_SECONDS = 12e-6
 PACKETS_PER_SECOND = 4000
 """Per process."""
@@ -116,6 +119,7 @@ class LimitedProcess(RouterProcess):
     def __init__(self, router, index):
         super().__init__(router, index)
         self._links = {}
+        self._next_handshake_time = 0.0
         _call_before(self.client_table, "create_protocol", lambda *_: self._charge_connection("client_connections"))
         _call_before(self.core, "attach_worker", lambda *_: self._charge_connection("worker_connections"))
         _call_before(self.client_table, "add_messages", lambda handles, *_: self._charge_socket_calls(len(handles)))
@@ -124,7 +128,12 @@ class LimitedProcess(RouterProcess):
 
     def receive_worker_input(self, callback, *arguments):
         self._charge_socket_calls(1)
-        super().receive_worker_input(callback, *arguments)
+        if callback.__name__ != "_accept":
+            super().receive_worker_input(callback, *arguments)
+        elif (wait_seconds := max(self._next_handshake_time - self.cluster.events.now, 0)) < MAX_HANDSHAKE_WAIT_SECONDS:
+            seconds = self.machine.slowdown * STREAM_WEIGHT * CONNECTION_SECONDS / HANDSHAKE_CPU_SHARE
+            self._next_handshake_time = self.cluster.events.now + wait_seconds + seconds
+            self.machine.call_later(wait_seconds, super().receive_worker_input, callback)
 
     def send_frame(self, process_id, payload):
         self.machine.charge_cpu(FRAME_SECONDS)
