@@ -95,14 +95,14 @@ def test_client_that_cannot_resume_outlasts_a_short_partition():
     assert len(client.responses) == 1
 
 
-@pytest.mark.parametrize("router_index", [0, 3], ids=["member", "other"])
+@pytest.mark.parametrize("router_index", [0, 2], ids=["member", "other"])
 def test_reader_that_resumes_on_the_wrong_side_is_sent_away_at_once(router_index):
     cluster, client, followers = start_stream()
     for router in followers:
         cluster.isolate_router(router, [other for other in cluster.routers if other not in followers])
     client.disconnect()
     cluster.advance_time(4)
-    client.connect(cluster.routers[router_index])
+    client.connect([router for router in cluster.routers if router not in followers][router_index])
     response = client.response
     cluster.advance_time(0.05)
     assert {router.url for router in followers} <= set(response.error.router_urls)
@@ -116,6 +116,6 @@ def test_ended_stream_is_read_from_a_single_member():
         router.kill()
     cluster.advance_time(4)
     reader = Client(cluster, client.request, client.receipt)
-    reader.connect(cluster.routers[3])
+    reader.connect([router for router in cluster.routers if router not in followers][-1])
     cluster.run_until(lambda: reader.end)
     assert len(reader.responses) == 1 and reader.token_ids == client.token_ids

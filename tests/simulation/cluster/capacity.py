@@ -35,6 +35,8 @@ class BusyMachine(Machine):
         self.slowdown = 0.0
         self._busy_until = 0.0
         self._ready_timers = deque()
+        self.ready_since = 0.0
+        """When the present event began to wait."""
 
     def charge_cpu(self, seconds):
         self.cpu_seconds += self.slowdown * seconds
@@ -42,13 +44,14 @@ class BusyMachine(Machine):
 
     def _run_timer(self, timer):
         if timer.callback and self.is_running:
-            self._ready_timers.append(timer)
+            self._ready_timers.append((self.events.now, timer))
             if len(self._ready_timers) == 1:
                 self._run_ready_timers()
 
     def _run_ready_timers(self):
         while self._ready_timers and self._busy_until <= self.events.now + 1e-9:
-            super()._run_timer(self._ready_timers[0])
+            self.ready_since, timer = self._ready_timers[0]
+            super()._run_timer(timer)
             self._ready_timers.popleft()
         if self._ready_timers:
             self.events.schedule(self._busy_until - self.events.now, self._run_ready_timers)
@@ -119,6 +122,7 @@ class LimitedProcess(RouterProcess):
     def __init__(self, router, index):
         super().__init__(router, index)
         self._links = {}
+        self._read_times = {}
         self._next_handshake_time = 0.0
         _call_before(self.client_table, "create_protocol", lambda *_: self._charge_connection("client_connections"))
         _call_before(self.core, "attach_worker", lambda *_: self._charge_connection("worker_connections"))
@@ -127,13 +131,22 @@ class LimitedProcess(RouterProcess):
         self._report_utilization(self.cluster.events.now, 0.0)
 
     def receive_worker_input(self, callback, *arguments):
-        self._charge_socket_calls(1)
-        if callback.__name__ != "_accept":
-            super().receive_worker_input(callback, *arguments)
-        elif (wait_seconds := max(self._next_handshake_time - self.cluster.events.now, 0)) < MAX_HANDSHAKE_WAIT_SECONDS:
-            seconds = self.machine.slowdown * STREAM_WEIGHT * CONNECTION_SECONDS / HANDSHAKE_CPU_SHARE
-            self._next_handshake_time = self.cluster.events.now + wait_seconds + seconds
-            self.machine.call_later(wait_seconds, super().receive_worker_input, callback)
+        link, now = callback.__self__, self.cluster.events.now
+        if callback == link._accept:
+            self._admit_handshake(callback, *arguments)
+            return
+        # One read takes all frames that have waited in a socket.
+        if self._read_times.get(link, 0.0) < self.machine.ready_since:
+            self._read_times[link] = now
+            self._charge_socket_calls(1)
+        super().receive_worker_input(callback, *arguments)
+
+    def _admit_handshake(self, callback, *arguments):
+        now = self.cluster.events.now
+        if (start_time := max(self._next_handshake_time, now)) < self.machine.ready_since + MAX_HANDSHAKE_WAIT_SECONDS:
+            seconds = self.machine.slowdown * STREAM_WEIGHT * CONNECTION_SECONDS
+            self._next_handshake_time = start_time + seconds / HANDSHAKE_CPU_SHARE
+            callback(*arguments)
 
     def send_frame(self, process_id, payload):
         self.machine.charge_cpu(FRAME_SECONDS)

@@ -1,0 +1,51 @@
+"""Only frames that arrive late, and not the differences between clocks, change the timeouts."""
+
+import pytest
+
+from nobleflow.cluster.congestion import MAX_TIMEOUT_FACTOR, CongestionMonitor, SendTime
+from nobleflow.protocol.identifiers import build_process_id
+
+PEER_IDS = [build_process_id(f"router{index}", 0) for index in range(4)]
+
+
+class Receiver:
+    def __init__(self):
+        self.monitor, self.now = CongestionMonitor(), 0.0
+        self.receive_frames(1)
+
+    def receive_frames(self, seconds, late_ids=(), clock_rate=1.0, boot_id=1):
+        """Every other frame of `late_ids` is 0.5 s late."""
+        for index in range(round(seconds / 0.05)):
+            self.now += 0.05
+            for peer_id in PEER_IDS:
+                send_time = clock_rate * self.now - 1000 * boot_id - 0.5 * (peer_id in late_ids) * (index % 2)
+                self.monitor.record_frame(peer_id, SendTime(boot_id, send_time), self.now - 0.05, self.now)
+            self.monitor.check_timeouts(self.now)
+
+    def list_paced_ids(self):
+        return [key for key in PEER_IDS if not all(self.monitor.reserve_frame(key, self.now) for _ in range(2))]
+
+
+@pytest.mark.parametrize("clock_rate", [0.98, 1.02])
+def test_restarted_peer_with_a_drifting_clock_is_not_late(clock_rate):
+    receiver = Receiver()
+    receiver.receive_frames(60, clock_rate=clock_rate, boot_id=2)
+    assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (1, [])
+
+
+@pytest.mark.parametrize("late_count", [1, 3])
+def test_late_frames_have_an_effect_until_they_end(late_count):
+    receiver = Receiver()
+    receiver.receive_frames(2, PEER_IDS[:late_count])
+    assert receiver.monitor.timeout_factor > 3 and receiver.list_paced_ids() == PEER_IDS[:late_count]
+    assert receiver.monitor.is_congested == (late_count == 3)
+
+    receiver.receive_frames(5)
+    assert (receiver.monitor.timeout_factor, receiver.list_paced_ids(), receiver.monitor.is_congested) == (1, [], False)
+
+
+def test_own_pause_lengthens_only_the_timeouts():
+    receiver = Receiver()
+    for peer_id in PEER_IDS:
+        receiver.monitor.record_frame(peer_id, SendTime(1, receiver.now - 1000), receiver.now, receiver.now + 5)
+    assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (MAX_TIMEOUT_FACTOR, [])
