@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS, SourceLease
 from nobleflow.cluster.outbox import Outbox
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 SEARCHES_PER_CHECK = 8
 """Further searches are repeated less often. A member announces its takeover to every process that has asked it."""

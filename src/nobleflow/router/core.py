@@ -8,11 +8,13 @@ from typing import Protocol, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
+from nobleflow.cluster.congestion import CongestionMonitor, SendTime
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
 from nobleflow.cluster.lease import Takeover
 from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
+from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.kernels import Bytes, Integers
@@ -67,6 +69,7 @@ PeerMessage = (
     | Takeover
     | NoRuns
     | TickTime
+    | SendTime
 )
 
 TIMER_INTERVAL_SECONDS = 0.02
@@ -160,8 +163,11 @@ class RouterCore:
             observer=self._table,
             send_message=outbox.send,
             request_flush=self._ticks.request_write,
-            list_alive_peers=lambda: (peer.info.process_id for peer in membership.list_peers() if peer.is_alive),
+            list_alive_peers=lambda origin_ids: [
+                peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
+            ],
         )
+        self._congestion = CongestionMonitor()
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
@@ -169,7 +175,7 @@ class RouterCore:
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: set[ProcessId] = set()
         self._stream_check_count = 0
-        self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
+        self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
 
     # Events from the host.
 
@@ -191,7 +197,9 @@ class RouterCore:
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
         for message in messages:
-            if type(message) is TickTime:
+            if type(message) is SendTime:
+                self._congestion.record_frame(sender_id, message, self._read_at, self._clock.monotonic())
+            elif type(message) is TickTime:
                 self._ticks.advance_clock(message)
             elif type(message) is RelayRuns:
                 self._ticks.run_barrier.record_frame(sender_id)
@@ -243,7 +251,10 @@ class RouterCore:
     def _check_timeouts(self, workers_read_at: float) -> None:
         """Timers can run before pending input is read, so a peer is judged by the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
-        self._checked_at = now
+        self._read_at, self._checked_at = read_at, now
+        self._congestion.check_timeouts(now)
+        self._outbox.timeout_factor = timeout_factor = self._congestion.timeout_factor
+        self.journal.set_timeout_factor(timeout_factor)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
@@ -254,7 +265,7 @@ class RouterCore:
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
         self._reachability.check_timeouts(read_at, now)
-        self._redundancy.review_segments(now, is_draining=self._drain is not None)
+        self._redundancy.review_segments(now, timeout_factor, is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
@@ -343,6 +354,8 @@ class RouterCore:
         """Return why this process takes no new stream, if it does not."""
         if self._drain:
             return RequestError("unavailable", "this router is draining")
+        if self._congestion.is_congested:
+            return RequestError("overloaded", "this router's network is congested")
         if not self._allocator.has_quorum:
             return RequestError("unavailable", "this router cannot reach a journal quorum")
         if not self.journal.is_storage_healthy():
@@ -442,7 +455,7 @@ class RouterCore:
             elif isinstance(message, Takeover):
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
-            elif not isinstance(message, (NoRuns, TickTime)):
+            elif not isinstance(message, (NoRuns, TickTime, SendTime)):
                 self.journal.receive_message(sender_id, cast("JournalMessage", message))
 
     def _deliver_local_messages(self) -> None:
@@ -456,7 +469,11 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
-        for process_id, messages in self._outbox.take_batches().items():
+        now = self._clock.monotonic()
+        for process_id, messages in self._outbox.take_batches(
+            lambda peer_id: self._congestion.reserve_frame(peer_id, now)
+        ).items():
             if self._ticks.tick_seconds:
                 messages.append(self._ticks.get_tick_time())
+            messages.append(SendTime(self._info.boot_id, now))
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

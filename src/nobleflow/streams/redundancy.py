@@ -29,7 +29,7 @@ class RedundancyController:
         self._membership = membership
         self._review_at = 0.0
         self._running_seconds = 0.0
-        """Counted in reviews, so that a stall of this process is not held against others, and slower while peers are."""
+        """Counted in reviews, so that neither a stall of this process nor congestion is held against others."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
         self._peers: Sequence[Peer] = ()

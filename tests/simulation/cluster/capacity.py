@@ -132,21 +132,18 @@ class LimitedProcess(RouterProcess):
 
     def receive_worker_input(self, callback, *arguments):
         link, now = callback.__self__, self.cluster.events.now
-        if callback == link._accept:
-            self._admit_handshake(callback, *arguments)
-            return
         # One read takes all frames that have waited in a socket.
         if self._read_times.get(link, 0.0) < self.machine.ready_since:
             self._read_times[link] = now
             self._charge_socket_calls(1)
         super().receive_worker_input(callback, *arguments)
 
-    def _admit_handshake(self, callback, *arguments):
+    def admit_handshake(self, accept_worker):
         now = self.cluster.events.now
         if (start_time := max(self._next_handshake_time, now)) < self.machine.ready_since + MAX_HANDSHAKE_WAIT_SECONDS:
             seconds = self.machine.slowdown * STREAM_WEIGHT * CONNECTION_SECONDS
             self._next_handshake_time = start_time + seconds / HANDSHAKE_CPU_SHARE
-            callback(*arguments)
+            accept_worker()
 
     def send_frame(self, process_id, payload):
         self.machine.charge_cpu(FRAME_SECONDS)

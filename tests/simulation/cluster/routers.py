@@ -170,6 +170,9 @@ class RouterProcess:
         while self._unread_worker_input:
             self._unread_worker_input.popleft()()
 
+    def admit_handshake(self, accept_worker):
+        accept_worker()
+
     def receive_worker_input(self, callback, *arguments):
         """A frame or a close has reached a worker's socket."""
         self._unread_worker_input.append(partial(callback, *arguments))

@@ -33,7 +33,7 @@ class WorkerLink:
         if process.refuses_connections:
             self.reset()
         else:
-            self._upstream.send(self._accept)
+            self._upstream.send(process.admit_handshake, self._accept)
 
     def send(self, data):
         if data == SPARE_FRAME:

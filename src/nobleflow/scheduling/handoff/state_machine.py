@@ -263,7 +263,7 @@ class Handoff:
     def expire_leases(self, read_at: float, now: float) -> None:
         """Call it at least every 0.25 s while the stream gets no tokens."""
         local_id = self._context.outbox.local_id
-        expired_before = read_at - LEASE_TIMEOUT_SECONDS
+        expired_before = read_at - LEASE_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
         self._detach_jobs(
             lambda job: job.registry_id not in (local_id, None) and job.is_silent_since(expired_before), now
         )

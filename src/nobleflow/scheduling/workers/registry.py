@@ -316,6 +316,7 @@ class WorkerRegistry:
             return
         is_partitioned = self._reachability.has_unreachable_member(job.receipt)
         timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
+        timeout_seconds *= self._context.outbox.timeout_factor
         if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             members = self._reachability.list_serving_routers(job.receipt)
             url = members[0].worker_url if members else None
