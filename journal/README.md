@@ -12,6 +12,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [The storm's tail](storm-tail.md) | Load sharing between pools, the loss alarm, bursts and long contexts |
+| [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
