@@ -1,14 +1,22 @@
 """With default settings, an idle process sends each token at once, and a busy one trades latency for fewer frames."""
 
 from collections import Counter
+from itertools import pairwise
 from statistics import median
 
+import pytest
+
+from nobleflow.router import core_load
+from nobleflow.router.core_config import CoreConfig
+from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.timing_checks import check_latency, list_emissions
 
 ROUND_TRIP_SECONDS = 0.02
 ANSWER_TOKENS = 70
 MEASURED_SECONDS = 0.5
+TICK_SECONDS = CoreConfig().max_flush_interval_seconds
 
 
 def count_work(router, clients):
@@ -58,3 +66,49 @@ def test_busy_process_batches_frames_and_disk_writes():
 
     assert tokens_per_event > 2
     assert 0 < writes_per_second < 120
+
+
+@pytest.fixture
+def busy_cluster(monkeypatch):
+    """Every process ticks, and the wall clocks differ by thirds of a tick."""
+    monkeypatch.setattr(core_load, "_IDLE_STREAM_COUNT", -1)
+    monkeypatch.setattr(core_load, "_BUSY_STREAM_COUNT", 0)
+    cluster = SimulatedCluster()
+    for index, router in enumerate(cluster.routers):
+        router.unix_offset_seconds = index * TICK_SECONDS / 3
+        router.start()
+        cluster.advance_time(TICK_SECONDS / 3)
+    cluster.run_until(cluster.is_ready)
+    cluster.advance_time(1)
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=70, round_trip_seconds=ROUND_TRIP_SECONDS)
+    cluster.advance_time(2)
+    return cluster
+
+
+def measure_latency(cluster, router):
+    """Return the median wait of an event's oldest token, without the worker's network delay."""
+    client = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    cluster.run_until(lambda: client.is_finished and not cluster.workers[0].agent.jobs)
+    emit_times = [time - START_MONOTONIC_TIME for time in cluster.workers[0].simulated_jobs[-1].emit_times]
+    latencies = (time - emit_times[count] for (_, count), (time, _) in pairwise(client.response.arrivals))
+    return median(latencies) - ROUND_TRIP_SECONDS / 2
+
+
+@pytest.mark.parametrize("router_index", [0, 1, 2])
+def test_token_waits_for_one_tick_whether_or_not_it_is_relayed(busy_cluster, router_index):
+    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
+
+    assert TICK_SECONDS / 2 < measure_latency(busy_cluster, busy_cluster.routers[router_index]) < TICK_SECONDS + 0.005
+
+
+def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearly_full(busy_cluster):
+    router = busy_cluster.routers[0]
+    latencies = [measure_latency(busy_cluster, router)]
+    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
+    for utilization in (0.6, 0.9, 0.6):
+        for _ in range(12):
+            router.processes[0].core.report_cpu_utilization(utilization)
+        busy_cluster.advance_time(1)
+        latencies.append(measure_latency(busy_cluster, router))
+
+    assert [latency > 1.5 * TICK_SECONDS for latency in latencies] == [True, False, True, False]
