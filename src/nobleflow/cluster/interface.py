@@ -72,6 +72,9 @@ class MembershipView(Protocol):
 
     def publish_load(self, load: ProcessLoad) -> None: ...
 
+    def set_timeout_factor(self, factor: float) -> None:
+        """Wait `factor` times as long for a heartbeat, because frames arrive late."""
+
     def announce_to_peers(self, topic: str, payload: bytes) -> None:
         """Deliver `payload` to the subscriber of `topic` in every reachable peer, within about a second."""
 

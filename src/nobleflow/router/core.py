@@ -32,6 +32,7 @@ from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_hold_share, compute_tick_share
+from nobleflow.router.core_pacing import FramePacer
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -169,6 +170,7 @@ class RouterCore:
         )
         self._congestion = CongestionMonitor()
         self._redundancy = RedundancyController(self.journal, info, membership)
+        self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
         self._heard_peer_ids: set[ProcessId] = set()
@@ -254,6 +256,7 @@ class RouterCore:
         self._read_at, self._checked_at = read_at, now
         self._congestion.check_timeouts(now)
         self._outbox.timeout_factor = timeout_factor = self._congestion.timeout_factor
+        self._membership.set_timeout_factor(timeout_factor)
         self.journal.set_timeout_factor(timeout_factor)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
@@ -370,6 +373,7 @@ class RouterCore:
 
     def _read_input(self) -> None:
         now = self._clock.monotonic()
+        self._pacer.start_tick(self._ticks.tick_seconds, now)
         if tick_seconds := self._ticks.tick_seconds:
             self._host.read_worker_sockets()
         self._registry.parse_reports()
@@ -470,9 +474,8 @@ class RouterCore:
     def _send_messages(self) -> None:
         self._deliver_local_messages()
         now = self._clock.monotonic()
-        for process_id, messages in self._outbox.take_batches(
-            lambda peer_id: self._congestion.reserve_frame(peer_id, now)
-        ).items():
+        batches = self._outbox.take_batches(lambda peer_id: self._congestion.reserve_frame(peer_id, now))
+        for process_id, messages in self._pacer.select_due_batches(batches).items():
             if self._ticks.tick_seconds:
                 messages.append(self._ticks.get_tick_time())
             messages.append(SendTime(self._info.boot_id, now))

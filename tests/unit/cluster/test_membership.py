@@ -83,6 +83,16 @@ def test_last_heartbeats_of_a_killed_process_do_not_revive_it_after_the_reset() 
     assert process.list_router_ids(is_alive=False) == {"r9"}
 
 
+def test_process_whose_frames_arrive_late_waits_longer_for_heartbeats() -> None:
+    cluster = start_converged_cluster(3)
+    del cluster.processes["r2:0"]
+    cluster.processes["r0:0"].membership.set_timeout_factor(2)
+    cluster.advance_time(3)
+    assert [process.list_router_ids(is_alive=False) for process in cluster.processes.values()] == [set(), {"r2"}]
+    cluster.advance_time(1)
+    assert cluster.is_converged()
+
+
 def test_third_router_stays_known_while_it_is_down_and_the_others_restart() -> None:
     cluster = start_converged_cluster(3)
     del cluster.processes["r2:0"]
