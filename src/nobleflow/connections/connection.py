@@ -178,7 +178,8 @@ class Connection:
     # The table's calls.
 
     def is_reading(self) -> bool:
-        return not (self._is_closing or self._is_reading_paused or self._is_input_ended)
+        """A TLS session answers some input by itself, so a full write buffer also pauses the reads."""
+        return not (self._is_closing or self._is_reading_paused or self._is_writing_paused or self._is_input_ended)
 
     def set_queued(self, is_queued: bool) -> None:
         """Polls skip a connection that waits in the read queue."""
@@ -236,17 +237,16 @@ class Connection:
             self.abort(error.with_traceback(None))
             return
         unsent_size = len(self._unsent_bytes)
-        if self.row.has_unsent_bytes != (unsent_size > 0):
-            self.row.has_unsent_bytes = unsent_size > 0
-            self.update_registration()
-            if self.row.is_output_ended:
-                self._owner.request_close(self)
-        if self._is_writing_paused and unsent_size <= self.max_unsent_bytes // 4:
-            self._is_writing_paused = False
-            self.protocol.resume_writing()
-        elif not self._is_writing_paused and unsent_size > self.max_unsent_bytes:
-            self._is_writing_paused = True
+        was_paused = self._is_writing_paused
+        self._is_writing_paused = unsent_size > self.max_unsent_bytes // (4 if was_paused else 1)
+        self.row.has_unsent_bytes = unsent_size > 0
+        self.update_registration()
+        if self.row.is_output_ended and not unsent_size:
+            self._owner.request_close(self)
+        if self._is_writing_paused and not was_paused:
             self.protocol.pause_writing()
+        elif was_paused and not self._is_writing_paused:
+            self.protocol.resume_writing()
 
     def finish_output(self) -> None:
         if self._is_aborted or (self._is_closing and not self._unsent_bytes):

@@ -83,6 +83,20 @@ async def test_slow_reader_gets_partial_writes_in_order_and_then_the_close(serve
     await wait_until(lambda: protocol.events == [*earlier_events, "pause", "resume", "closed"])
 
 
+async def test_client_that_reads_nothing_is_not_read_until_it_does(server):
+    reader, writer, protocol = await server.connect_client()
+    protocol.connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+    server.table.is_startup_delayed = lambda: True  # For short batches.
+    writer.transport.pause_reading()
+    writer.write(data := Random(1).randbytes(4 << 20))
+    await wait_until(lambda: protocol.events)
+    for _ in range(1000):
+        await asyncio.sleep(0)
+    assert protocol.connection.get_write_buffer_size() < 1 << 20
+    writer.transport.resume_reading()
+    assert await reader.readexactly(len(data)) == data
+
+
 @pytest.mark.parametrize("state", ["reading", "paused", "closing"])
 async def test_reset_is_reported_once_and_no_call_raises(server, state):
     _, writer, protocol = await server.connect_client()
