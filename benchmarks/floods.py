@@ -33,15 +33,17 @@ def _send_flood(flood: Flood, ca_file: Path | None) -> None:
     run_event_loop(flood.send_data(ca_file and ssl.create_default_context(cafile=ca_file), Counter()))
 
 
-async def _time_acceptance(cluster: LocalCluster, delay_seconds: float) -> float | None:
-    """Return None unless a request on a new connection, from the flood's own address, is accepted within 5 s."""
+async def _time_acceptance(cluster: LocalCluster, source_host: str, delay_seconds: float) -> float | None:
+    """Return None unless a request on a new connection is accepted within 5 s."""
     await asyncio.sleep(delay_seconds)
     started_at, body = time.monotonic(), {"model": cluster.model, "prompt_token_ids": [1], "max_tokens": 1}
     headers, url = {"Authorization": f"Bearer {cluster.api_key}"}, f"{cluster.router_urls[0]}/v1/streams"
     try:
         async with (
             asyncio.timeout(5),
-            aiohttp.ClientSession(headers=headers) as session,
+            aiohttp.ClientSession(
+                headers=headers, connector=aiohttp.TCPConnector(local_addr=(source_host, 0))
+            ) as session,
             session.post(url, json=body, ssl=cluster.tls_context or True) as response,
         ):
             seconds = time.monotonic() - started_at
@@ -49,6 +51,13 @@ async def _time_acceptance(cluster: LocalCluster, delay_seconds: float) -> float
             return seconds if response.ok else None
     except (aiohttp.ClientError, TimeoutError):
         return None
+
+
+async def _describe_acceptances(cluster: LocalCluster, source_host: str) -> str:
+    delays = [1 + FLOOD_SECONDS * index / REQUEST_COUNT for index in range(REQUEST_COUNT)]
+    results = await asyncio.gather(*(_time_acceptance(cluster, source_host, delay) for delay in delays))
+    times = [seconds for seconds in results if seconds is not None]
+    return f"{len(times)} of {REQUEST_COUNT}" + (f" (median {statistics.median(times):.2f} s)" if times else "")
 
 
 async def measure_floods(directory: Path, names: list[str], has_tls: bool) -> None:
@@ -64,14 +73,13 @@ async def measure_floods(directory: Path, names: list[str], has_tls: bool) -> No
             sender = get_context("spawn").Process(target=_send_flood, args=(flood, ca_file), daemon=True)
             load.take_sample()
             sender.start()
-            delays = [1 + FLOOD_SECONDS * index / REQUEST_COUNT for index in range(REQUEST_COUNT)]
-            times = list(filter(None, await asyncio.gather(*(_time_acceptance(cluster, delay) for delay in delays))))
+            same, other = await asyncio.gather(*(_describe_acceptances(cluster, f"127.0.0.{n}") for n in (1, 2)))
             sender.kill()
             await asyncio.sleep(2)
             sample = load.take_sample()
             print(
                 f"{name}: longest stall {max(sample.stall_seconds):.2f} s, {len(sample.errors)} errors; "
-                f"{len(times)} of {REQUEST_COUNT} accepted, median {statistics.median(times or [0]):.2f} s",
+                f"accepted from the flood's address {same}, from another {other}",
                 flush=True,
             )
 
