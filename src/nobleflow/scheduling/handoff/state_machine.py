@@ -281,6 +281,8 @@ class Handoff:
     def advance(self, seeker: SlotSeeker, now: float) -> StartEpoch | EndStream | None:
         """`seeker` gets the slots that a search finds."""
         candidates, primary = self._candidates, self._primary
+        if primary is None and (first_job := self._find_punctual_first_job(now)):
+            return self._advance_first_job(first_job, now)
         self._review_progress(now)
         state = self._get_state(now)
         rule, effect = RULES[state], None
@@ -327,14 +329,28 @@ class Handoff:
         if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
                 self.quiet_until = self._get_progress_time() + _DETACHED_PROGRESS_TIMEOUT_SECONDS
-        elif state is State.UNASSIGNED and self._awaits_first_answer(now + _FIRST_ANSWER_WAIT_SECONDS):
-            self.deadline = now + _FIRST_ANSWER_WAIT_SECONDS
         elif candidates.is_active or state is State.DETACHED:
             self.deadline = now
 
-    def _awaits_first_answer(self, until: float) -> bool:
-        jobs = self._candidates.jobs
-        return len(jobs) == 1 and not self.has_timeouts and jobs[0].is_prepared and not jobs[0].is_unanswered(until)
+    def _find_punctual_first_job(self, now: float) -> JobProxy | None:
+        """Return the only job of an UNASSIGNED stream that no worker has failed, unless its answer is nearly due."""
+        candidates = self._candidates
+        if self._needed_since is None or len(candidates.jobs) != 1 or candidates.attempts.awaits_progress:
+            return None
+        [job] = candidates.jobs
+        return job if job.condition == "healthy" and not job.is_unanswered(now + _FIRST_ANSWER_WAIT_SECONDS) else None
+
+    def _advance_first_job(self, job: JobProxy, now: float) -> StartEpoch | None:
+        """Nearly every stream starts like this, with nothing to compare, search for or time."""
+        due_time = now + _FIRST_ANSWER_WAIT_SECONDS
+        self.quiet_until = due_time if job.registry_id == self._context.outbox.local_id else -inf
+        if job.is_accepted:
+            self.deadline = inf
+            return self._promote_candidate(job, State.UNASSIGNED, now)
+        self.deadline = due_time
+        if not job.is_prepared:
+            job.send_prepare(now)
+        return None
 
     def _get_state(self, now: float) -> State:
         primary = self._primary
