@@ -195,3 +195,30 @@ def test_worker_is_not_told_that_a_refused_settlement_paid_it():
     cluster.run_until(lambda: cluster.workers[0].claim_results)
 
     assert [amount for *_, amount in cluster.workers[0].claim_results] == [0]
+
+
+def test_view_of_a_refused_settlement_does_not_go_back_to_paid_when_the_leader_dies():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.apply_operation = lambda settlement: SettleResult("conflict")
+    led_streams = cluster.routers[0].processes[0].core._streams
+    cluster.run_until(lambda: not led_streams, step_seconds=0.0001)
+
+    cluster.routers[0].kill()
+
+    summary = cluster.query_stream(client.receipt)
+    assert (summary.is_settlement_refused, summary.get_payment()) == (True, (None, 0))
+
+
+def test_lone_follower_answers_a_query_about_an_unsettled_stream():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.advance_time(2)
+
+    for router in cluster.routers[:2]:
+        router.kill()
+
+    assert cluster.query_stream(client.receipt).end.token_count == 10

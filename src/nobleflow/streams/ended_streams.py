@@ -108,7 +108,8 @@ class EndedStreams:
         else:
             if not request.includes_prompt:
                 summary = msgspec.structs.replace(summary, generation_request=b"")
-            send(process_id, QueryResult(request.request_id, summary))
+            is_provisional = not (summary.is_settled or summary.is_settlement_refused)
+            send(process_id, QueryResult(request.request_id, summary, is_provisional))
 
     def _release_local_reader(self, process_id: ProcessId, request: _Request) -> None:
         """A local lease never times out. Any other asker repeats its request to all members."""

@@ -89,6 +89,8 @@ class ReleaseReader(RelayMessage, tag="r_release"):
 class QueryResult(RelayMessage, tag="r_result"):
     request_id: int
     summary: StreamSummary
+    is_provisional: bool = False
+    """It is from a follower, which may not know yet that SETTLED has committed."""
 
 
 class Refusal(RelayMessage, tag="r_refusal"):

@@ -50,6 +50,8 @@ class _PendingQuery:
     callback: QueryCallback
     deadline: float
     retry_at: float
+    fallback: tuple[StreamSummary, ProcessId] | None = None
+    """A provisional answer, for the case that no leader gives one."""
 
 
 class ReaderRegistry:
@@ -113,8 +115,8 @@ class ReaderRegistry:
         elif isinstance(message, DelayProbe):
             self._outbox.send(source_id, DelayEcho(message.sent_at))
         elif isinstance(message, QueryResult):
-            if query := self._queries.pop(message.request_id, None):
-                query.callback(message.summary, source_id)
+            if query := self._queries.get(message.request_id):
+                self._receive_query_result(query, source_id, message, now)
         elif isinstance(message, Refusal):
             error = RequestError(message.code, message.message)
             if query := self._queries.pop(message.request_id, None):
@@ -166,10 +168,22 @@ class ReaderRegistry:
                 del self._queries[query.message.request_id]
                 message = "this router cannot reach the stream's quorum; ask another"
                 error = self._context.build_unavailable_error(query.message.receipt, message)
-                query.callback(error, self._outbox.local_id)
+                result, source_id = query.fallback or (error, self._outbox.local_id)
+                query.callback(result, source_id)
             elif now >= query.retry_at:
                 self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
+
+    def _receive_query_result(
+        self, query: _PendingQuery, source_id: ProcessId, result: QueryResult, now: float
+    ) -> None:
+        """The queries of operators and workers, which have no `wallet_id`, depend on the settlement."""
+        if not result.is_provisional or query.message.wallet_id is not None or query.message.cancels:
+            del self._queries[result.request_id]
+            query.callback(result.summary, source_id)
+        elif query.fallback is None:
+            query.fallback = result.summary, source_id
+            self._ask_members(query, now)
 
     def _extend_deadlines(self, pause_seconds: float, now: float) -> None:
         """A new leader may have charged a caller while this process was paused, so its reader needs more time."""
