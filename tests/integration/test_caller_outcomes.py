@@ -9,7 +9,7 @@ import pytest
 
 from nobleflow.localcluster.process_tree import list_processes
 from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Response
+from tests.integration.probe import ENDLESS, Response, build_refusal
 from tests.support import wait_until
 
 BODIES = {
@@ -42,6 +42,11 @@ async def start_whole_answer(probe, worker, path):
     return request, receipt
 
 
+async def wait_for_takeover(probe):
+    """Until then the old leader could win the next election, and commit the record that only it has."""
+    await wait_until(lambda: any("took over a segment" in router.read_log() for router in probe.cluster.routers[1:]))
+
+
 def set_file_size_limit(router, size_bytes):
     """At a limit of 0, every write to a file fails with EFBIG."""
     for process in list_processes(router.pid):
@@ -59,6 +64,7 @@ async def test_whole_answer_is_not_sent_by_a_leader_that_cannot_commit_its_end(s
     await worker.send_runs(last_run)
 
     assert (await request).get_error() == (503, "unavailable")
+    await wait_for_takeover(probe)
     await partition.heal()
     await probe.verify_balance(charged_count=0)
 
@@ -81,6 +87,7 @@ async def test_background_receipt_is_not_sent_by_a_leader_that_is_cut_off_after_
         follower.resume()
 
     assert (await request).get_error() == (503, "unavailable")
+    await wait_for_takeover(probe)
     await partition.heal()
     await probe.verify_balance(charged_count=0)
 
@@ -137,3 +144,4 @@ async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(p
 
     assert (await probe.wait_for_settlement(unknown_stream.receipt))["charged"] == 0
     await probe.verify_balance((await probe.wait_for_settlement(known_stream.receipt))["charged"])
+    assert await unknown_stream.wait_for_end() == build_refusal(410, "expired")

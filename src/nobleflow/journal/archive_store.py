@@ -86,7 +86,10 @@ class ArchiveStore:
         if item_index in (erasures := self.get_erasures(segment_id)):
             return "deleted" if has_bitmap_index(erasures.deleted, item_index) else "expired"
         if (archive := self.archives.get(segment_id)) is not None:
-            return "present" if archive.is_readable(item_index) else "absent"
+            if archive.is_readable(item_index):
+                return "present"
+            may_arrive = item_index in archive.missing_indexes or self.get_phase(segment_id) != "closed"
+            return "absent" if may_arrive else "nonexistent"
         return "expired" if segment_id in self.catalog.tombstones else "absent"
 
     def write_item(self, segment_id: SegmentId, item_index: int, data: bytes | None) -> None:

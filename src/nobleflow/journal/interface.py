@@ -7,7 +7,8 @@ from typing import Literal, Protocol
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 SegmentPhase = Literal["unknown", "recovering", "active", "closed", "deleted"]
-ItemState = Literal["absent", "present", "expired", "deleted"]
+ItemState = Literal["absent", "present", "expired", "deleted", "nonexistent"]
+"""An `absent` item may still arrive. A `nonexistent` one is lacking in a closed segment."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -33,7 +33,7 @@ class EndedStreams:
         key = parse_receipt(receipt)
         item_state = self._table.journal.get_item_state(*key)
         has_copy = item_state == "present" or self._get_ended_state(key) is not None
-        return item_state in ("expired", "deleted") or (has_copy and self._is_serving(key))
+        return item_state in ("expired", "deleted", "nonexistent") or (has_copy and self._is_serving(key))
 
     def is_deleted(self, receipt: str) -> bool:
         return self._table.journal.get_item_state(*parse_receipt(receipt)) == "deleted"
@@ -44,6 +44,9 @@ class EndedStreams:
         if item_state == "expired" or (item_state == "deleted" and is_internal_query(request)):
             retention = "the stream's tokens are past their retention period"
             send(process_id, Refusal(_get_request_id(request), "expired", retention))
+        elif item_state == "nonexistent":
+            message = "the stream's journal has closed without it"
+            send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
         elif item_state == "deleted":
             if not is_deletion(request) or journal.delete_archive_item(*key):
                 send(process_id, build_not_found(request))

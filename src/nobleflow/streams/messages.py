@@ -99,6 +99,8 @@ class Refusal(RelayMessage, tag="r_refusal"):
     request_id: int
     code: ErrorCode
     message: str
+    is_nonexistent: bool = False
+    """The stream was never accepted, or a forced close has lost it."""
 
 
 class DelayProbe(RelayMessage, tag="r_delay_probe"):

@@ -64,6 +64,7 @@ class Reader:
         "_wallet_id",
         "cancels_on_close",
         "is_buffered",
+        "is_caller",
         "is_closed",
         "is_started",
         "lease",
@@ -81,8 +82,10 @@ class Reader:
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
+        self.is_caller = False
+        """Its request creates the stream, or repeats that creation."""
         self.is_buffered = self.cancels_on_close = False
-        """As in NewStream, for the reader of a request that creates a stream or repeats its creation."""
+        """As in a caller's NewStream."""
         context.readers[self.reader_id] = self
         context.start_deadlines[self] = context.clock.monotonic() + START_TIMEOUT_SECONDS
 

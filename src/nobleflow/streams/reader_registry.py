@@ -122,7 +122,9 @@ class ReaderRegistry:
             if query := self._queries.pop(message.request_id, None):
                 query.callback(error, source_id)
             elif reader := self.readers.get(message.request_id):
-                reader.fail(error)
+                # A repeat can find its key just before the reservation is withdrawn. The next one starts a stream.
+                is_retryable = message.is_nonexistent and reader.is_caller and not reader.is_started
+                reader.fail(RequestError("unavailable", message.message) if is_retryable else error)
         elif reader := self.readers.get(message.reader_id):
             if isinstance(message, ReaderUpdate):
                 reader.receive_update(source_id, message, now)

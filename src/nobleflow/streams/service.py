@@ -80,6 +80,7 @@ class StreamService:
 
     def _create_caller_reader(self, request: NewStream, sink: StreamSink) -> Reader:
         reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)
+        reader.is_caller = True
         reader.is_buffered, reader.cancels_on_close = request.is_buffered, request.cancels_on_close
         return reader
 
