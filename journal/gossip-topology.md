@@ -29,9 +29,9 @@ replaced): 1 ms links, one seed, and the staleness of every pair sampled 40 time
 - Gossip once per machine, through process 0, was the original design and was not built. It divides the traffic by the
   number of processes, but each process must still decode every load, and the death of process 0 would blind its siblings.
 
-## Cost
+## Cost in releases 0.1.0 and 0.2.0
 
-A round's encoding, decoding and merging takes 3.5 µs at 3 processes, 37 µs at 64 and 96 µs at 256 (best of 200), with
+A round's encoding, decoding and merging took 3.5 µs at 3 processes, 37 µs at 64 and 96 µs at 256 (best of 200), with
 messages of 0.2, 4.5 and 18 KB. Three things keep it there: addresses and URLs are fetched once per boot and not
 gossiped, a load stays encoded until somebody reads it, and rounds slow down as they grow (49 ms at 64, 106 ms at 256).
 
@@ -43,6 +43,34 @@ includes the core's 20 ms timer and the ledger's heartbeats. The machine (32 vCP
 | % of a core | 1.8-2.1 | 2.0-2.3 | 2.4-2.5 |
 | Outbound links | 2 | 4 | 4 |
 
+## 1,024 processes
+
+Slowing the rounds kept the cost flat and let the view age instead. The failure timeout had to follow it, and a
+`MemberRecords` message compared every record with every member.
+
+| Option | Verdict |
+|---|---|
+| The same loop at a constant rate | Not built. From the 96 µs at 256 it would take 0.6% of a core with warm caches, and several times that between a busy process's ticks. |
+| Events instead of state, as in SWIM: neighbors watch each other, deaths are flooded, and loads travel as aggregates | Not built. Its steady cost is constant, but a small side of a partition needs a timeout for every few peers, and on healing each side tells the other that its live members are dead. Finding the only free slot would need a protocol of its own. |
+| **The same protocol on NumPy arrays** | A round is about 25 array operations at any size, so its rate stays at 16 a second. Sums over all pools and the list of pools with a free slot are array operations too. |
+
+`python -m benchmarks.gossip_scale 64 256 1024`, one seed. The figures before are of a2b7f68, from a similar program.
+
+| Processes | 64 | 256 | 1,024 |
+|---|---|---|---|
+| Age of a load, p99, s: before / now | 0.45 / 0.44 | 0.94 / 0.58 | 3.9 / 0.73 |
+| A silent failure is noticed by all, s | 2 / 1.94 | 3.4 / 1.94 | 10.8 / 1.94 |
+| Longest handling of one message, ms | 0.7 / 0.45 | 8 / 1.3 | 118 / 2.7 |
+| Merging one round now, median, ms | 0.04 | 0.05 | 0.10 |
+| Dials of one dead router per second, by the whole cluster: before (by the source) / now | 240 / 32 | 1,008 / 39 | 4,080 / 32 |
+
+**The cost that still grows** is bytes: 84 for each process with one model, so 1.4 MB/s per process at 1,024, beside
+the 0.8 MB/s of its journal. Each further model adds 40. Ages grow with the fourth root of the size, so at a few thousand
+processes both this and the fixed timeout would need a second level.
+
+News for everyone, such as a worker's quarantine, rides in the same frames: each process forwards an announcement once to
+each of its four targets. Sent directly, it opened a TLS link to every process.
+
 ## Details that each fix a failure
 
 | Rule | Without it |
@@ -50,7 +78,9 @@ includes the core's 20 ms timer and the ledger's heartbeats. The machine (32 vCP
 | A heartbeat carries its age, which grows at each hop. | A new process would take every gossiped entry for alive, and forgotten routers would be passed back and forth for ever. Timestamps would need synchronized clocks. |
 | A version starts at the clock's milliseconds, and a process that sees a higher version of itself continues from there. | A router whose clock went back would lose against its previous boot until the clock caught up. |
 | Dead members are kept on disk, and forgotten only while three routers are alive. | Two routers that restart while the third is down could not name a third member for a segment. |
-| One dead member or seed is contacted every 250 ms. | The two sides of a partition would form separate rings and never merge. |
+| Every 250 ms, about two processes of the cluster contact each dead member or seed. | The two sides of a partition would form separate rings and never merge. |
+| After a link reset, only a heartbeat that was produced later revives the peer. | A killed router's last heartbeats were still being forwarded. On 96 real processes it changed between dead and alive over ten times in 1.5 s. |
+| A round skips a target that has been silent for half of the timeout. | A process whose targets fail together, as in a zone, would be taken for dead with them. |
 | A link names the process that it expects. | An address that passed to another router would deliver journal messages to the wrong member. |
 | Conflicting ids are refused when a link opens. | Process ids are a CRC-32 of the router id; two routers with one id would both act as one member of a segment. |
 | A process sends only on links that it opened, and only the opener closes an idle one. | An idle close would look like a crash and start elections, and simultaneous dials would need a tie-break. |

@@ -125,8 +125,9 @@ def test_cluster_grows_from_3_routers_to_40_and_back_under_load():
     leader_count = sum(bool(process.core.get_load().stream_count) for process in cluster.list_processes())
     for kept_router in cluster.routers[-3:]:
         # A segment has one member in each zone, so only the next zone must wait for the copies.
-        for router in [router for router in cluster.routers if router.zone == kept_router.zone][:-1]:
-            drain_router(cluster, router)
+        routers = [router for router in cluster.routers if router.zone == kept_router.zone][:-1]
+        drain_router(cluster, *routers)
+        for router in routers:
             cluster.lose_router(router)
         cluster.advance_time(2)
         cluster.run_until(lambda: all(map(has_all_copies, cluster.list_processes())), 60, 1)

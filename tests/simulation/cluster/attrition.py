@@ -64,13 +64,14 @@ def _replace_all_routers(cluster):
         cluster.lose_router(router)
 
 
-def drain_router(cluster, router):
-    """Return when the router would exit."""
+def drain_router(cluster, *routers):
+    """Return when the routers would exit."""
+    processes = [process for router in routers for process in router.processes]
     fault = cluster.fault_log.start_fault(ROUTERS)
-    for process in router.processes:
+    for process in processes:
         process.core.start_drain()
-    cluster.run_until(lambda: all(process.core.is_drained() for process in router.processes), DRAIN_TIMEOUT_SECONDS)
-    for process in router.processes:
+    cluster.run_until(lambda: all(process.core.is_drained() for process in processes), DRAIN_TIMEOUT_SECONDS)
+    for process in processes:
         process.core.journal.resign()
     cluster.advance_time(0.1)
     fault.ended_at = cluster.events.now
