@@ -193,3 +193,15 @@ def test_output_that_a_prompt_can_provoke_quarantines_only_on_the_streams_of_two
             assert client.end == ("stop", 30)
 
     assert list_quarantined_ids(cluster) == [suspect.worker_id] * is_quarantined
+
+
+def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one():
+    cluster = SimulatedCluster().start(12)
+    for worker in cluster.workers:
+        write_control_tokens(worker)
+    correct_worker = cluster.add_worker(slot_count=1, prefill_tokens_per_second=100)
+    clients = [cluster.open_stream(answer_length=120) for _ in range(3)]
+
+    for client in clients:
+        assert set(settle_stream(cluster, client)) == {correct_worker.worker_id}
+        assert client.end == ("stop", 120)

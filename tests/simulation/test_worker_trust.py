@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
@@ -105,3 +106,15 @@ def test_pool_admits_at_once_after_a_late_step_of_its_only_worker():
     cluster.advance_time(1)
 
     assert [client.end for client in clients] == [("stop", 1)] * 2
+
+
+@pytest.mark.parametrize(("delay_count", "max_quarantined_count"), [(1, 0), (12, 6)])
+def test_slow_network_quarantines_few_workers_at_a_time(delay_count, max_quarantined_count):
+    cluster = create_cluster(30)
+    [process] = cluster.routers[0].processes
+    for index in range(delay_count + 4):
+        for worker in cluster.workers:
+            worker.round_trip_seconds = cluster.random.choice([0.04, 1.2, 1.2]) if index < delay_count else 0.04
+        count_prompts(cluster, 20, 0.05, answer_length=400, max_tokens=400 if index < 2 else 1)
+        penalties = process.core.penalties.penalties.values()
+        assert sum(penalty.ends_at > process.machine.monotonic() for penalty in penalties) <= max_quarantined_count

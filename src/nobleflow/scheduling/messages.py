@@ -194,6 +194,13 @@ class RelayRuns(RelayMessage, tag="s_runs"):
     batch: RunBatch
 
 
+class ReportTimeout(RelayMessage, tag="s_timeout"):
+    """A job missed a deadline at its leader. The worker's registry decides whether the worker is at fault."""
+
+    worker_id: str
+    cause: str
+
+
 class QuarantineWorker(RelayMessage, tag="s_quarantine"):
     """Sent once to every process. One that misses it gives the worker one more job."""
 
@@ -215,6 +222,7 @@ RegistryMessage = (
     | StopJob
     | ReleaseJob
     | ReportPayment
+    | ReportTimeout
     | QuarantineWorker
 )
 LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns

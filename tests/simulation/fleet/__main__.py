@@ -10,6 +10,7 @@ import numpy as np
 
 from tests.simulation.fleet.run import run_seed
 
+TARGET_STALL_SECONDS = 0.9
 TAIL_SHARE = 0.03
 """The mean of the worst samples varies far less between seeds than a percentile does."""
 
@@ -39,6 +40,7 @@ def summarize_runs(results):
         p50, p99 = np.quantile(values, [0.5, 0.99], method="inverted_cdf").round(3)
         tail_mean = np.sort(values)[-1 - int(TAIL_SHARE * len(values)) :].mean().round(3)
         summary[name] = {"count": len(values), "p50": p50, "p99": p99, "tail_mean": tail_mean}
+        summary[name]["over_target"] = sum(value > TARGET_STALL_SECONDS for value in values)
     return summary
 
 

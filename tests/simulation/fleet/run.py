@@ -21,6 +21,7 @@ from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.fleet.scenarios import build_scenario
 
+ONSET_SECONDS = 10
 DRAIN_SECONDS = 5
 """The run continues for this long without requests or faults, so that the last stalls end."""
 _ONE_BYTE_PER_TOKEN = TokenFormat(template=b".", is_per_token=True)
@@ -134,6 +135,8 @@ class FleetRun:
                 continue
             for name in client.fault_names - {"wifi", "warmup"}:
                 samples[name.partition("-")[0]].append(client.stall_seconds)
+            if "storm-onset" in client.fault_names:
+                samples["onset"].append(client.stall_seconds)
             if client.requested_at < self.measured_from:
                 continue
             counts.update(["requests", client.outcome or "open"])
@@ -202,9 +205,14 @@ class FleetRun:
             raise ValueError(f"the fault kind={event.fault.kind} is not simulated")
 
     def _mark_streams(self, worker, fault_name):
+        seconds = self.cluster.events.now - self.measured_from
+        if seconds < 0:
+            fault_name = "warmup"
+        elif fault_name == "storm" and seconds < ONSET_SECONDS:
+            fault_name = "storm-onset"
         for job in worker.agent.jobs.values():
             if job.epoch and job.holds_slot and (client := self.clients_by_receipt.get(job.receipt)):
-                client.fault_names.add(fault_name if self.cluster.events.now >= self.measured_from else "warmup")
+                client.fault_names.add(fault_name)
 
 
 def run_seed(options, seed):

@@ -82,9 +82,10 @@ class Candidates:
             self.attempts.record_generator_failure(job.worker_id)
         elif refusal != "preempted":
             self.attempts.record_failure(job.worker_id)
-        cause = {"invalid": "impossible_context", "lost": "disconnected", "healthy": "no_progress"}.get(job.condition)
-        if cause and refusal is None:
-            self._context.penalties.start_quarantine(job.worker_id, cause, now)
+        if job.condition == "invalid" and refusal is None:
+            self._context.penalties.start_quarantine(job.worker_id, "impossible_context", now)
+        elif cause := {"lost": "disconnected", "healthy": "no_progress"}.get(job.condition):
+            job.send_timeout(cause)
 
     def adopt_job(self, job: JobProxy) -> None:
         self.jobs.append(job)

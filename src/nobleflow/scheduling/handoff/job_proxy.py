@@ -25,6 +25,7 @@ from nobleflow.scheduling.messages import (
     ReleaseJob,
     RenewJob,
     ReportPayment,
+    ReportTimeout,
     StopJob,
 )
 
@@ -312,6 +313,9 @@ class JobProxy:
     def send_payment(self, amount: int) -> None:
         result = ClaimResult(self._stream.receipt, "paid", amount, len(self._stream.assignments))
         self._send(ReportPayment(self.worker_id, result))
+
+    def send_timeout(self, cause: str) -> None:
+        self._send(ReportTimeout(self.worker_id, cause))
 
     def send_release(self) -> None:
         self._send(ReleaseJob(self._stream.receipt, self.worker_id))

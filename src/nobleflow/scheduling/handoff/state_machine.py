@@ -6,6 +6,7 @@ applies that state's rule, and returns the record to propose, if any.
 
 import logging
 from collections.abc import Callable
+from functools import partial
 from math import inf
 from typing import NamedTuple
 
@@ -187,6 +188,9 @@ class Handoff:
         elif report.epoch or not report.is_restored or self._has_recent_quorum():
             # A deposed leader must not stop a restored job: its successor may have assigned it.
             self._decline_job(registry_id, report.worker_id, report.epoch)
+            for job in self._candidates.jobs:
+                if report.is_restored and job.worker_id == report.worker_id:
+                    job.set_condition("detached", now)  # Its acceptance may still be on the way from its old registry.
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self._candidates.add_job(registry_id, offer, self._primary, now)
@@ -400,7 +404,7 @@ class Handoff:
                 self._candidates.attempts.record_suspect(primary.worker_id, "failed")
             elif state is State.FAILED and primary.condition == "healthy":
                 primary.mark_failure_recorded()
-                self._context.penalties.start_quarantine(primary.worker_id, "no_progress", now)
+                primary.send_timeout("no_progress")
 
     def _needs_competitors(self, now: float) -> bool:
         is_late = now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS
@@ -473,7 +477,7 @@ class Handoff:
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
         refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
-        if is_request_at_fault(max(refusal_count, attempts.count_empty_outputs()), is_search_exhausted=False):
+        if is_request_at_fault(refusal_count, is_search_exhausted=False):
             return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
@@ -511,11 +515,10 @@ class Handoff:
             attempts.prompt_refusal_count, is_search_exhausted=is_exhausted
         ):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        return (
-            EndStream("stop")
-            if is_request_at_fault(attempts.count_empty_outputs(), is_search_exhausted=is_exhausted)
-            else None
-        )
+        count_workers = partial(self._context.directory.count_workers, candidates.pool_key)
+        if attempts.suspects and attempts.is_empty_output_confirmed(count_workers, is_search_exhausted=is_exhausted):
+            return EndStream("stop")
+        return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
         """Only time in which this process ran and no worker had accepted counts toward an interruption."""
@@ -544,7 +547,7 @@ class Handoff:
         is_only_worker = self._context.directory.count_workers(self._candidates.pool_key) <= 1
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if is_only_worker and attempts.count_empty_outputs():
+        if attempts.count_empty_outputs() >= (1 if is_only_worker else 2):
             return EndStream("stop")
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

@@ -7,6 +7,8 @@ completed. See journal/worker-trust.md.
 from dataclasses import dataclass
 from math import inf
 
+from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
+
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
 MIN_IDLE_CONNECTION_SECONDS = 30.0
@@ -19,6 +21,8 @@ class WorkerHistory:
     recent_job_count: float = 0.0
     """Jobs of any kind, with a weight that its pool lets decay."""
     counted_loss_at: float = -inf
+    first_timeout_at: float = inf
+    """Since its last completed answer."""
 
     def record_job(self, *, is_standby: bool) -> None:
         self.recent_job_count += 1
@@ -26,6 +30,12 @@ class WorkerHistory:
 
     def record_completed_job(self) -> None:
         self.completed_job_count += 1
+        self.first_timeout_at = inf
+
+    def record_timeout(self, now: float) -> bool:
+        """Return whether it repeats an earlier one. A single outage can make several jobs time out."""
+        self.first_timeout_at = min(self.first_timeout_at, now)
+        return now - self.first_timeout_at > SILENT_LOSS_SECONDS
 
     def decay_recent_jobs(self, factor: float) -> None:
         self.recent_job_count *= factor

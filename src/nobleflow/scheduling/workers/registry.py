@@ -40,6 +40,7 @@ from nobleflow.scheduling.messages import (
     ReleaseJob,
     RenewJob,
     ReportPayment,
+    ReportTimeout,
     RequestSlot,
     StopJob,
 )
@@ -63,6 +64,7 @@ _RECENT_SESSION_SECONDS = 3.0
 """A worker that has just arrived may have fled a partition to the same side, so it is sent to a member."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_HISTORY_COUNT = 20_000
+_MAX_UNUSABLE_SHARE = 0.1
 
 
 class WorkerRegistry:
@@ -185,6 +187,9 @@ class WorkerRegistry:
         if isinstance(message, ConfirmJobGroup):
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
             return
+        if isinstance(message, ReportTimeout):
+            self._record_timeout(message, now)
+            return
         session = self.sessions.get(message.worker_id)
         if isinstance(message, QuarantineWorker):
             ends_at = self.penalties.record_quarantine(message, now)
@@ -219,6 +224,17 @@ class WorkerRegistry:
                 job.set_writer(sender_id, message.writer_handle)
             elif isinstance(message, ClassifyJob):
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
+
+    def _record_timeout(self, report: ReportTimeout, now: float) -> None:
+        """A slow router or network makes correct workers time out, many at once. That must not shrink the fleet."""
+        is_late = self._context.outbox.timeout_factor > 2 or self._context.health.is_suspect(now)
+        if is_late or not self._get_history(report.worker_id).record_timeout(now):
+            return
+        other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)
+        if sum(not session.worker.is_usable for session in other_sessions) <= _MAX_UNUSABLE_SHARE * len(self.sessions):
+            ends_at = self.penalties.start_quarantine(report.worker_id, report.cause, now)
+            if session := self.sessions.get(report.worker_id):
+                session.suspend_offers(ends_at)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job in self._context.leases.list_holders(process_id):

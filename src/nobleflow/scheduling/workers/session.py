@@ -20,7 +20,15 @@ from nobleflow.protocol.worker import (
     Stop,
 )
 from nobleflow.scheduling.interface import WorkerConnection
-from nobleflow.scheduling.messages import AssignJob, ExtendJob, PrepareJob, Priority, RelayRuns, RequestSlot
+from nobleflow.scheduling.messages import (
+    AssignJob,
+    ExtendJob,
+    PrepareJob,
+    Priority,
+    RelayRuns,
+    ReportTimeout,
+    RequestSlot,
+)
 from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.slots.prompt_caches import CacheScopes
@@ -270,9 +278,13 @@ class WorkerSession:
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
         self.jobs.remove_job(job)
-        if job.is_stalled or (detector.is_overdue and self.worker.used_slot_count == self.worker.held_slot_count):
-            detector.is_overdue = False
-            self._start_quarantine("no_progress", now)
+        if detector.is_overdue and self.worker.used_slot_count == self.worker.held_slot_count:
+            detector.is_overdue = False  # Its reports arrived without steps, which no network causes.
+            self.suspend_offers(self._context.penalties.start_quarantine(self.worker.worker_id, "no_progress", now))
+        elif job.is_stalled:
+            self._context.outbox.send(
+                self._context.outbox.local_id, ReportTimeout(self.worker.worker_id, "no_progress")
+            )
         elif job.has_sent_last_token:
             self._context.penalties.record_finished_job(self.worker.worker_id, now)
             self.worker.history.record_completed_job()
@@ -282,9 +294,6 @@ class WorkerSession:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
         self.worker.row.needs_review = True
         self.pool.update_free_slots(self.worker)
-
-    def _start_quarantine(self, cause: str, now: float) -> None:
-        self.suspend_offers(self._context.penalties.start_quarantine(self.worker.worker_id, cause, now))
 
     def _extend_prefix(self, job: Job, token_count: int, now: float) -> None:
         """The worker prefills the added tokens, and discards its early ones."""
