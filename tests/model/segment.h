@@ -200,7 +200,8 @@ inline void decide_configuration(State& state, int index, ProcessSet holders) {
   Entry& decided = state.configurations[leader.generation + 1];
   if (!decided.members) {
     decided = entry;
-    state.deciders |= holders;
+    // A leader that cannot write forgets its decision in a restart, and all members carry on in the old generation.
+    state.deciders |= contains(state.failing, index) ? state.get_members(index) : holders;
   } else if (decided.term != entry.term) {
     state.violation = TWO_CONFIGURATIONS;
   }

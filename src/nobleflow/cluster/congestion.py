@@ -82,7 +82,7 @@ class CongestionMonitor:
     def check_timeouts(self, now: float) -> None:
         if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             return
-        decay = 0.5 ** (_REVIEW_INTERVAL_SECONDS / _HALF_LIFE_SECONDS)
+        decay = 0.5 ** (min(now - self._reviewed_at, 2 * _REVIEW_INTERVAL_SECONDS) / _HALF_LIFE_SECONDS)
         self.timeout_factor = max(self.timeout_factor * decay, 1.0)
         self._frame_intervals = {
             key: seconds * decay

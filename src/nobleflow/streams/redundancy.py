@@ -12,6 +12,7 @@ from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.streams.followers import select_replacement
 
 REVIEW_INTERVAL_SECONDS = 0.25
+_MAX_COUNTED_SECONDS = 0.5
 REPLACE_AFTER_SECONDS = 5.0
 """Longer than a routine restart."""
 VACATE_AFTER_SECONDS = 30.0
@@ -27,9 +28,9 @@ class RedundancyController:
         self._journal = journal
         self._info = info
         self._membership = membership
-        self._review_at = 0.0
+        self._reviewed_at = 0.0
         self._running_seconds = 0.0
-        """Counted in reviews, so that neither a stall of this process nor congestion is held against others."""
+        """Leaves out the stalls of this process, and runs slower during congestion, which is no peer's failure."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
         self._peers: Sequence[Peer] = ()
@@ -39,15 +40,15 @@ class RedundancyController:
         """The closed segments that need no review until a peer's health changes."""
 
     def review_segments(self, now: float, timeout_factor: float, *, is_draining: bool) -> None:
-        if now < self._review_at:
+        if (elapsed_seconds := now - self._reviewed_at) < REVIEW_INTERVAL_SECONDS:
             return
-        self._review_at = now + REVIEW_INTERVAL_SECONDS
-        self._running_seconds += REVIEW_INTERVAL_SECONDS / timeout_factor
+        self._reviewed_at = now
+        self._running_seconds += min(elapsed_seconds, _MAX_COUNTED_SECONDS) / timeout_factor
         self._update_health()
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._review_open_segment(segment_id, retained_ids, is_draining)
-        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + REVIEW_INTERVAL_SECONDS:
+        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + _MAX_COUNTED_SECONDS:
             self._redundant_ids.clear()
         closed_ids = set(self._journal.list_closed_segments())
         self._redundant_ids &= closed_ids
