@@ -4,6 +4,7 @@ project(bench_fastpath LANGUAGES CXX)
 find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(nanobind CONFIG REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+find_library(NETTLE_LIBRARY nettle REQUIRED)
 
 nanobind_add_module(bench_fastpath NOMINSIZE LTO NB_SUPPRESS_WARNINGS
   src/bindings.cpp
@@ -22,5 +23,5 @@ nanobind_add_module(bench_fastpath NOMINSIZE LTO NB_SUPPRESS_WARNINGS
 )
 target_compile_features(bench_fastpath PRIVATE cxx_std_20)
 target_compile_options(bench_fastpath PRIVATE -Wall -Wextra -Wshadow)
-target_link_libraries(bench_fastpath PRIVATE OpenSSL::Crypto)
+target_link_libraries(bench_fastpath PRIVATE OpenSSL::Crypto ${NETTLE_LIBRARY})
 install(TARGETS bench_fastpath LIBRARY DESTINATION .)

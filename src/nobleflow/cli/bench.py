@@ -270,8 +270,8 @@ def _open_run(
 def _require_fast_path() -> None:
     if importlib.util.find_spec("bench_fastpath") is None:
         raise ConfigError(
-            "the load generator's native module is not installed. It needs a C++20 compiler and OpenSSL 3's headers "
-            "(Debian: g++ libssl-dev). In a checkout of Nobleflow, run: pip install ./tools/fastpath"
+            "the load generator's native module is not installed. It needs a C++20 compiler and the headers of "
+            "OpenSSL 3 and Nettle (Debian: g++ libssl-dev nettle-dev). In a checkout, run: pip install ./tools/fastpath"
         )
 
 

@@ -141,10 +141,10 @@ void bind_worker_network(nb::module_& module) {
 }
 
 SteadyWorker::MessageSender create_message_sender(nb::handle destination) {
-  if (!nb::isinstance<WebSocket>(destination)) return wrap_bytes_callback(nb::cast<nb::callable>(destination));
-  return [socket = nb::cast<std::shared_ptr<WebSocket>>(destination)](std::string_view message) {
-    socket->send_message(std::string(message));
-  };
+  if (!nb::isinstance<WebSocket>(destination)) return {wrap_bytes_callback(nb::cast<nb::callable>(destination))};
+  const auto socket = nb::cast<std::shared_ptr<WebSocket>>(destination);
+  return {[pointer = socket.get()](std::string_view message) { pointer->send_message(std::string(message)); },
+          socket->list_send_targets(), socket};
 }
 
 void bind_steady_worker(nb::module_& module) {

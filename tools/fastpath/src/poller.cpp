@@ -10,7 +10,7 @@
 
 namespace {
 
-constexpr size_t kHandlerBytes = 8 * kCacheLineBytes;
+constexpr size_t kHandlerBytes = 16 * kCacheLineBytes;
 
 int check_result(int result, const char* function_name) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), function_name);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 constexpr size_t kCacheLineBytes = 64;
 
@@ -17,7 +18,12 @@ struct MemoryRange {
   }
 };
 
+// Returns the start of `object`, with the reference counts that std::make_shared puts before it.
+inline MemoryRange get_header_range(const void* object) {
+  return {reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(object) - 2 * sizeof(void*)), 2 * kCacheLineBytes};
+}
+
 template <typename Object>
 MemoryRange get_memory_range(const Object* object) {
-  return {object, sizeof(Object) + kCacheLineBytes - alignof(Object)};
+  return {get_header_range(object).address, sizeof(Object) + kCacheLineBytes + alignof(Object)};
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "poller.h"
+#include "prefetch.h"
 #include "tls_session.h"
 
 struct Endpoint {
@@ -40,6 +41,7 @@ class Socket : public Poller::Handler, public std::enable_shared_from_this<Socke
   void reset();
 
  protected:
+  void prefetch_output() const { MemoryRange{output_.data(), 3 * kCacheLineBytes}.prefetch(); }
   // handle_tcp_connected() is called only if this returns true, because it costs a system call.
   virtual bool awaits_tcp_connection() const { return false; }
   virtual void handle_tcp_connected() {}

@@ -24,10 +24,10 @@ void append_values(std::string& message, const Value* values, size_t count = 1) 
 
 }  // namespace
 
-SteadyWorker::SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender send_message, ReporterState reporter,
+SteadyWorker::SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender sender, ReporterState reporter,
                            ReportPolicy policy, StepPlan steps, std::vector<SteadyJob> jobs)
     : timers_(std::move(timers)),
-      send_message_(std::move(send_message)),
+      sender_(std::move(sender)),
       policy_(policy),
       steps_(steps),
       state_{reporter, steps.step_end_time},
@@ -79,7 +79,13 @@ void SteadyWorker::schedule_report() {
   State state = state_;
   Event event = advance_state(state);
   while (!event.sends_report) event = advance_state(state);
-  timer_ = timers_->call_at(event.time, [this] { handle_report_due(); }, get_memory_range(this));
+  timer_ = timers_->call_at(event.time, ReportCallback{this}, get_memory_range(this));
+}
+
+void SteadyWorker::ReportCallback::prefetch_state() const {
+  MemoryRange{worker->jobs_.data(), worker->jobs_.size() * sizeof(SteadyJob) + kCacheLineBytes}.prefetch();
+  __builtin_prefetch(worker->emit_times_.data() + worker->emit_times_.size());
+  for (const MemoryRange& target : worker->sender_.targets) target.prefetch();
 }
 
 void SteadyWorker::handle_report_due() {
@@ -125,5 +131,5 @@ void SteadyWorker::send_report(double now) {
       job.sent_count += token_count;
     }
   }
-  send_message_(message);
+  sender_.send(message);
 }

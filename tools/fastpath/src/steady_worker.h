@@ -46,11 +46,15 @@ struct SteadyJob {
 // Steps and heartbeat checks that send nothing get no timer: they are computed when the next report is scheduled.
 class SteadyWorker {
  public:
-  using MessageSender = std::function<void(std::string_view)>;
+  struct MessageSender {
+    std::function<void(std::string_view)> send;
+    std::array<MemoryRange, 4> targets{};  // What `send` reads.
+    std::shared_ptr<void> owner{};         // Inside `send`, it would move the closure to an allocation of its own.
+  };
 
   // Starts at once. Each job must have at least step_limit tokens.
-  SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender send_message, ReporterState reporter,
-               ReportPolicy policy, StepPlan steps, std::vector<SteadyJob> jobs);
+  SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender sender, ReporterState reporter, ReportPolicy policy,
+               StepPlan steps, std::vector<SteadyJob> jobs);
   ~SteadyWorker() { timer_->cancel(); }
   SteadyWorker(const SteadyWorker&) = delete;
   SteadyWorker& operator=(const SteadyWorker&) = delete;
@@ -79,6 +83,13 @@ class SteadyWorker {
     bool sends_report;
   };
 
+  struct ReportCallback {
+    SteadyWorker* worker;
+
+    void operator()() const { worker->handle_report_due(); }
+    void prefetch_state() const;
+  };
+
   // Applies the next event to `state`, except for the effects of its report.
   Event advance_state(State& state) const;
   void schedule_report();
@@ -86,7 +97,7 @@ class SteadyWorker {
   void send_report(double now);
 
   std::shared_ptr<TimerGroup> timers_;
-  MessageSender send_message_;
+  MessageSender sender_;
   const ReportPolicy policy_;
   const StepPlan steps_;
   State state_;

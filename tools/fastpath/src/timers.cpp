@@ -40,7 +40,9 @@ void TimerQueue::run_until(double end_time) {
       std::shared_ptr<Timer> timer = std::move(heap_.back().timer);
       heap_.pop_back();
       if (!heap_.empty()) {
-        heap_.front().target.prefetch();
+        heap_.front().timer->prefetch_state();
+        // One of these two runs after the next.
+        for (size_t index = 1; index < std::min<size_t>(3, heap_.size()); ++index) heap_[index].target.prefetch();
         get_memory_range(heap_.front().timer->group_.get()).prefetch();
       }
       TimerGroup& group = *timer->group_;

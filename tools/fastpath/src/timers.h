@@ -31,6 +31,7 @@ class Timer {
   friend class TimerQueue;
 
   virtual void run_callback() = 0;
+  virtual void prefetch_state() const = 0;
 
   std::shared_ptr<TimerGroup> group_;
 };
@@ -49,6 +50,13 @@ class CallbackTimer final : public Timer {
     Callback callback = std::move(*callback_);
     cancel();
     callback();
+  }
+
+  // A callback may have this method too. It is called one timer ahead, when the timer's target is in the cache.
+  void prefetch_state() const override {
+    if constexpr (requires { callback_->prefetch_state(); }) {
+      if (callback_) callback_->prefetch_state();
+    }
   }
 
   std::optional<Callback> callback_;

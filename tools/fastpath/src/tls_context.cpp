@@ -19,7 +19,7 @@ void free_certificates(STACK_OF(X509) * certificates) { sk_X509_pop_free(certifi
 }  // namespace
 
 TlsContext::TlsContext(const std::string& ca_file)
-    : suites_{CipherSuite(0x1301, "AES-128-GCM", "SHA256"), CipherSuite(0x1302, "AES-256-GCM", "SHA384")},
+    : suites_{CipherSuite(0x1301, nettle_aes128, "SHA256"), CipherSuite(0x1302, nettle_aes256, "SHA384")},
       authorities_(X509_STORE_new()),
       key_share_(kX25519Bytes, 0) {
   if (!X509_STORE_load_file(authorities_.get(), ca_file.c_str())) {

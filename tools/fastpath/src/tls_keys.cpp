@@ -1,5 +1,6 @@
 #include "tls_keys.h"
 
+#include <nettle/memops.h>
 #include <openssl/core_names.h>
 
 #include <algorithm>
@@ -29,13 +30,10 @@ std::string encode_record_header(ContentType type, size_t content_size) {
   return {static_cast<char>(type), 3, 3, static_cast<char>(content_size >> 8), static_cast<char>(content_size)};
 }
 
-CipherSuite::CipherSuite(uint16_t suite_id, const char* cipher_name, const char* digest_name)
-    : id(suite_id), cipher_context_(EVP_CIPHER_CTX_new()), digest_(EVP_MD_fetch(nullptr, digest_name, nullptr)) {
+CipherSuite::CipherSuite(uint16_t suite_id, const nettle_cipher& block_cipher, const char* digest_name)
+    : id(suite_id), cipher(block_cipher), digest_(EVP_MD_fetch(nullptr, digest_name, nullptr)) {
   const OwnedPointer<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-  const OwnedPointer<EVP_CIPHER, EVP_CIPHER_free> cipher(EVP_CIPHER_fetch(nullptr, cipher_name, nullptr));
-  check_result(cipher && digest_ && mac, "EVP_*_fetch");
-  check_result(EVP_EncryptInit_ex2(cipher_context_.get(), cipher.get(), nullptr, nullptr, nullptr),
-               "EVP_EncryptInit_ex2");
+  check_result(digest_ && mac, "EVP_*_fetch");
   hmac_.reset(EVP_MAC_CTX_new(mac.get()));
   const OSSL_PARAM parameters[] = {
       OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, const_cast<char*>(digest_name), 0), OSSL_PARAM_END};
@@ -74,8 +72,8 @@ std::string CipherSuite::advance_secret(std::string_view secret, std::string_vie
 }
 
 void RecordCipher::set_secret(const CipherSuite& suite, std::string_view secret) {
-  context_ = suite.get_cipher_context();
-  std::ranges::copy(suite.expand_label(secret, "key", {}, EVP_CIPHER_CTX_get_key_length(context_)), key_.begin());
+  cipher_ = &suite.cipher;
+  cipher_->set_encrypt_key(&round_keys_, get_bytes(suite.expand_label(secret, "key", {}, cipher_->key_size)));
   std::ranges::copy(suite.expand_label(secret, "iv", {}, initialization_vector_.size()),
                     initialization_vector_.begin());
   sequence_number_ = 0;
@@ -88,27 +86,19 @@ void RecordCipher::encrypt_records(ContentType type, std::string_view content, s
     const std::string header = encode_record_header(ContentType::kApplicationData, plaintext_size + kTagBytes);
     output.append(header).append(fragment).append(1, static_cast<char>(type)).append(kTagBytes, 0);
     uint8_t* const tag = get_mutable_bytes(output) + output.size() - kTagBytes;
-    start_record(header, true);
-    int size;
-    check_result(EVP_EncryptUpdate(context_, tag - plaintext_size, &size, tag - plaintext_size, plaintext_size) &&
-                     EVP_EncryptFinal_ex(context_, tag, &size) &&
-                     EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag),
-                 "EVP_Encrypt*");
+    const std::string_view plaintext(output.data() + output.size() - kTagBytes - plaintext_size, plaintext_size);
+    transform_record(gcm_encrypt, header, plaintext, tag - plaintext_size, tag);
   }
 }
 
 ContentType RecordCipher::decrypt_record(std::string_view record, std::string& output) {
   if (record.size() <= kRecordHeaderBytes + kTagBytes) throw TlsError("a record is shorter than its tag");
   const size_t start = output.size(), plaintext_size = record.size() - kRecordHeaderBytes - kTagBytes;
-  const uint8_t* const ciphertext = get_bytes(record) + kRecordHeaderBytes;
   output.resize(start + plaintext_size);
-  start_record(record.substr(0, kRecordHeaderBytes), false);
-  int size;
-  const bool is_authentic =
-      EVP_DecryptUpdate(context_, get_mutable_bytes(output) + start, &size, ciphertext, plaintext_size) &&
-      EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kTagBytes,
-                          const_cast<uint8_t*>(ciphertext + plaintext_size)) &&
-      EVP_DecryptFinal_ex(context_, nullptr, &size);
+  uint8_t tag[kTagBytes];
+  transform_record(gcm_decrypt, record.substr(0, kRecordHeaderBytes), record.substr(kRecordHeaderBytes, plaintext_size),
+                   get_mutable_bytes(output) + start, tag);
+  const bool is_authentic = memeql_sec(tag, record.data() + record.size() - kTagBytes, kTagBytes);
   // Zeros after the type are padding.
   const size_t type_index = std::string_view(output).substr(start).find_last_not_of('\0');
   if (!is_authentic || type_index == output.npos) {
@@ -120,13 +110,18 @@ ContentType RecordCipher::decrypt_record(std::string_view record, std::string& o
   return type;
 }
 
-void RecordCipher::start_record(std::string_view header, bool encrypts) {
+void RecordCipher::transform_record(decltype(gcm_encrypt) transform, std::string_view header, std::string_view input,
+                                    uint8_t* output, uint8_t* tag) {
   auto nonce = initialization_vector_;
   for (size_t index = 0; index < sizeof sequence_number_; ++index)
     nonce.rbegin()[index] ^= sequence_number_ >> 8 * index;
   ++sequence_number_;
-  int size;
-  check_result(EVP_CipherInit_ex2(context_, nullptr, key_.data(), nonce.data(), encrypts, nullptr) &&
-                   EVP_CipherUpdate(context_, nullptr, &size, get_bytes(header), header.size()),
-               "EVP_CipherInit_ex2");
+  // The hash key takes 4 KiB. Deriving it for each record is quicker than the cache misses of one for each connection.
+  static gcm_key hash_key;
+  gcm_set_key(&hash_key, &round_keys_, cipher_->encrypt);
+  gcm_ctx context;
+  gcm_set_iv(&context, &hash_key, nonce.size(), nonce.data());
+  gcm_update(&context, &hash_key, header.size(), get_bytes(header));
+  transform(&context, &hash_key, &round_keys_, cipher_->encrypt, input.size(), output, get_bytes(input));
+  gcm_digest(&context, &hash_key, &round_keys_, cipher_->encrypt, kTagBytes, tag);
 }

@@ -1,6 +1,10 @@
-// TLS 1.3's key schedule and record protection (RFC 8446, sections 7.1 and 5.2), on OpenSSL's primitives.
+// TLS 1.3's key schedule and record protection (RFC 8446, sections 7.1 and 5.2).
+// Records use Nettle's AES-GCM: OpenSSL 3 takes longer to pass a short record's parameters than to encrypt it.
 #pragma once
 
+#include <nettle/aes.h>
+#include <nettle/gcm.h>
+#include <nettle/nettle-meta.h>
 #include <openssl/evp.h>
 
 #include <array>
@@ -39,7 +43,7 @@ std::string encode_record_header(ContentType type, size_t content_size);
 // Its algorithms are fetched once. OpenSSL 3.0 takes longer to find one than to run it.
 class CipherSuite {
  public:
-  CipherSuite(uint16_t suite_id, const char* cipher_name, const char* digest_name);
+  CipherSuite(uint16_t suite_id, const nettle_cipher& block_cipher, const char* digest_name);
 
   std::string compute_hash(std::string_view data) const;
   std::string compute_hmac(std::string_view key, std::string_view data) const;
@@ -48,13 +52,11 @@ class CipherSuite {
                            size_t size = 0) const;
   // Returns the secret of the next stage of the key schedule. An empty argument stands for zeros.
   std::string advance_secret(std::string_view secret, std::string_view key_material) const;
-  // All connections share this context. Expanding a key for each record is quicker than the cache misses of its own.
-  EVP_CIPHER_CTX* get_cipher_context() const { return cipher_context_.get(); }
 
   const uint16_t id;
+  const nettle_cipher& cipher;
 
  private:
-  OwnedPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> cipher_context_;
   OwnedPointer<EVP_MD, EVP_MD_free> digest_;
   OwnedPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> hmac_;
 };
@@ -62,19 +64,23 @@ class CipherSuite {
 // One direction of a connection.
 class RecordCipher {
  public:
-  // `suite` must outlive this object.
   void set_secret(const CipherSuite& suite, std::string_view secret);
-  bool has_secret() const { return context_ != nullptr; }
+  bool has_secret() const { return cipher_ != nullptr; }
   // Appends as many records to `output` as `content` needs.
   void encrypt_records(ContentType type, std::string_view content, std::string& output);
   // Appends the content of the complete `record` to `output`, and returns its type.
   ContentType decrypt_record(std::string_view record, std::string& output);
 
  private:
-  void start_record(std::string_view header, bool encrypts);
+  // `transform` is gcm_encrypt or gcm_decrypt. `output` may be the address of `input`.
+  void transform_record(decltype(gcm_encrypt) transform, std::string_view header, std::string_view input,
+                        uint8_t* output, uint8_t* tag);
 
-  EVP_CIPHER_CTX* context_ = nullptr;
-  std::array<uint8_t, 32> key_;
+  const nettle_cipher* cipher_ = nullptr;
+  union {
+    aes128_ctx aes128;
+    aes256_ctx aes256;
+  } round_keys_;
   std::array<uint8_t, 12> initialization_vector_;
   uint64_t sequence_number_ = 0;
 };

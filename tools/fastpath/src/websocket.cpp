@@ -30,12 +30,19 @@ void WebSocket::send_message(std::string message) {
   const bool is_logged = path_->logs_reports && message.starts_with(kReportTag);
   const double sent_at = is_logged ? get_monotonic_time() : 0;
   path_->outbound.transmit(
-      [this, self = shared_from_this(), is_logged, sent_at, message = std::move(message)] {
-        if (!is_open()) return;
-        if (is_logged) path_->report_log.push_back({sent_at, get_monotonic_time()});
-        write_frame(kBinaryOpcode, message);
-      },
+      DelayedMessage{std::static_pointer_cast<WebSocket>(shared_from_this()), std::move(message), sent_at},
       get_memory_range(this));
+}
+
+void WebSocket::DelayedMessage::operator()() const {
+  if (!socket->is_open()) return;
+  if (sent_at) socket->path_->report_log.push_back({sent_at, get_monotonic_time()});
+  socket->write_frame(kBinaryOpcode, message);
+}
+
+void WebSocket::DelayedMessage::prefetch_state() const {
+  MemoryRange{message.data(), 2 * kCacheLineBytes}.prefetch();
+  socket->prefetch_output();
 }
 
 void WebSocket::send_close() {

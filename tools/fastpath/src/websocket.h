@@ -23,10 +23,23 @@ class WebSocket : public Socket {
 
   // Sends one binary message after the outbound delay.
   void send_message(std::string message);
+  std::array<MemoryRange, 4> list_send_targets() const {
+    return {get_header_range(this), get_memory_range(&path_), get_memory_range(path_.get()),
+            get_memory_range(&path_->outbound.get_timers())};
+  }
   // Sends a close frame and a FIN at once.
   void send_close();
 
  private:
+  struct DelayedMessage {
+    std::shared_ptr<WebSocket> socket;
+    std::string message;
+    double sent_at;  // 0 unless the message is logged.
+
+    void operator()() const;
+    void prefetch_state() const;
+  };
+
   bool awaits_tcp_connection() const override { return true; }
   void handle_tcp_connected() override;
   void handle_data(std::string_view data) override;
