@@ -35,7 +35,9 @@ every process gets the starting allowance at each; the ledger could close that g
 - **A tighter bound on the prompt's length.** A byte per token is all that a router can prove, so a prompt of 4,000 bytes could still be
   called full. The second worker only has to accept; it gets no epoch, so a correct first worker keeps its pay.
 - **Two workers end an answer of control tokens.** The random scenarios found two misbehaving workers that cut an answer beside free correct
-  ones. With four, the audit's twelve did. It now takes every worker of the model, or 32, or two after the 10 s search.
+  ones. With four, the audit's twelve did. It now takes every worker of the model, or 32, and the allowance of such tokens is not renewed for each.
+- **A hard limit on slots.** The audit then saw streams interrupted beside a correct worker that had declared 12 and was allowed 4. An
+  accepted stream that finds no other slot may now take a declared one.
 - **A new epoch for the reconnected replacement,** or the same epoch with a longer prefix. Both need no proof that its job wrote the
   early tokens, but repeat a prefill and discard tokens that were delivered. A second generation for the same prefix needs a deposed leader to
   stop the job and prepare it again, so a leader that has not heard a follower for 0.2 s no longer stops such a job.

@@ -200,8 +200,8 @@ def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_on
     for worker in cluster.workers:
         write_control_tokens(worker)
     correct_worker = cluster.add_worker(slot_count=1, prefill_tokens_per_second=100)
-    clients = [cluster.open_stream(answer_length=120) for _ in range(3)]
+    clients = [cluster.open_stream(answer_length=60) for _ in range(3)]
 
     for client in clients:
         assert set(settle_stream(cluster, client)) == {correct_worker.worker_id}
-        assert client.end == ("stop", 120)
+        assert client.end == ("stop", 60)

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS, Prepare, Refused
-from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.attrition import drain_router
+from tests.simulation.cluster.behaviors import IgnoreFrames, Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -118,3 +119,27 @@ def test_slow_network_quarantines_few_workers_at_a_time(delay_count, max_quarant
         count_prompts(cluster, 20, 0.05, answer_length=400, max_tokens=400 if index < 2 else 1)
         penalties = process.core.penalties.penalties.values()
         assert sum(penalty.ends_at > process.machine.monotonic() for penalty in penalties) <= max_quarantined_count
+
+
+def test_accepted_streams_take_declared_slots_beyond_the_limit_instead_of_being_interrupted():
+    cluster = create_cluster(3, slot_count=MAX_SLOTS)
+    clients = [cluster.open_stream(answer_length=400, max_tokens=400) for _ in range(10)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    for worker in cluster.workers[1:]:
+        worker.drop()
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=90)
+
+    assert all(client.end == ("length", 400) and client.get_longest_stall() < 1 for client in clients)
+
+
+def test_worker_that_ignores_moves_does_not_hold_up_a_drain():
+    cluster = create_cluster(2)
+    cluster.workers[0].behavior = [IgnoreFrames("Move")]
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=400, max_tokens=400)
+    cluster.run_until(lambda: client.token_ids)
+
+    drain_router(cluster, cluster.routers[0])
+
+    cluster.run_until(lambda: client.is_finished)
+    assert client.end == ("length", 400)

@@ -70,6 +70,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """A slot is denied if it is `contended`, so that other pools are asked first."""
     conversation_key: int = 0
     """Equal for all turns of a conversation; 0 if the request is not one."""
+    is_last_resort: bool = False
+    """No pool had a slot for an accepted stream, so it may take one that a worker has declared beyond its limit."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):

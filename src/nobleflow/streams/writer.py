@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import FINISH_REASONS
@@ -61,7 +61,10 @@ class StreamWriter:
         """Fence the previous worker, and return the next epoch. From now on, only its runs pass."""
         row = self.row
         row.epoch += 1
-        row.epoch_started_at, row.epoch_token_count, row.epoch_empty_token_count = decodes_since, 0, 0
+        # Otherwise each of many workers could charge the stream a whole allowance of tokens that render nothing.
+        excess_count = row.epoch_empty_token_count - row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN
+        row.epoch_empty_token_count = min(max(excess_count, 0), EMPTY_TOKEN_ALLOWANCE - 2)
+        row.epoch_started_at, row.epoch_token_count = decodes_since, 0
         self._is_fenced = False
         self._set_context_end(prompt_token_count)
         self._update_row()

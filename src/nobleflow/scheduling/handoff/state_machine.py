@@ -547,7 +547,7 @@ class Handoff:
         is_only_worker = self._context.directory.count_workers(self._candidates.pool_key) <= 1
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if attempts.count_empty_outputs() >= (1 if is_only_worker else 2):
+        if is_only_worker and attempts.count_empty_outputs():
             return EndStream("stop")
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

@@ -12,6 +12,8 @@ from math import inf
 from random import Random
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
@@ -153,6 +155,7 @@ class SlotAcquirer:
         elif policy.retry_seconds is not None:
             acquisition.denials, acquisition.awaited_ids = {}, set()
             acquisition.next_wave_at = now + policy.retry_seconds
+            acquisition.request = replace(request, is_last_resort=policy.limits_admission)
         else:
             self.cancel_acquisition(request.receipt)
             if acquisition.handle_denials:

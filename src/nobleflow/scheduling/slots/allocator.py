@@ -100,8 +100,10 @@ class SlotAllocator:
             slot = worker, None
         for priority in policy.preempts if may_preempt else ():
             slot = slot or _select_victim(pool.preemptible_jobs[priority], request, now)
+        if slot is None and request.is_last_resort and pool.overflow_worker_count:
+            slot = next(((w, None) for w in pool.workers if w.has_overflow_slot and is_eligible(w, request)), None)
         if slot is None:
-            return "unsuitable" if pool.free_slot_count > kept_count else "full"
+            return "unsuitable" if pool.free_slot_count > kept_count or pool.overflow_worker_count else "full"
         worker, max_seconds = slot[0], self._config.max_first_token_seconds
         if policy.has_wallet_share and worker.estimates.predict_prefill_seconds(0, token_count) > max_seconds:
             # A long prefill makes all free slots of its worker useless, so it must fit the wallet's share with them.

@@ -44,7 +44,7 @@ class WorkerPool:
         """Fastest prefill first, as of the last ranking."""
         self.snapshot = PoolSnapshot()
         self.slow_step_seconds = inf
-        self.slot_count = self.free_slot_count = self.standby_count = 0
+        self.slot_count = self.free_slot_count = self.standby_count = self.overflow_worker_count = 0
         self.used_slot_count = 0
         """Without the restored jobs that no leader has confirmed, because a worker can invent those."""
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
@@ -92,6 +92,7 @@ class WorkerPool:
     def _count_slots(self, worker: WorkerState, sign: int) -> None:
         self.slot_count += sign * worker.slot_count
         self.free_slot_count += sign * worker.free_slot_count
+        self.overflow_worker_count += sign * worker.has_overflow_slot
         self._standby_slot_count += sign * worker.standby_slot_count
         self._idle_slot_count += sign * max(0, min(worker.idle_slot_count, worker.free_slot_count))
 
@@ -218,7 +219,7 @@ class WorkerPool:
             len(self.workers),
             self.free_slot_count,
             max(0, self.count_spare_slots()),
-            sum(map(len, self.preemptible_jobs.values())),
+            sum(map(len, self.preemptible_jobs.values())) + bool(self.overflow_worker_count),
             self.used_slot_count,
             self.slot_count,
             self._losses.compute_score(now),

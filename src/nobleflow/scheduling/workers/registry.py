@@ -60,6 +60,7 @@ _MOVE_AFTER_SEARCH_SECONDS = 0.8
 _MOVE_AFTER_REPLAY_SECONDS = 8.0
 """The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
 _MOVE_INTERVAL_SECONDS = 1.0
+_MAX_IGNORED_MOVES = 6
 _RECENT_SESSION_SECONDS = 3.0
 """A worker that has just arrived may have fled a partition to the same side, so it is sent to a member."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
@@ -148,7 +149,7 @@ class WorkerRegistry:
         self, session: WorkerSession, router_url: str | None, now: float, *, prefers_spare: bool = False
     ) -> None:
         if now >= session.next_move_at:
-            session.next_move_at = now + _MOVE_INTERVAL_SECONDS
+            session.next_move_at, session.move_count = now + _MOVE_INTERVAL_SECONDS, session.move_count + 1
             session.suspend_offers(now + _MOVE_INTERVAL_SECONDS)
             session.connection.send_frame(Move(router_url, prefers_spare))
 
@@ -161,8 +162,10 @@ class WorkerRegistry:
         self.slots.is_draining = True
         due_sessions = (session for session in self.sessions.values() if now >= session.next_move_at)
         for session in list(islice(due_sessions, max_count)):
-            if session.worker.jobs:
-                urls = self._router_urls[session.worker.model].other_urls
+            urls = self._router_urls[session.worker.model].other_urls
+            if urls and session.move_count >= _MAX_IGNORED_MOVES:
+                self.close_session(session, keeps_jobs=True)
+            elif session.worker.jobs:
                 self.move_worker(session, self._random.choice(urls) if urls else None, now, prefers_spare=True)
             else:
                 self.close_session(session, keeps_jobs=False)

@@ -59,6 +59,7 @@ class WorkerSession:
         "is_closed",
         "jobs",
         "monitor",
+        "move_count",
         "next_move_at",
         "pool",
         "worker",
@@ -91,7 +92,7 @@ class WorkerSession:
         self._cache_scopes = CacheScopes(hello.slot_count)
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
-        self.next_move_at = now
+        self.next_move_at, self.move_count = now, 0
         self._initial_hold_seconds = context.initial_hold_seconds
 
     def send_ping(self, sequence: int, idle_report_interval_seconds: float, now: float) -> None:

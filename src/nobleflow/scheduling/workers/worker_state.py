@@ -64,6 +64,8 @@ class WorkerState:
         """The slots that may be offered now, those of warm standbys included."""
         self.idle_slot_count = 0
         """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
+        self.has_overflow_slot = False
+        """An unused slot that it has declared beyond `slot_count`."""
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
         self.has_given_notice = self.is_in_reserve = self.has_free_standby_slot = False
@@ -101,6 +103,8 @@ class WorkerState:
         self.slot_count = min(self._declared_slot_counts[0], limit)
         self.standby_slot_count = min(self._declared_slot_counts[1], 2 * limit)
         self.has_free_standby_slot = origin_count < self.standby_slot_count
+        used_count = max(limit, self.stream_count + self.standby_count)
+        self.has_overflow_slot = self._declared_slot_counts[0] > used_count and self.is_usable
         unused_count = self.slot_count - self.stream_count
         self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
         promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
