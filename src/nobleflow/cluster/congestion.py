@@ -16,6 +16,8 @@ MAX_TIMEOUT_FACTOR = 10.0
 MAX_FRAME_INTERVAL_SECONDS = 0.25
 _MIN_FRAME_INTERVAL_SECONDS = 0.04
 _HALF_LIFE_SECONDS = 1.5
+_MAX_HALF_LIFE_SECONDS = 8.0
+"""The longer frames have been late, the longer timeouts stay raised. In bad congestion, few frames arrive at all."""
 _CLOCK_DRIFT_RATIO = 0.05
 """How fast a lasting difference between two clocks stops counting as a delay."""
 _REVIEW_INTERVAL_SECONDS = 0.25
@@ -48,6 +50,7 @@ class CongestionMonitor:
         self._frame_intervals: dict[ProcessId, float] = {}
         self._next_send_times: dict[ProcessId, float] = {}
         self._reviewed_at = -inf
+        self._late_review_count = 0
         self._congested_review_count = 0
 
     @property
@@ -82,8 +85,12 @@ class CongestionMonitor:
     def check_timeouts(self, now: float) -> None:
         if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             return
-        decay = 0.5 ** (min(now - self._reviewed_at, 2 * _REVIEW_INTERVAL_SECONDS) / _HALF_LIFE_SECONDS)
-        self.timeout_factor = max(self.timeout_factor * decay, 1.0)
+        elapsed_seconds = min(now - self._reviewed_at, 2 * _REVIEW_INTERVAL_SECONDS)
+        has_late_frame = any(self._links[key].late_at > self._reviewed_at for key in self._frame_intervals)
+        self._late_review_count = self._late_review_count + has_late_frame if self.timeout_factor > 1 else 0
+        half_life_seconds = min(max(self._late_review_count, _HALF_LIFE_SECONDS), _MAX_HALF_LIFE_SECONDS)
+        self.timeout_factor = max(self.timeout_factor * 0.5 ** (elapsed_seconds / half_life_seconds), 1.0)
+        decay = 0.5 ** (elapsed_seconds / _HALF_LIFE_SECONDS)
         self._frame_intervals = {
             key: seconds * decay
             for key, seconds in self._frame_intervals.items()
@@ -93,7 +100,7 @@ class CongestionMonitor:
             self._congested_review_count = 0
         elif not self._are_most_routers_slow(now):
             self._congested_review_count //= 2
-        elif any(self._links[key].late_at > self._reviewed_at for key in self._frame_intervals):
+        elif has_late_frame:
             self._congested_review_count += 1
         self._reviewed_at = now
 
