@@ -29,6 +29,9 @@ SEARCH_TIMEOUT_SECONDS = 1.3
 """Longer than an election. After it the client is sent to another router."""
 START_TIMEOUT_SECONDS = 4.0
 """Longer than a failover of the ledger."""
+GUARANTEED_READERS_PER_RECEIPT = 4
+MAX_EXTRA_READERS = 256
+"""Beyond the first of each stream, in one process. Each costs nearly as much as a stream, and nobody pays for it."""
 
 
 @dataclass(slots=True)
@@ -46,6 +49,14 @@ class ReaderContext:
     """By receipt."""
     pending_closes: dict[int, tuple[SourceLease, Unsubscribe]]
     """By reader id: the cancelling closes that no leader has confirmed."""
+
+    def find_exceeded_limit(self, receipt: str) -> str | None:
+        counts = self.reader_counts
+        if counts[receipt] > MAX_READERS_PER_RECEIPT:
+            return READER_LIMIT_MESSAGE
+        if counts[receipt] > GUARANTEED_READERS_PER_RECEIPT and counts.total() - len(counts) > MAX_EXTRA_READERS:
+            return f"the stream has {GUARANTEED_READERS_PER_RECEIPT} readers, and this router has no room for more"
+        return None
 
     def build_unavailable_error(self, receipt: str, message: str) -> RequestError:
         members = self.reachability.list_serving_routers(receipt)
@@ -97,8 +108,8 @@ class Reader:
         """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
         self._receipt = receipt
         self._context.reader_counts[receipt] += 1
-        if self._context.reader_counts[receipt] > MAX_READERS_PER_RECEIPT:
-            self.fail(RequestError("concurrency_limit", READER_LIMIT_MESSAGE))
+        if message := self._context.find_exceeded_limit(receipt):
+            self.fail(RequestError("concurrency_limit", message))
             return self._build_request()
         self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
         self._context.leases.add_lease(self.lease, self)

@@ -16,6 +16,7 @@ from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
+from nobleflow.streams.reader import GUARANTEED_READERS_PER_RECEIPT, MAX_EXTRA_READERS
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.records import Open
 from nobleflow.streams.state import StreamState
@@ -86,6 +87,18 @@ def test_reader_beyond_the_limit_of_a_receipt_is_refused_until_one_leaves() -> N
     assert process.open_reader("alice", 1, 10).outcomes == []
     sinks[0].reader.close()
     assert [len(process.open_reader("alice", 0, 10).outcomes) for _ in range(2)] == [0, 1]
+
+
+def test_extra_readers_of_many_streams_cannot_fill_a_process() -> None:
+    def count_admitted_readers(wallet_id: str, stream_index: int) -> int:
+        return sum(
+            not process.open_reader(wallet_id, stream_index, 10).outcomes for _ in range(MAX_READERS_PER_RECEIPT)
+        )
+
+    process = Process()
+    reader_count = sum(count_admitted_readers("alice", index) for index in range(20))
+    assert MAX_EXTRA_READERS < reader_count <= MAX_EXTRA_READERS + 20 * GUARANTEED_READERS_PER_RECEIPT
+    assert count_admitted_readers("bob", 20) == GUARANTEED_READERS_PER_RECEIPT
 
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
