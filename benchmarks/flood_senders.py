@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol import worker as frames
-from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.credentials import sign_worker_credential, verify_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_process_id, build_receipt, build_segment_id
 
@@ -73,6 +73,17 @@ def _build_prompt_flood(cluster: LocalCluster, api_key: str) -> Flood:
     return Flood(cluster.router_urls[0], 1000, repeated_data=request)
 
 
+def _build_unknown_receipt(cluster: LocalCluster, stream_index: int, wallet_id: str) -> str:
+    members = tuple(build_process_id(router.node_id, 0) for router in cluster.routers[:3])
+    return build_receipt(build_segment_id(members, int(time.time()), Random(1)), stream_index, wallet_id)
+
+
+def _build_cancel_flood(cluster: LocalCluster, api_key: str) -> Flood:
+    receipt = _build_unknown_receipt(cluster, 0, verify_api_key(cluster.secrets, api_key).wallet_id)
+    request = build_request(f"POST /v1/streams/{receipt}/cancel", f"Authorization: Bearer {api_key}")
+    return Flood(cluster.router_urls[0], 1500, 9 * request)
+
+
 def _build_frame(opcode: int, payload: bytes) -> bytes:
     length = bytes([0x80 | len(payload)]) if len(payload) < 126 else b"\xfe" + len(payload).to_bytes(2)
     return bytes([0x80 | opcode]) + length + bytes(4) + payload
@@ -88,10 +99,11 @@ def _build_upgrade(cluster: LocalCluster) -> bytes:
 
 def _build_report_flood(cluster: LocalCluster, api_key: str) -> Flood:
     """The worker presents jobs that do not exist, and reports prefill progress for them."""
-    members = tuple(build_process_id(router.node_id, 0) for router in cluster.routers[:3])
-    segment_id = build_segment_id(members, int(time.time()), Random(1))
     handles = range(frames.MAX_JOBS)
-    jobs = [frames.JobStatus(build_receipt(segment_id, handle, "wallet"), handle, 1, 0, 9, False) for handle in handles]
+    jobs = [
+        frames.JobStatus(_build_unknown_receipt(cluster, handle, "wallet"), handle, 1, 0, 9, False)
+        for handle in handles
+    ]
     model = SIMULATED_MODEL
     hello = frames.Hello(frames.PROTOCOL_VERSION, model.name, model.fingerprint, 1, 1.0, 1.0, 512, 1, jobs)
     items = [frames.PrefillProgress(*item) for item in zip(itertools.cycle(handles), range(5000))]
@@ -104,10 +116,11 @@ FLOODS: dict[str, Callable[[LocalCluster, str], Flood]] = {
     "long-queries": _build_request_flood("GET /healthz?" + "%&" * 4000),
     "short-queries": _build_request_flood("GET /healthz?" + "%&" * 127),
     "pipelined-requests": lambda cluster, _: Flood(
-        cluster.router_urls[0], 1000, b"", 99 * build_request("GET /readyz")
+        cluster.router_urls[0], 1500, b"", 99 * build_request("GET /readyz")
     ),
     "idle-clients": lambda cluster, _: Flood(cluster.router_urls[0], 1500),
     "idle-workers": lambda cluster, _: Flood(cluster.worker_urls[0], 1500, _build_upgrade(cluster)),
+    "unknown-receipts": _build_cancel_flood,
     "prompts": _build_prompt_flood,
     "pings": lambda cluster, _: Flood(
         cluster.worker_urls[0], 50, _build_upgrade(cluster), 9999 * _build_frame(_PING, b"")
@@ -116,4 +129,4 @@ FLOODS: dict[str, Callable[[LocalCluster, str], Flood]] = {
 }
 """Each takes the cluster and the API key of an empty wallet, and is aimed at the first router."""
 ROUTER_OPTIONS = {"max_connections": 1200, "max_worker_connections": 1200}
-"""The idle floods exceed these."""
+"""The floods of 1,500 connections exceed these."""

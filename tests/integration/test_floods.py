@@ -10,9 +10,6 @@ from benchmarks.flood_senders import FLOODS, ROUTER_OPTIONS
 from tests.integration.probe import ENDLESS, ProbeFactory, build_done
 from tests.support import wait_until
 
-UNCLOSED_FLOODS = ("pipelined-requests", "prompts")
-"""Their connections are only read later. Those of the other floods must be closed."""
-
 
 @pytest.mark.parametrize("name", FLOODS)
 async def test_streams_continue_and_requests_are_served(start_probe: ProbeFactory, name: str) -> None:
@@ -26,7 +23,8 @@ async def test_streams_continue_and_requests_are_served(start_probe: ProbeFactor
         await wait_until(lambda: counts["opened"] >= flood.connection_count)
         new_streams = [probe.create_stream(20) for _ in range(3)]
         assert [await stream.wait_for_end() for stream in new_streams] == [build_done(20)] * 3
-        await wait_until(lambda: counts["closed"] or name in UNCLOSED_FLOODS)
+        # A wallet's valid requests are only read later. Every other flood loses connections.
+        await wait_until(lambda: counts["closed"] or name == "prompts")
         await open_stream.wait_for_new_tokens(40)
         assert not sender.done()
     finally:

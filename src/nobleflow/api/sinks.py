@@ -66,6 +66,9 @@ class _ConnectionSink:
         elif connection.is_writing_paused:  # An earlier response still fills the buffer.
             self.pause_writing()
 
+    def has_started_reader(self) -> bool:
+        return self._reader is not None and self._reader.is_started
+
     def pause_writing(self) -> None:
         if self._reader is not None:
             self._reader.pause()

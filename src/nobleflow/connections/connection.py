@@ -80,6 +80,7 @@ class Connection:
         "has_received_fin",
         "max_unsent_bytes",
         "protocol",
+        "read_count",
         "row",
         "socket",
         "used_seconds",
@@ -97,6 +98,7 @@ class Connection:
         self.row.fd, self.row.cause_handle = accepted_socket.fileno(), self.cause.handle
         self.protocol: ConnectionProtocol | None = None
         """None once the connection is lost."""
+        self.read_count = 0
         self.used_seconds = 0.0
         """The CPU time since its handshake or its last authentication."""
         self.max_unsent_bytes = 64 << 10

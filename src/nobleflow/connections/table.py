@@ -7,7 +7,6 @@ import socket
 import time
 from collections import Counter
 from collections.abc import Callable
-from heapq import nlargest
 from random import Random
 from typing import Protocol
 
@@ -17,6 +16,7 @@ from nobleflow.connections import loops
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
 from nobleflow.connections.connection import Connection, ConnectionProtocol
+from nobleflow.connections.eviction import select_evicted_connections
 from nobleflow.connections.foreign_calls import (
     EPOLL_CTL_ADD,
     EpollEvent,
@@ -40,6 +40,8 @@ _LISTEN_BACKLOG = 4096
 _MAX_READY_COUNT = 4096
 _LISTENER_HANDLE = 0
 _ACCEPT_SECONDS = 50e-6
+_NEW_CONNECTION_READ_COUNT = 3
+"""Two for a TLS handshake, and one for the request head."""
 _MIN_TASK_SECONDS = 100e-6
 _PRIORITY_SECONDS = 0.002
 """A connection that has used less than this is read before its cause's new handshakes."""
@@ -82,6 +84,7 @@ class ConnectionTable:
         self._loop = asyncio.get_running_loop()
         self._connections: dict[Connection, None] = {}
         self._ending_connections: dict[Connection, None] = {}
+        self._queued_new_connections: set[Connection] = set()
         self._read_queue: ReadQueue[Connection] = ReadQueue(serves_newest_first=self.is_for_workers)
         self._epolls = select.epoll(), select.epoll()
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
@@ -234,6 +237,8 @@ class ConnectionTable:
     def _queue_connection(self, connection: Connection) -> None:
         rank = _PRIORITY_SECONDS if self._awaits_handshake(connection) else connection.used_seconds
         self._read_queue.add_item(connection, connection.cause, rank, time.monotonic())
+        if connection.read_count < _NEW_CONNECTION_READ_COUNT:
+            self._queued_new_connections.add(connection)
 
     def _awaits_handshake(self, connection: Connection) -> bool:
         return self.tls_context is not None and not connection.row.session
@@ -275,6 +280,8 @@ class ConnectionTable:
 
     def _serve_connection(self, connection: Connection) -> None:
         connection.set_queued(False)
+        connection.read_count += 1
+        self._queued_new_connections.discard(connection)
         if connection.has_buffered_input:
             connection.has_buffered_input = False
             self._handle_event(self._plaintext_buffer, SocketEvent.DATA, connection.handle, 0, 0)
@@ -315,15 +322,16 @@ class ConnectionTable:
 
     def _accept_connections(self) -> bool:
         """Return whether there was any. The listener limits their number."""
-        has_accepted = False
-        while True:
+        accepted_count = 0
+        # A full table reads its new connections first, or it would evict them before they can authenticate.
+        while len(self._connections) < self._max_connections or not self._queued_new_connections:
             try:
                 accepted_socket, address = self._listener.accept()
             except ConnectionAbortedError:
                 continue
             except OSError:
-                return has_accepted
-            has_accepted = True
+                break
+            accepted_count += 1
             if len(self._connections) >= self._max_connections and self._may_have_evictable_connection:
                 self._evict_connections()
             if len(self._connections) >= self._max_connections:
@@ -335,20 +343,15 @@ class ConnectionTable:
             connection.protocol = self._create_protocol(connection)
             connection.update_registration()
             self._charge_connection(connection, _ACCEPT_SECONDS)
+        return accepted_count > 0
 
     def _evict_connections(self) -> None:
-        """Close the oldest evictable connections of the causes that have the most."""
-        cause_counts: Counter[int] = Counter()
-        ranks: dict[Connection, tuple[int, int]] = {}
-        for connection in reversed(self._connections):
-            if connection.protocol is not None and connection.protocol.is_evictable():
-                cause_counts[connection.row.cause_handle] += 1
-                ranks[connection] = cause_counts[connection.row.cause_handle], len(ranks)
         count = max(int(EVICTION_SHARE * self._max_connections), 1)
-        self._may_have_evictable_connection = len(ranks) >= count
-        if not ranks:
+        evicted_connections = select_evicted_connections(self._connections, count)
+        self._may_have_evictable_connection = len(evicted_connections) == count
+        if not evicted_connections:
             logger.warning("connections are refused", extra={"max_connections": self._max_connections})
-        self._drop_connections(nlargest(count, ranks, key=ranks.__getitem__), "evicted")
+        self._drop_connections(evicted_connections, "evicted")
         self._flush_output()
 
     def _drop_connections(self, connections: list[Connection], reason: str) -> None:
@@ -381,3 +384,4 @@ class ConnectionTable:
             if connection.protocol is None:
                 self._connections.pop(connection, None)
                 self._read_queue.remove_item(connection)
+                self._queued_new_connections.discard(connection)

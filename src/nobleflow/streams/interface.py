@@ -27,6 +27,8 @@ class StreamSink(Protocol):
 
 
 class ReaderControl(Protocol):
+    is_started: bool
+
     def pause(self) -> None:
         """Stop tokens and keepalives while the client's buffer is full. The reader stays attached."""
 

@@ -78,7 +78,7 @@ class FakeReader:
     def __init__(self, stream: FakeStream, sink: StreamSink, next_offset: int, max_run_length: int) -> None:
         self.sink = sink
         self.next_offset = next_offset
-        self.is_paused = False
+        self.is_paused = self.is_started = False
         self._stream = stream
         self._max_run_length = max_run_length
         self._is_closed = False
@@ -126,6 +126,7 @@ class FakeReader:
 
     def _start(self) -> None:
         if not self._is_closed:
+            self.is_started = True
             self._stream.readers.append(self)
             self.sink.start(self._stream.info, self._output)
             self.send_backlog()

@@ -173,6 +173,15 @@ async def test_silent_and_departed_clients_get_no_handshake(tmp_path):
         assert [protocol.connection.row.session != 0 for protocol in server.protocols] == [False, False, True]
 
 
+async def test_burst_beyond_the_limit_evicts_no_connection_before_its_first_read(cpu_clock):
+    async with serve_echo(max_connections=100) as server:
+        reads = record_reads(server, cpu_clock, 0.003)
+        for _ in range(300):
+            server.connect_socket().send(b"request")
+        await wait_until(lambda: len(reads) == 300)
+        assert server.table.drop_counts["evicted"] == 200
+
+
 async def test_full_table_evicts_the_oldest_unused_connection_of_the_largest_cause():
     async with serve_echo(max_connections=5) as server:
         await connect_sockets(server, 1, "127.0.0.2")

@@ -46,6 +46,8 @@ class ConnectionObserver(Protocol):
 
     def resume_writing(self) -> None: ...
 
+    def has_started_reader(self) -> bool: ...
+
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         """`is_by_client` is False if the connection timed out, or this server closed it."""
 
@@ -132,9 +134,8 @@ class ClientConnection:
         """A load balancer or a wallet stands for many users, so only the read queue's timeout closes a connection."""
 
     def is_evictable(self) -> bool:
-        """Whether the server is waiting for the client, and not the client for the server."""
-        is_reading_body = self._input_waiter is not None and not self._input_waiter.done()
-        return self._head is None or is_reading_body or self.is_writing_paused or self.transport.is_closing()
+        """Only a client that keeps up with an accepted stream is exempt. Any other wait can be caused at no cost."""
+        return self.observer is None or self.is_writing_paused or not self.observer.has_started_reader()
 
     def connection_lost(self, error: OSError | None) -> None:
         del self._owner.connections[self]
