@@ -33,8 +33,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_UNAPPLIED_COUNT = 64
 _MAX_REPORTED_BYTES = 1 << 20
-_HEARTBEAT_SILENCE_SHARE = 0.1
-"""Of the election timeout. Entries that were sent more recently stand in for a periodic heartbeat."""
+_HEARTBEAT_SILENCE_SHARE = 0.15
+"""Of the election timeout, and more than a tick. Entries that were sent more recently stand in for a heartbeat."""
 
 
 class Replica:

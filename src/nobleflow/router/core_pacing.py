@@ -9,9 +9,10 @@ from math import inf
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView
+from nobleflow.journal.messages import Heartbeat, HeartbeatReply
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.router.core_ticks import NoRuns
-from nobleflow.scheduling.messages import ConfirmJobGroup, RelayRuns
+from nobleflow.scheduling.messages import ConfirmJobGroup, RelayRuns, RenewJob
 from nobleflow.streams.messages import ConfirmReaderGroup, DelayEcho, DelayProbe, LiveTokens
 
 TOKEN_FRAMES_PER_SECOND = 300
@@ -20,7 +21,9 @@ MAX_WAIT_SECONDS = 0.15
 """With a tick and the interval of renewals, it must stay well below a lease's timeout."""
 
 _TOKEN_TYPES = frozenset({LiveTokens, RelayRuns, NoRuns})
-_PIGGYBACKED_TYPES = frozenset({ConfirmJobGroup, ConfirmReaderGroup, DelayProbe, DelayEcho})
+_SAME_TICK_TYPES = frozenset({Heartbeat, HeartbeatReply, RenewJob})
+_PIGGYBACKED_TYPES = _SAME_TICK_TYPES | {ConfirmJobGroup, ConfirmReaderGroup, DelayProbe, DelayEcho}
+"""These wait for another frame to the same peer: `_SAME_TICK_TYPES` until the next tick, the rest MAX_WAIT_SECONDS."""
 _DEFERRABLE_TYPES = _TOKEN_TYPES | _PIGGYBACKED_TYPES
 _ACTIVE_PEER_SECONDS = 0.5
 
@@ -75,6 +78,8 @@ class FramePacer:
                 return False
             # The first tick that may send them usually adds tokens of its own.
             due_time = allowed_time + self._tick_seconds
+        if added_types & _SAME_TICK_TYPES:
+            due_time = self._tick_started_at
         self._due_times[process_id] = min(due_time, self._due_times.get(process_id, inf))
         return True
 
