@@ -173,3 +173,22 @@ async def test_unavailable_segment_alone_fails_status(start_probe: ProbeFactory)
 
     await wait_until(are_all_routers_serving, interval_seconds=0.2)
     assert (await run_json_command(cluster, "status", expected_code=4))["totals"]["unavailable_segment_count"] == 1
+
+
+async def test_retiring_a_router_waits_for_its_copies_while_another_cannot_write(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_count=4, worker_count=2, disk_faults=True)
+    cluster = probe.cluster
+    stream = await probe.start_stream(ENDLESS)
+    leader, hung, lost = await list_replicas(probe, stream)
+    with break_disk(hung, "hung"):
+        await cluster.kill([lost])
+        await wait_for_unavailable(stream)
+        retirement = asyncio.create_task(run_json_command(cluster, "drain", lost.node_id, "--force"))
+        await asyncio.wait([retirement], timeout=4)
+        assert not retirement.done()
+    await retirement
+    await cluster.kill([leader])
+    await cluster.restart(leader)
+    await stream.wait_for_new_tokens(50)
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)

@@ -110,3 +110,15 @@ def test_vacancy_goes_to_the_process_that_has_the_log():
     assert [set(configuration.member_ids) for configuration in configurations if configuration] == [
         set(get_segment_members(segment_id))
     ] * 3
+
+
+@pytest.mark.parametrize("router_count", [3, 5])
+def test_drain_waits_for_an_election_that_needs_its_vote(router_count):
+    cluster, client, (leader, drained, lost) = start_stream(router_count)
+    cluster.events.schedule(0.6, setattr, leader.disks[0], "is_failing", True)
+    cluster.events.schedule(0.6, cluster.lose_router, lost)
+    cluster.events.schedule(7, setattr, leader.disks[0], "is_failing", False)
+    drain_router(cluster, drained)
+    drained.kill()
+    drained.start()
+    assert_progress(cluster, client)

@@ -41,7 +41,9 @@ class ClusterTotals(Struct):
     unavailable_segment_count: int
     """Open segments that have no leader, so their streams wait."""
     degraded_segment_count: int
-    """Segments with fewer than three live members."""
+    """Segments of which fewer than three routers have a complete copy."""
+    repairing_segment_count: int
+    """Open segments with a voter that is down or behind, and has not been replaced or removed yet."""
     missing_copy_count: int
     """Copies of ended streams that are damaged or not fetched yet."""
     old_credential_worker_count: int = 0

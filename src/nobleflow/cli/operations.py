@@ -119,12 +119,8 @@ def drain_router(
 
     wait_for_status(lambda status: not _is_running(status, router_id), f"{router_id=} is still running")
     result = client.send_request("DELETE", path, DrainResult)
-    if sum(router.state == "serving" for router in others) >= MIN_ROUTER_COUNT:
-        wait_for_status(
-            lambda status: status.is_redundant() and all(router.router_id != router_id for router in status.routers),
-            "some streams still have fewer than three copies",
-        )
-    else:
+    wait_for_status(lambda status: _is_independent(status, router_id), f"some streams still need {router_id=}")
+    if _count_running_routers(_get_status(client)) < MIN_ROUTER_COUNT:
         typer.echo(f"Fewer than {MIN_ROUTER_COUNT} routers serve, so streams lack a copy until one starts.", err=True)
     print_record(result, as_json=as_json)
 
@@ -157,6 +153,17 @@ def force_close_segment(
         phases = ", ".join(f"{member.router_id!r} is {member.phase}" for member in members)
         typer.confirm(f"{phases}. Will the unreachable members never return with their disks?", abort=True, err=True)
     print_record(client.send_request("POST", f"{path}/force-close", ForceCloseResult), as_json=as_json)
+
+
+def _count_running_routers(status: ClusterStatus) -> int:
+    return sum(router.state not in ("down", "draining") for router in status.routers)
+
+
+def _is_independent(status: ClusterStatus, retired_id: str) -> bool:
+    """With too few routers for three copies, it is enough that the retired one is no longer a voter."""
+    if _count_running_routers(status) < MIN_ROUTER_COUNT:
+        return not (status.totals.unavailable_segment_count or status.totals.repairing_segment_count)
+    return status.is_redundant() and all(router.router_id != retired_id for router in status.routers)
 
 
 def _is_running(status: ClusterStatus, router_id: str) -> bool:

@@ -105,6 +105,9 @@ class JournalPort(Protocol):
     def is_repairing(self) -> bool:
         """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
 
+    def list_election_peers(self) -> set[ProcessId]:
+        """Return the other members of the leaderless segments in which a restart would weaken this process's vote."""
+
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""
 

@@ -255,6 +255,10 @@ class Journal:
             for replica in self._replicas.values()
         )
 
+    def list_election_peers(self) -> set[ProcessId]:
+        leaderless = (item for item in self._replicas.values() if item.leader_id is None and not item.is_recovering())
+        return {peer_id for replica in leaderless for peer_id in replica.peer_ids}
+
     def count_serving_members(self, segment_id: SegmentId) -> int:
         """Return how many members of an open segment are caught up and healthy, or 0 while it has no leader."""
         return self._replicas[segment_id].count_serving_members()

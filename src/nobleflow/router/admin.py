@@ -104,14 +104,14 @@ class AdminApi:
         """Ask again about each fault, because a segment opens and expires at different times on its members."""
         states = {info.process_id: status.segments.copy_states for info, status in reports if status}
         first = find_segment_faults(states)
-        if not (suspect_ids := first.unavailable_ids | first.degraded_ids):
+        if not (suspect_ids := set.union(*first)):
             return first
         answers = await self._caller.call_processes(list(states), GetStatus(list(suspect_ids)))
         for process_id, answer in zip(states, answers, strict=True):
             if isinstance(answer, ProcessStatus):
                 states[process_id] = answer.segments.copy_states
         second = find_segment_faults(states)
-        return SegmentFaults(first.unavailable_ids & second.unavailable_ids, first.degraded_ids & second.degraded_ids)
+        return SegmentFaults(*map(set.intersection, first, second))
 
     async def _list_workers(self, request: Request) -> Response:
         authorize_admin(request)

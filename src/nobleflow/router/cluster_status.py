@@ -33,6 +33,7 @@ def build_cluster_status(
         unavailable_segment_count=len(faults.unavailable_ids),
         degraded_segment_count=len(faults.degraded_ids),
         old_credential_worker_count=sum(status.runtime.old_credential_worker_count for status in statuses),
+        repairing_segment_count=len(faults.repairing_ids),
         missing_copy_count=sum(status.journal.missing_item_count for status in statuses),
     )
     totals.has_lost_all_workers = not totals.worker_count and any(status.runtime.has_had_workers for status in statuses)

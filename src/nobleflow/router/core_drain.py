@@ -21,8 +21,8 @@ _READER_MOVE_SECONDS = 1.5
 """How long a reader is served after the request to move. A client that ignores the request is then sent away."""
 _FAILURE_DETECTION_SECONDS = 1.5
 """A member that fell silent just before the drain has been noticed by then, at any election_timeout_seconds."""
-_ELECTION_SECONDS = 0.3
-"""A segment reports no repair while it changes its leader."""
+_SETTLING_SECONDS = 0.3
+"""A follower learns of a member's failure only with its leader's next heartbeat."""
 
 
 class Drain:
@@ -45,16 +45,16 @@ class Drain:
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
-        if not self._count_other_routers():
+        # A peer whose disk is unhealthy accepts no segments either, but it still advertises its pools.
+        if not any(peer.load.accepts_segments or peer.load.pools for peer in self._reachability.list_remote_peers()):
             return True  # All routers stop together, so none can take anything over.
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
     def advance(self, now: float) -> None:
-        # A segment that is already short of a member would wait for this process's restart.
-        if self._table.journal.is_repairing() and self._count_other_routers() >= REPLICA_COUNT - 1:
-            self._needed_until = max(self._needed_until, now + _ELECTION_SECONDS)
+        if self._is_needed_by_segment():
+            self._needed_until = max(self._needed_until, now + _SETTLING_SECONDS)
         self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS:
@@ -68,10 +68,13 @@ class Drain:
             self._registry.move_workers(_MOVES_PER_TICK, now)
             self._move_readers(now)
 
-    def _count_other_routers(self) -> int:
-        """Count those that can hold a segment."""
-        peers = self._reachability.list_remote_peers()
-        return len({peer.info.router_id for peer in peers if peer.load.accepts_segments})
+    def _is_needed_by_segment(self) -> bool:
+        """Return whether a segment can still elect a leader or replace a member, which it could not after this exit."""
+        journal, peers = self._table.journal, self._reachability.list_remote_peers()
+        if journal.list_election_peers().intersection(peer.info.process_id for peer in peers):
+            return True
+        holder_count = len({peer.info.router_id for peer in peers if peer.load.accepts_segments or peer.load.pools})
+        return journal.is_repairing() and holder_count >= REPLICA_COUNT - 1
 
     def _move_readers(self, now: float) -> None:
         readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]

@@ -13,8 +13,11 @@ from nobleflow.journal.journal import Journal
 from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 
-CopyState = Literal["lagging", "following", "leading", "fetching", "closed", "deleted"]
-"""The first three are of an open segment. A copy that is `lagging` or `fetching` is incomplete."""
+CopyState = Literal["lagging", "following", "leading", "repairing", "fetching", "closed", "deleted"]
+"""The first four are of an open segment. `repairing` is a leader of which a voter does not serve.
+
+A copy that is `lagging` or `fetching` is incomplete.
+"""
 
 
 class SegmentCopy(Struct, tag=True):
@@ -36,6 +39,8 @@ class SegmentFaults(NamedTuple):
     """Open segments in which no leader commits."""
     degraded_ids: set[SegmentId]
     """Segments of which fewer than three routers have a complete copy."""
+    repairing_ids: set[SegmentId]
+    """Open segments that commit without one of their voters, and would need it after the crash of another."""
 
 
 def describe_copy(journal: Journal, segment_id: SegmentId) -> SegmentCopy:
@@ -55,8 +60,12 @@ def list_copy_states(journal: Journal, queried_ids: Iterable[SegmentId]) -> dict
     for segment_id in journal.list_closed_segments():
         states[segment_id] = "closed" if journal.get_phase(segment_id) == "closed" else "fetching"
     for segment_id in journal.list_open_segments():
-        is_following = journal.get_phase(segment_id) == "active" and journal.get_leader(segment_id) is not None
-        states[segment_id] = "leading" if journal.can_commit(segment_id) else "following" if is_following else "lagging"
+        voter_count = len(journal.find_members(segment_id))
+        if journal.can_commit(segment_id):
+            states[segment_id] = "leading" if journal.count_serving_members(segment_id) == voter_count else "repairing"
+        else:
+            is_following = journal.get_phase(segment_id) == "active" and journal.get_leader(segment_id) is not None
+            states[segment_id] = "following" if is_following else "lagging"
     return states
 
 
@@ -65,10 +74,12 @@ def find_segment_faults(states_by_process: Mapping[ProcessId, Mapping[SegmentId,
     for process_id, states in states_by_process.items():
         for segment_id, state in states.items():
             copies.setdefault(segment_id, {})[process_id] = state
-    faults = SegmentFaults(set(), set())
+    faults = SegmentFaults(set(), set(), set())
     for segment_id, holders in copies.items():
         if set(holders.values()) <= {"lagging", "following"}:
             faults.unavailable_ids.add(segment_id)
+        if "repairing" in holders.values():
+            faults.repairing_ids.add(segment_id)
         complete_ids = [process_id for process_id, state in holders.items() if state not in ("lagging", "fetching")]
         if count_routers(complete_ids) < REPLICA_COUNT and "deleted" not in holders.values():
             faults.degraded_ids.add(segment_id)
