@@ -12,7 +12,7 @@ from typing import Any, Protocol
 from nobleflow.connections.causes import CauseTable
 from nobleflow.connections.foreign_calls import EPOLL_CTL_ADD, EPOLL_CTL_DEL, EPOLL_CTL_MOD, free_session, update_epoll
 from nobleflow.connections.loops import ConnectionRow
-from nobleflow.connections.write_queue import WriteQueue
+from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import Table
 
 _SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
@@ -44,7 +44,7 @@ class ConnectionProtocol(Protocol):
 class ConnectionOwner(Protocol):
     rows: "Table[ConnectionRow, Connection]"
     causes: CauseTable
-    write_queue: WriteQueue
+    write_queue: MessageQueue
     batch_epoll_fd: int
     urgent_epoll_fd: int
     is_for_workers: bool

@@ -28,8 +28,8 @@ from nobleflow.connections.foreign_calls import (
 from nobleflow.connections.loops import ConnectionRow, SocketEvent
 from nobleflow.connections.read_queue import ReadQueue
 from nobleflow.connections.tls_context import TlsContext
-from nobleflow.connections.write_queue import WriteQueue
 from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
 
 CHECK_INTERVAL_SECONDS = 0.5
@@ -69,7 +69,7 @@ class ConnectionTable:
         """With `worker_input`, a close is always read at once, and a new connection is urgent."""
         self.rows: Table[ConnectionRow, Connection] = Table(ConnectionRow, Random())
         self.causes = CauseTable()
-        self.write_queue = WriteQueue(self._request_flush)
+        self.write_queue = MessageQueue(self._request_flush)
         self.is_for_workers = worker_input is not None
         self.tls_context: TlsContext | None = None
         """For new handshakes. None means plaintext."""

@@ -27,6 +27,7 @@ from nobleflow.dataplane.kernels import (
     get_item,
 )
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
+from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import INDEX_MASK, Int32, Table, TableRow, define_row, find_row, reserve_memory
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.worker import (
@@ -88,12 +89,11 @@ class Ingress(Generic[Worker, Job]):
         self.jobs: Table[JobRow, Job] = Table(JobRow, random)
         self._job_indexes = np.frombuffer(reserve_memory(4 * MAX_WORKERS * MAX_JOBS), np.uint32)
         """By the worker's index and its handle for the job."""
-        self.queued_handles: list[int] = []
-        self.queued_reports: list[bytes] = []
-        """The connections append to these two lists. A report's size must be a multiple of 4."""
+        self.reports = MessageQueue()
+        """By the handles of their workers. A report's size must be a multiple of 4."""
         self.read_interval_seconds = 0.0
         """How long a report may have waited in its socket."""
-        self._data = bytearray()
+        self._data = memoryview(b"")
 
     def add_job(self, job: Job, detached_row: JobRow, worker: WorkerRow) -> JobRow:
         detached_row.worker_index, detached_row.worker_handle = worker.handle & INDEX_MASK, -1
@@ -105,12 +105,8 @@ class Ingress(Generic[Worker, Job]):
 
     def parse_reports(self, now: float) -> tuple[Iterator[tuple[ProcessId, RunBatch]], list[tuple[int, int, int]]]:
         """Empty the queue. Return the runs by leader, and the events."""
-        self._data = bytearray().join(self.queued_reports)
-        handles = np.array(self.queued_handles, np.int64)
-        sizes = np.array(list(map(len, self.queued_reports)), np.int64)
-        self.queued_handles.clear()
-        self.queued_reports.clear()
-        words = np.frombuffer(self._data, np.uint32)
+        handles, sizes, data = self.reports.take_messages()
+        self._data, words = data.data, data.view(np.uint32)
         leader_ids, runs, token_ids, events = _parse_reports(
             words, handles, sizes, self.workers.rows, self.jobs.rows, self._job_indexes, self.read_interval_seconds, now
         )

@@ -5,12 +5,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from random import Random
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 
 from nobleflow.dataplane.batches import Run, TextBatch, append_event, create_events, list_events
 from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
 from nobleflow.dataplane.tables import Arena, Int32, Table, TableRow, define_row, find_row
 from nobleflow.dataplane.templates import (
@@ -47,11 +48,6 @@ class TokenFormat:
     """A token whose visible text has this byte, or EVERY_TOKEN, is not written but passed to `intercept`."""
     intercept: Callable[[int, str], None] | None = None
     """It receives the token's offset and visible text, and may write and set another format."""
-
-
-class MessageQueue(Protocol):
-    def add_messages(self, handles: Integers, sizes: Integers, data: Bytes) -> None:
-        """Write consecutive parts of `data` to the connections with `handles`. Skip those of a stale or zero handle."""
 
 
 class _ReaderEvent(IntEnum):

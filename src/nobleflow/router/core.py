@@ -1,7 +1,6 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections.abc import Callable, Mapping, Sequence
-from io import BytesIO
 from random import Random
 from typing import Protocol, cast
 
@@ -186,9 +185,7 @@ class RouterCore:
 
     def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None:
         """Queue the reports of many workers, as `WorkerListener.receive_report` does for one."""
-        ingress = self._sessions.ingress
-        ingress.queued_handles += worker_handles.tolist()
-        ingress.queued_reports += map(BytesIO(data.data).read, sizes.tolist())
+        self._sessions.ingress.reports.add_messages(worker_handles, sizes, data)
         self._ticks.request_flush()
 
     def parse_reports(self) -> None:

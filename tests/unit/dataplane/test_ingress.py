@@ -26,8 +26,9 @@ class Registry:
         return job
 
     def receive_reports(self, *reports, now=10.0):
-        self.ingress.queued_handles += [self.worker.handle] * len(reports)
-        self.ingress.queued_reports += [r if isinstance(r, bytes) else encode_frame(r) for r in reports]
+        for report in reports:
+            data = report if isinstance(report, bytes) else encode_frame(report)
+            self.ingress.reports.add_message(self.worker.handle, data)
         batches, events = self.ingress.parse_reports(now)
         runs = [(leader_id, *run) for leader_id, batch in batches for run in list_runs(batch)]
         return runs, [(IngressEvent(kind), value) for kind, _, value in events]

@@ -50,11 +50,9 @@ class FrameDispatcher:
         if not self.worker_handle or len(data) % 4:
             self._reject(Rejected("a report must follow Hello, and its size be a multiple of 4", is_permanent=False))
             return
-        ingress = self._ingress
-        if not ingress.queued_handles:
+        if not self._ingress.reports:
             self._request_flush()
-        ingress.queued_handles.append(self.worker_handle)
-        ingress.queued_reports.append(data)
+        self._ingress.reports.add_message(self.worker_handle, data)
 
     def receive_frame(self, frame: ControlFrame) -> None:
         self._parse_earlier_reports()
@@ -73,7 +71,7 @@ class FrameDispatcher:
             self._owner.close_session(self._session, keeps_jobs=False)
 
     def _parse_earlier_reports(self) -> None:
-        if self.worker_handle in self._ingress.queued_handles:
+        if self.worker_handle in self._ingress.reports:
             self._owner.parse_reports()
 
     def _receive_hello(self, frame: ControlFrame) -> None:

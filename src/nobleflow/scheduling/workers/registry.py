@@ -259,7 +259,7 @@ class WorkerRegistry:
     def parse_reports(self) -> None:
         """Send the queued reports' tokens to their leaders, ahead of any message that counts them."""
         ingress, now = self._context.ingress, self._context.clock.monotonic()
-        if not ingress.queued_handles:
+        if not ingress.reports:
             return
         batches, events = ingress.parse_reports(now)
         for leader_id, batch in batches:

@@ -1,4 +1,4 @@
-"""What one pass of the event loop writes to all connections of a table, in order."""
+"""Messages from or to many connections, in order and without an object for each."""
 
 from array import array
 from collections.abc import Callable
@@ -8,15 +8,16 @@ import numpy as np
 from nobleflow.dataplane.kernels import Bytes, Integers
 
 
-class WriteQueue:
-    """Implements MessageQueue."""
-
-    def __init__(self, request_flush: Callable[[], None]) -> None:
+class MessageQueue:
+    def __init__(self, request_flush: Callable[[], None] = lambda: None) -> None:
         self._request_flush = request_flush
         self._handles, self._sizes, self._data = array("q"), array("q"), bytearray()
 
     def __len__(self) -> int:
         return len(self._handles)
+
+    def __contains__(self, handle: int) -> bool:
+        return bool(self._handles) and handle in np.frombuffer(self._handles, np.int64)
 
     def add_message(self, handle: int, data: bytes) -> None:
         if not self._handles:
@@ -26,6 +27,7 @@ class WriteQueue:
         self._data += data
 
     def add_messages(self, handles: Integers, sizes: Integers, data: Bytes) -> None:
+        """The messages are consecutive parts of `data`."""
         if not self._handles:
             self._request_flush()
         self._handles.frombytes(handles.tobytes())
