@@ -52,6 +52,9 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [Client write path](client-write-path.md) | The cost of writing server-sent events |
 | [HTTP server](http-server.md) | One protocol on llhttp, requests read in batches, and what TLS costs |
+| [Connection table](connection-table.md) | Compiled loops on the sockets and OpenSSL's records, and what a write costs |
+| [Work accounting](work-accounting.md) | Charging time and connections to a source or a credential, instead of a limit for each input |
+| [Half-closed clients](half-closed-clients.md) | Telling a half-close from a disconnect |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
 | [Promises under overload](billing-under-overload.md) | Silent resumes, and three ways to bill a reader that had left |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |

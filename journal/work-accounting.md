@@ -1,0 +1,49 @@
+# Work is charged to its cause
+
+## Problem
+In 0.2.0 one sender could stop a router for everyone, within all its limits:
+
+| Input | Effect on other users |
+|---|---|
+| No credential: 1,000 connections, each with two `GET /healthz?%&%&…` of 8 KB | Stalls of 18 to 27 s, and a takeover |
+| No credential: idle connections up to `max_connections` | None of 20 requests was served |
+| A worker with 256 invented jobs, and ten reports of 60 KB | Stalls of over 20 s |
+
+There were limits on frames, chunks, handshakes and bytes. Each covered an input that somebody had thought of.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A rate limit for each source address | Behind a load balancer all clients have one address. A limit that stops a flood would also stop a reconnect storm. |
+| A limit for each connection | A sender opens more connections. |
+| Close a source that is over its share | That is the load balancer again. |
+| **Measure the CPU time, and read in order of debt** | Chosen. Nobody waits while the process has idle time. |
+
+## Design
+A cause is a source address or IPv6 network, or after authentication a wallet, a worker or an operator's token. It has one
+number: the time at which its debt is repaid, at a tenth of the CPU. Each read and each step of a request's task is measured
+with the thread's CPU clock, which a pause of the process does not advance.
+
+- **Between causes** the least debt goes first. **Within a cause** the connection that has used least goes first, and a
+  started handshake precedes a new one.
+- **A batch** lasts for a quarter of the other work since the previous one, from 1 to 20 ms. This is the
+  [handshake queue](reconnect-storms.md), extended to all input.
+- **Workers' reports** are parsed together, where no clock can separate them. They are charged 1 µs per byte, which is meant
+  to be too much. A worker that this puts over its share is read alone and measured, so only measured time disconnects it.
+- **Connections are shared in the same way.** A full port closes the oldest 2% of the causes that have the most.
+
+This replaced the handshake queue, the frame rate with its burst and allowance, the limit on chunks, and the rule that
+closed spare connections at half of the limit.
+
+Three limits remain or are new. A query has at most 255 parts, because the first read of a connection is never charged in
+advance, and other users of its address wait for it. Large bodies keep their own budget, because one decoding cannot be
+split. Extra readers of a stream are limited, because their cost is in writes, which are not measured by cause.
+
+## What failed
+- **Batches as long as the other work.** Each port took the other port's batch for other work, so both grew to their limit.
+  In a storm of retries on many machines, routers spent most of their time in handshakes while their peers timed out. The
+  ports now share the accounting, and a batch is limited in elapsed time.
+- **Evicting only connections for which the server was waiting.** Pipelined requests, or requests for an unknown receipt,
+  kept every connection waiting for the server: 16 and 7 of 20 other requests were reset. Now only an accepted stream protects one.
+- **Accepting faster than reading.** A burst filled the table with unread connections, and the oldest of them, which were
+  about to be read, were evicted. A full table now reads its new connections before it accepts another.
