@@ -219,9 +219,9 @@ The routers had huge pages only in the unpinned runs.
 | 141,000 | 0.74, 0.47, 0.16 | 0.14, 0.12, 0.14 | 14.1, 15.1, 14.0 | 14.7, 13.7, 13.5 |
 | 179,000 | 0.98, 0.58, 0.19 | 0.36, 0.07, 0.20 | 13.6, 14.7, 13.7 | 14.3, 13.3, 13.1 |
 
-**The measure of lag changed after those runs, so do not compare lateness across it.** It was the length of two whole passes. A router's tick makes one pass long with reads,
-and the next long with the timers that became due meanwhile, but no event waits for both. Reads and each 2 ms of timers now have their own bound.
-A test on a simulated clock shows that it is never below an event's true lag. The limits are unchanged.
+**A tighter measure of lag was tried and removed.** The lag is the length of two whole passes. A router's tick makes one pass long with reads, and the next with the
+timers that became due meanwhile, although no event waits for both. Commit a680be8 bounded reads and timers separately, which was still an upper bound.
+But it made runs valid that release 0.2.0 calls invalid, so in effect it loosened the limit. Runs of the builds in between are not evidence of validity.
 
 One worker in 200 now runs without the module, instead of one in 50. That is an estimated 2%, and was not measured.
 

@@ -3,7 +3,6 @@ import statistics
 import time
 from functools import partial
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 from bench_fastpath import NetworkPath, TimerGroup, TimerQueue
@@ -65,36 +64,3 @@ async def test_blocked_event_loop_counts_as_late():
     assert max_lag_seconds >= 0.1
     assert late_seconds >= 0.1 - LATE_THRESHOLD_SECONDS
     assert reactor.take_lag() == (0, 0)
-
-
-@pytest.mark.parametrize(
-    ("burst_seconds", "timer_utilization", "is_late"), [(0.014, 0.7, False), (0.03, 0.3, True), (0.014, 0.9, True)]
-)
-async def test_reported_lag_is_at_least_that_of_every_read_and_timer(
-    monkeypatch, burst_seconds, timer_utilization, is_late
-):
-    """On a simulated clock, a burst of reads arrives every 60 ms, and a timer is due every millisecond."""
-    clock, lags, burst_times = SimpleNamespace(now=0.0), [], [0.06 * index for index in range(1, 10)]
-    monkeypatch.setattr("nobleflow.bench.load.reactor.time", SimpleNamespace(monotonic=lambda: clock.now))
-
-    def handle_event(ready_at, seconds):
-        clock.now += seconds
-        lags.append(clock.now - ready_at)
-
-    def poll_sockets():
-        if burst_times and burst_times[0] <= clock.now:
-            handle_event(burst_times.pop(0), burst_seconds)
-
-    reactor = Reactor()
-    reactor.close()
-    reactor.poller, reactor.timer_queue = SimpleNamespace(poll=poll_sockets), TimerQueue(lambda: clock.now)
-    for due_time in (index / 1000 for index in range(600)):
-        TimerGroup(reactor.timer_queue).call_at(due_time, partial(handle_event, due_time, timer_utilization / 1000))
-    while clock.now < 1:
-        clock.now += 0.0002
-        reactor._run_tick()
-        reactor.close()
-
-    max_lag_seconds, late_seconds = reactor.take_lag()
-    assert max_lag_seconds >= max(lags)
-    assert (late_seconds > 0) == (max(lags) > LATE_THRESHOLD_SECONDS) == is_late

@@ -15,7 +15,7 @@ class Reactor:
         self.poller = Poller()
         self.timer_queue = TimerQueue()
         self._loop = asyncio.get_running_loop()
-        self._polled_at = self._timers_end_time = self._recorded_at = time.monotonic()
+        self._polled_at = time.monotonic()
         self._max_lag_seconds = 0.0
         self._late_seconds = 0.0
         self._handle = self._loop.call_later(0, self._run_tick)
@@ -33,16 +33,10 @@ class Reactor:
         self._handle = self._loop.call_later(TICK_SECONDS, self._run_tick)
         previous_poll_time, self._polled_at = self._polled_at, time.monotonic()
         self.poller.poll()
-        self._record_lag(previous_poll_time)
         # Timers run at the nearest tick, so that rounding does not lengthen the injected delays.
-        end_time = self._polled_at + TICK_SECONDS / 2
-        while (start_time := self._timers_end_time) < end_time:
-            self._timers_end_time = min(start_time + TICK_SECONDS, end_time)
-            self.timer_queue.run_until(self._timers_end_time)
-            self._record_lag(start_time)
-
-    def _record_lag(self, ready_since: float) -> None:
-        """An upper bound: all that was just handled counts as ready at `ready_since`, and as handled only now."""
-        previous_time, self._recorded_at = self._recorded_at, time.monotonic()
-        self._max_lag_seconds = max(self._max_lag_seconds, self._recorded_at - ready_since)
-        self._late_seconds += max(0.0, self._recorded_at - max(ready_since + LATE_THRESHOLD_SECONDS, previous_time))
+        self.timer_queue.run_until(self._polled_at + TICK_SECONDS / 2)
+        # An upper bound: whatever became ready since the previous poll counts as handled only now.
+        lag_seconds = time.monotonic() - previous_poll_time
+        self._max_lag_seconds = max(self._max_lag_seconds, lag_seconds)
+        if lag_seconds > LATE_THRESHOLD_SECONDS:
+            self._late_seconds += min(lag_seconds - LATE_THRESHOLD_SECONDS, self._polled_at - previous_poll_time)
