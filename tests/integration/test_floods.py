@@ -1,6 +1,7 @@
 """Other users are served while one sender floods their router. benchmarks/floods.py measures their stalls."""
 
 import asyncio
+import re
 import resource
 from collections import Counter
 
@@ -34,3 +35,7 @@ async def test_streams_continue_and_requests_are_served(start_probe: ProbeFactor
     assert [stream.failures for stream in (open_stream, *new_streams)] == [[]] * 4
     assert await probe.find_leader(open_stream) is probe.cluster.routers[0]
     await probe.verify_streams(open_stream, *new_streams)
+    headers = {"Authorization": f"Bearer {probe.cluster.admin_token}"}
+    async with probe.session.get(f"{probe.cluster.router_urls[0]}/metrics", headers=headers) as response:
+        values = re.findall(r"^nobleflow_connections_(?:dropped|excess)\S+ (\S+)$", await response.text(), re.MULTILINE)
+    assert sum(map(float, values)) > 0

@@ -66,6 +66,17 @@ METRIC_DEFINITIONS = (
         lambda status: status.runtime.old_credential_worker_count,
     ),
     Definition("client_connections", "Open client connections.", lambda status: status.runtime.client_connection_count),
+    Definition(
+        "connections_dropped_total",
+        "Connections that a full port evicted or refused, or whose input waited for 4 s (queue_timeout).",
+        lambda status: status.runtime.connection_drop_counts,
+        label="reason",
+    ),
+    Definition(
+        "connections_excess_cpu_seconds_total",
+        "CPU time for source addresses and credentials that were over their share.",
+        lambda status: status.runtime.excess_work_seconds,
+    ),
     Definition("stream_open", "Open streams that this process leads.", lambda status: status.load.stream_count),
     Definition("stream_accepted_total", "Accepted streams.", lambda status: status.streams.accepted_stream_count),
     Definition(

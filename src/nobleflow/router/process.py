@@ -295,6 +295,7 @@ class RouterProcess:
         if self._drain_requested.is_set() and DRAIN_CHECK not in failed_checks:
             failed_checks.append(DRAIN_CHECK)
         peers = self._driver.membership.list_peers()
+        clients, workers = self._driver.client_connections, self._driver.worker_connections
         return ProcessStatus(
             process_count=len(self._process_indexes),
             failed_checks=failed_checks,
@@ -315,6 +316,8 @@ class RouterProcess:
                 old_credential_worker_count=len(self._find_old_credential_workers()),
                 certificate_expiry_times=self._security.expiry_times,
                 worker_rejection_count=self._worker_endpoint.rejection_count,
+                connection_drop_counts=dict(clients.drop_counts + workers.drop_counts),
+                excess_work_seconds=clients.excess_seconds + workers.excess_seconds,
                 quarantine_counts=dict(self._core.penalties.cause_counts),
                 peer_link_count=self._driver.network.get_link_count(),
                 alive_peer_count=sum(peer.is_alive for peer in peers),

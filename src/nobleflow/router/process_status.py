@@ -30,6 +30,8 @@ class RuntimeMetrics(Struct, kw_only=True):
     old_credential_worker_count: int
     certificate_expiry_times: dict[str, float]
     worker_rejection_count: int
+    connection_drop_counts: dict[str, int]
+    excess_work_seconds: float
     quarantine_counts: dict[str, int]
     peer_link_count: int
     alive_peer_count: int
