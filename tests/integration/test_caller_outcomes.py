@@ -70,7 +70,7 @@ async def test_whole_answer_is_not_sent_by_a_leader_that_cannot_commit_its_end(s
 
 
 async def test_background_receipt_is_not_sent_by_a_leader_that_is_cut_off_after_the_acceptance(start_probe):
-    probe = await start_probe(network_faults=True, router_options={"resume_window_seconds": 2})
+    probe = await start_probe(network_faults=True)
     (leader, *followers), [ledger] = probe.cluster.routers, probe.cluster.ledger_nodes
     worker = await probe.add_scripted_worker()
     ledger.pause()

@@ -168,6 +168,7 @@ def test_caller_that_has_its_response_is_charged_whenever_its_router_is_cut_off(
 
         cluster.advance_time(6)
 
+        assert get_wallet_amounts(cluster)[1] == 0, f"{delay_seconds=}"
         if client.receipt:
             response_count += 1
             assert get_wallet_amounts(cluster) == (5, 0), f"{delay_seconds=}"

@@ -30,11 +30,11 @@ class Caller:
     )
 
     def __init__(self, state: StreamState, now: float) -> None:
-        request = self._request = state.opening.request
+        self._request = state.opening.request
         self.is_acknowledged = not state.awaits_acknowledgement
         """Includes an ACKNOWLEDGE that is only proposed."""
         self.is_acknowledgement_committed = self.is_acknowledged
-        self._lacks_receipt = request.is_buffered and not self.is_acknowledged
+        self._lacks_receipt = not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
@@ -58,7 +58,7 @@ class Caller:
         return not was_acknowledged
 
     def handle_committed_acknowledgement(self) -> None:
-        self.is_acknowledgement_committed = True
+        self.is_acknowledgement_committed, self._lacks_receipt = True, False
 
     def handle_missed_receipt(self) -> bool:
         """Return whether an UNREAD must revoke the ACKNOWLEDGE of a background stream."""
@@ -67,9 +67,9 @@ class Caller:
             self.is_acknowledged = self.is_acknowledgement_committed = False
         return is_revoked
 
-    def handle_reader(self, *, is_buffered: bool) -> None:
+    def handle_reader(self) -> None:
         self.has_closed = False
-        self._lacks_receipt &= is_buffered and self.awaits_whole_answer
+        self._lacks_receipt &= not self.is_acknowledgement_committed
 
     def handle_cancelling_close(self) -> None:
         self.has_closed = True

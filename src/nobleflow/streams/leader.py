@@ -229,7 +229,7 @@ class StreamLeader:
         # Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
         is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
-            self._caller.handle_reader(is_buffered=request.is_buffered)
+            self._caller.handle_reader()
             if self.state.info and not request.is_buffered:
                 self._acknowledge_receipt(now)
             self._deliver_whole_answer(now, request.next_offset)

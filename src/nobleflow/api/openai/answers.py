@@ -4,7 +4,7 @@ from nobleflow.api.openai.errors import OpenAiError, convert_refusal
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
-from nobleflow.api.validation import ContextLengthError, get_model
+from nobleflow.api.validation import ContextLengthError
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
@@ -63,8 +63,8 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
 
 def build_early_end_error(request: Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
     """Return an error that the SDKs do not retry, because the cause is not a router's."""
-    context_tokens = get_model(request.context, info.model).context_tokens
-    if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens:
+    context_tokens = next((model.context_tokens for model in request.context.models if model.name == info.model), 0)
+    if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens > 0:
         message = f"the prompt has {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"
         return convert_refusal(ContextLengthError("too_large", message, context_tokens))
     status = 502 if end.is_interrupted else 400 if end.is_failed else 409
