@@ -83,6 +83,12 @@ repeat starts a new stream, so it now gets 503. Waiting for the whole resume win
 real crash it locks the credits that the caller's repeat needs. A router also leaves its own pause out of a request's
 4 s, because the stream may have run meanwhile.
 
+## A search that arrives late
+
+A router that is cut off searches for the new leader, and then answers 503. TCP delivers those searches when the partition
+heals. The new leader took one for the caller, and ran and charged a background request in 3 of 3 runs. A remote reader now
+causes a charge only with a request that follows the leader's answer, which delays such a caller by one renewal.
+
 ## Commits that stall
 
 With one router down and another's writes failing, the leader kept proposing tokens that could not commit. They committed

@@ -230,9 +230,10 @@ class StreamLeader:
         is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
             self._caller.handle_reader()
-            if self.state.info and not request.is_buffered:
-                self._acknowledge_receipt(now)
-            self._deliver_whole_answer(now, request.next_offset)
+            if not request.is_searching or process_id == self._context.outbox.local_id:
+                if self.state.info and not request.is_buffered:
+                    self._acknowledge_receipt(now)
+                self._deliver_whole_answer(now, request.next_offset)
             self._review_consumers(now)
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
@@ -283,7 +284,8 @@ class StreamLeader:
         if self._phase >= Phase.ENDING:
             return
         caller = self._caller
-        if caller.update_presence(now, has_reader=not self._subscriptions.is_empty):
+        is_reader_unproven = self.request.is_background and self.state.info and not caller.is_acknowledged
+        if caller.update_presence(now, has_reader=not (self._subscriptions.is_empty or is_reader_unproven)):
             lost_at = self._subscriptions.lost_at
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
             self._segment.append_record(Unread(self._stream_index, caller.has_closed, left_at, lost_at is not None))

@@ -29,6 +29,8 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     is_buffered: bool = False
     """The reader's client sees nothing before the end."""
     renewal_id: int = 0
+    is_searching: bool = False
+    """No source has answered the reader. Such a request can wait out a partition, and arrive after its client left."""
 
 
 class RenewReaderGroup(RelayMessage, tag="r_renew_group"):

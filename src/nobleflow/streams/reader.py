@@ -273,6 +273,7 @@ class Reader:
             self._is_replay_granted,
             self.is_buffered,
             renewal_id,
+            self.lease is not None and self.lease.source_id is None,
         )
 
     def _unregister(self) -> None:

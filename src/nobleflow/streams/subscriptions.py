@@ -135,8 +135,8 @@ class Subscriptions:
             return False
         sent_count = update.get_end_offset(request.next_offset)
         is_live = not request.is_paused and sent_count >= state.token_count
-        # The reader of a buffered answer must state its offset until the end.
-        if is_live and state.info and not (state.end or is_buffered):
+        # The reader of a buffered answer must state its offset until the end, and a withheld one must ask again.
+        if is_live and state.info and not (state.end or is_buffered or is_withheld):
             update.granted_id = request.renewal_id
         self._renew_lease(process_id, update, now, is_live=is_live)
         return True
