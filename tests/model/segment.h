@@ -104,8 +104,6 @@ struct State {
   Process processes[PROCESS_CAPACITY];
   SentAppends appends[GENERATION_CAPACITY][TERM_CAPACITY];
   Entry configurations[GENERATION_CAPACITY];
-  // The processes whose copy of a configuration entry has decided a change.
-  ProcessSet deciders;
   // At most one process cannot write. Its Disk fields are then only in memory, and `failed_disk` is what is durable.
   ProcessSet failing;
   Disk failed_disk;
@@ -194,14 +192,12 @@ inline bool learn_configuration(State& state, int index, int generation) {
   return true;
 }
 
-inline void decide_configuration(State& state, int index, ProcessSet holders) {
+inline void decide_configuration(State& state, int index) {
   const Process& leader = state.processes[index];
   Entry entry = leader.log.entries[leader.find_pending_configuration()];
   Entry& decided = state.configurations[leader.generation + 1];
   if (!decided.members) {
     decided = entry;
-    // A leader that cannot write forgets its decision in a restart, and all members carry on in the old generation.
-    state.deciders |= contains(state.failing, index) ? state.get_members(index) : holders;
   } else if (decided.term != entry.term) {
     state.violation = TWO_CONFIGURATIONS;
   }
@@ -238,7 +234,7 @@ inline bool propose_entry(State& state, int index, ProcessSet members) {
   }
   leader.log.entries[leader.log.length++] = {leader.term, members};
   send_appends(state, index);
-  if (members && weakening == Weakening::adopt_before_commit) decide_configuration(state, index, members);
+  if (members && weakening == Weakening::adopt_before_commit) decide_configuration(state, index);
   return true;
 }
 
@@ -274,7 +270,7 @@ inline bool commit_entries(State& state, int index, int length) {
   if (int pending_index = leader.find_pending_configuration(); pending_index >= 0) {
     ProcessSet retained = leader.log.entries[pending_index].members & state.get_members(index);
     if (retained & ~holders && weakening == Weakening::pending_change_needs_both_retained) return false;
-    if (pending_index < length) return decide_configuration(state, index, holders), true;
+    if (pending_index < length) return decide_configuration(state, index), true;
     if (weakening != Weakening::commit_while_pending) return false;
   }
   if (leader.log.count_common_entries(state.committed) < std::min<int>(length, state.committed.length)) {
@@ -411,14 +407,15 @@ inline void restart_process(State& state, int index) {
   process = restarted;
 }
 
-// The assumption: among the present members and the deciders, at most one has lost synced state and not recovered.
+// The assumption: among the present and former members, at most one has lost synced state and not recovered.
 inline bool lose_disk(State& state, int index) {
   Process& process = state.processes[index];
   if ((!process.has_copy && !process.generation) || contains(state.failing, index)) return false;
-  int generation = 0;
-  while (generation + 1 < GENERATION_CAPACITY && state.configurations[generation + 1].members) generation++;
-  ProcessSet counted = state.configurations[generation].members;
-  if (weakening != Weakening::former_members_may_forget) counted |= state.deciders;
+  ProcessSet counted = 0;
+  for (Entry configuration : state.configurations) {
+    if (configuration.members && weakening == Weakening::former_members_may_forget) counted = 0;
+    counted |= configuration.members;
+  }
   for (int peer = 0; peer < process_count; peer++)
     if (peer != index && contains(counted, index) && contains(counted, peer) && state.processes[peer].is_lossy)
       return false;
