@@ -135,20 +135,21 @@ def test_search_does_not_end_after_its_leader_has_lost_the_quorum():
     assert client.end == ("stop", 150)
 
 
-def test_resume_window_ends_although_the_leader_changes_more_often(monkeypatch):
+def test_resume_window_ends_although_leaders_and_members_change_more_often(monkeypatch):
     monkeypatch.setattr("nobleflow.streams.caller.MIN_INHERITED_WINDOW_SECONDS", 4)
-    cluster = SimulatedCluster(config=CoreConfig(resume_window_seconds=30)).start(worker_count=1)
+    monkeypatch.setattr("nobleflow.streams.caller.UNREAD_INTERVAL_SECONDS", 2)
+    cluster = SimulatedCluster(router_count=5, config=CoreConfig(resume_window_seconds=60)).start(worker_count=1)
     client = cluster.open_stream(answer_length=500)
     cluster.run_until(lambda: client.token_times)
     client.disconnect()
     left_at = cluster.events.now
 
     while not (end := cluster.query_stream(client.receipt).end):
-        assert cluster.events.now < left_at + 70
+        assert cluster.events.now < left_at + 100
         [leader] = [item for item in cluster.list_processes() if item.core.get_load().stream_count]
         leader.router.pause()
-        cluster.advance_time(3)
+        cluster.advance_time(8)
         leader.router.resume()
-        cluster.advance_time(6)
+        cluster.advance_time(3)
 
-    assert end.reason == "abandoned" and cluster.events.now > left_at + 30
+    assert end.reason == "abandoned" and cluster.events.now > left_at + 60

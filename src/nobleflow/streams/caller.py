@@ -10,6 +10,8 @@ CANCELLATION_DELAY_SECONDS = 2.0
 """How long a caller that closed its request has to resume it."""
 REATTACHMENT_SECONDS = 3.0
 """Longer than a reader searches, so a caller that is still connected can reach a new leader."""
+UNREAD_INTERVAL_SECONDS = 30.0
+"""A change of leader lengthens the resume window by up to this."""
 MIN_INHERITED_WINDOW_SECONDS = 60.0
 """A return has no record before its first token, so a new leader waits for as long as our clients retry."""
 
@@ -20,6 +22,7 @@ class Caller:
         "_is_close_recorded",
         "_lacks_receipt",
         "_lends_slot_at",
+        "_recorded_at",
         "_request",
         "_unread_since",
         "has_closed",
@@ -38,9 +41,8 @@ class Caller:
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
-        self._unread_since = now
-        has_no_reader = state.has_lent_slot and state.unread_since < now
-        self._inherited_unread_seconds = now - state.unread_since if has_no_reader else 0.0
+        self._unread_since = self._recorded_at = now
+        self._inherited_unread_seconds = state.unread_seconds if state.has_lent_slot else 0.0
         self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
         """The readers of an inherited stream are still reconnecting."""
 
@@ -83,7 +85,13 @@ class Caller:
         lends_slot = not is_consuming and now >= self._lends_slot_at
         is_news = (lends_slot and not self.lends_slot) or self.has_closed != self._is_close_recorded
         self.lends_slot, self._is_close_recorded = lends_slot, self.has_closed
-        return is_news
+        if not is_news and not (lends_slot and now >= self._recorded_at + UNREAD_INTERVAL_SECONDS):
+            return False
+        self._recorded_at = now
+        return True
+
+    def get_unread_seconds(self, now: float) -> float:
+        return 0.0 if self.is_consuming else self._inherited_unread_seconds + now - self._unread_since
 
     def choose_end(self, now: float, resume_window_seconds: float) -> DoneReason | None:
         """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
@@ -98,5 +106,6 @@ class Caller:
         has_own_key = request.idempotency_key is not None and not is_key_derived
         if self._lacks_receipt and not has_own_key and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
-        remaining_seconds = max(resume_window_seconds - self._inherited_unread_seconds, MIN_INHERITED_WINDOW_SECONDS)
-        return "abandoned" if unread_seconds > min(remaining_seconds, resume_window_seconds) else None
+        is_expired = self.get_unread_seconds(now) > resume_window_seconds
+        has_waited = unread_seconds > min(resume_window_seconds, MIN_INHERITED_WINDOW_SECONDS)
+        return "abandoned" if is_expired and has_waited else None

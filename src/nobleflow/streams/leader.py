@@ -288,7 +288,11 @@ class StreamLeader:
         if caller.update_presence(now, has_reader=not (self._subscriptions.is_empty or is_reader_unproven)):
             lost_at = self._subscriptions.lost_at
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
-            self._segment.append_record(Unread(self._stream_index, caller.has_closed, left_at, lost_at is not None))
+            self._segment.append_record(
+                Unread(
+                    self._stream_index, caller.has_closed, left_at, lost_at is not None, caller.get_unread_seconds(now)
+                )
+            )
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)

@@ -61,6 +61,8 @@ class Unread(StreamRecord, tag=11):
     left_at: float = 0.0
     is_reader_lost: bool = False
     """The reader's router or the previous leader failed, so the client may still be waiting."""
+    unread_seconds: float = 0.0
+    """How much of the resume window has passed. The record is repeated, so a new leader needs no shared clock."""
 
 
 class TextTokens(StreamRecord, tag=5):

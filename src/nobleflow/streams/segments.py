@@ -104,9 +104,6 @@ class Segment:
     def record_leader_stall(self) -> None:
         self._delay_cause = max(self._delay_cause, StallCause.LEADER_STALL)
 
-    def get_monotonic_time(self) -> float:
-        return self._table.context.clock.monotonic()
-
     def convert_to_unix_time(self, monotonic_time: float) -> float:
         return monotonic_time + self._clock_offset_seconds
 
@@ -231,7 +228,7 @@ class Segment:
         return lambda _: action() if self._lost_leadership_count == lost_leadership_count else None
 
     def _cut_entry(self) -> None:
-        unix_time = self.convert_to_unix_time(self.get_monotonic_time())
+        unix_time = self.convert_to_unix_time(self._table.context.clock.monotonic())
         for record in self._records:
             if type(record) is Tokens:
                 record.proposed_at, record.delay_cause = unix_time, self._delay_cause

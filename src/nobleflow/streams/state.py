@@ -1,7 +1,6 @@
 """The replicated state machine: what the committed records say about each stream, the same on every member."""
 
 from collections.abc import Callable
-from math import inf
 from typing import Any, Protocol, get_args
 
 import msgspec
@@ -83,7 +82,7 @@ class StreamState:
         "opening",
         "prompt_token_count",
         "token_log",
-        "unread_since",
+        "unread_seconds",
     )
 
     def __init__(self, opening: Open, store: TokenStore) -> None:
@@ -95,8 +94,7 @@ class StreamState:
         self.is_acknowledged = self.is_closed_by_caller = False
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
-        self.unread_since = inf
-        """When this member learned that the last reader had left, on its own monotonic clock. It is not replicated."""
+        self.unread_seconds = 0.0
         self.assignments: list[Assignment] = []
         self.epoch = 0
         self.prompt_token_count = 0
@@ -180,6 +178,7 @@ class StreamState:
         self.history[:-1] = [entry for entry in self.history[:-1] if type(entry[1]) is not type(record)]
         if type(record) is Unread:
             record_reader_departure(self.token_log.row, record)
+            self.unread_seconds = record.unread_seconds
             self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
             self.is_acknowledged &= not self.opening.request.is_background
         else:
@@ -192,8 +191,6 @@ class StreamState:
 
 
 class SegmentObserver(Protocol):
-    def get_monotonic_time(self) -> float: ...
-
     def add_intent(self, intent: Intent) -> None: ...
 
     def remove_intent(self, stream_index: int) -> None: ...
@@ -239,9 +236,6 @@ def _apply_text_tokens(streams: dict[int, StreamState], record: TextTokens, obse
 
 def _apply_transition(streams: dict[int, StreamState], record: Transition, observer: SegmentObserver) -> None:
     stream = streams[record.stream_index]
-    if type(record) is Unread:
-        is_repeated = record.is_reader_lost and stream.has_lent_slot  # By a new leader.
-        stream.unread_since = min(stream.unread_since if is_repeated else inf, observer.get_monotonic_time())
     stream.apply_record(record)
     if stream.listener is not None:
         stream.listener.handle_committed_record(record)
