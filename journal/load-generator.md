@@ -235,9 +235,14 @@ on a busy machine and on builds half an hour of other changes apart. Both were v
 |---|---|---|---|
 | Before | 1.62 / 10.2 (185) | 11.6 | 98.9% |
 | After | 1.49 / 4.1 (182) | 4.1 | 96.0% |
+| And workers' spare connections go to another zone | 1.44 / 3.9 (179) | 4.1 | 100% |
+| **And the zones take turns in each client's list** | 1.44 / 1.9 (183) | 3.5 | 100% |
 
-The target of 3 s is missed. The worst streams sent two hedges in a row into the dead zone, at 1.2 s each, because each client here has its routers in a random order.
-Others stalled for 3.0 to 3.6 s although their first hedge was answered; their workers were not examined.
+The last two runs had `--duration 55` and no violation, but were invalid: late 3.2 and 2.2% of the time, at a load average of 90.
+
+With a shuffled list, the worst streams sent two hedges in a row into the dead zone, at 1.2 s each. So the target of 3 s needs the order that the manual now advises.
+Abandoning a hedge without a TCP connection after 0.3 s would need no such order, but a browser's `fetch` cannot see the connection.
+A shorter timeout for the whole hedge would fail clients with a long round trip, and waste handshakes at busy routers. Neither was built.
 
 ## Decisions
 

@@ -42,11 +42,14 @@ class RouterUrls:
         process_counts = Counter(peer.info.worker_url for peer in peers if peer.info.worker_url != own_url)
         urls = sorted(process_counts, key=lambda url: (url < own_url, url))
         router_count = ceil(_SPARE_PROCESS_COUNT * len(urls) / max(process_counts.total(), 1))
-        self._spare_router_count = min(router_count, _MAX_OTHER_URLS)
+        # A spare connection into this zone would fail together with this router.
+        zone_urls = {peer.info.worker_url for peer in peers if peer.info.zone == self._info.zone}
+        spare_urls = [url for url in urls if url not in zone_urls] or urls
+        self._spare_router_count = min(router_count, _MAX_OTHER_URLS, len(spare_urls))
         # The processes of a router take consecutive ranges, so its workers spread evenly.
-        start = self._info.process_id % MAX_PROCESSES_PER_ROUTER * self._spare_router_count % max(len(urls), 1)
+        start = self._info.process_id % MAX_PROCESSES_PER_ROUTER * self._spare_router_count % max(len(spare_urls), 1)
         previous_urls, self._serving_urls = self._serving_urls, {own_url, *urls}
-        self._peers, self.other_urls = peers, urls[start:] + urls[:start]
+        self._peers, self.other_urls = peers, list(dict.fromkeys(spare_urls[start:] + spare_urls[:start] + urls))
         return self._serving_urls != previous_urls
 
     def select_urls(self, previous: AdvertisedUrls | None) -> AdvertisedUrls:

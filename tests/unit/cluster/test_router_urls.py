@@ -7,9 +7,9 @@ from nobleflow.cluster.router_urls import RouterUrls
 from nobleflow.protocol.identifiers import build_process_id
 
 
-def build_info(router_index, process_index):
+def build_info(router_index, process_index, zone=""):
     router_id = f"r{router_index}"
-    return ProcessInfo(build_process_id(router_id, process_index), router_id, 1, "", "", "", f"ws://{router_id}")
+    return ProcessInfo(build_process_id(router_id, process_index), router_id, 1, zone, "", "", f"ws://{router_id}")
 
 
 class View:
@@ -61,3 +61,14 @@ def test_every_worker_learns_of_each_change_in_a_small_cluster_and_keeps_its_spa
         assert view.urls.is_outdated(advertised)
         advertised = view.urls.select_urls(advertised)
         assert advertised == ([f"ws://r{index}" for index in range(router_count)], "ws://r1")
+
+
+def test_spare_is_in_another_zone_unless_there_is_none():
+    def list_spare_urls(router_indexes):
+        peers = [SimpleNamespace(info=build_info(index, 0, f"zone-{index % 2}")) for index in router_indexes]
+        urls = RouterUrls(peers[0].info, SimpleNamespace(list_serving_peers=lambda _: peers), "model", Random(0))
+        urls.refresh_urls()
+        return {urls.select_urls(None).spare_url for _ in range(100)}
+
+    assert list_spare_urls(range(5)) == {"ws://r1", "ws://r3"}
+    assert list_spare_urls([0, 2]) == {"ws://r2"}

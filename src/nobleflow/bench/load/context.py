@@ -7,6 +7,7 @@ import time
 import zlib
 from collections import Counter
 from collections.abc import Coroutine, Sequence
+from itertools import zip_longest
 from random import Random
 from typing import Any
 from urllib.parse import urlsplit
@@ -75,6 +76,14 @@ class LoadContext:
 
     def choose_router(self, excluded: RouterEntry | None = None) -> RouterEntry:
         return self.random.choice([router for router in self.routers if router is not excluded] or self.routers)
+
+    def draw_router_urls(self) -> list[str]:
+        """Return a random order in which the zones take turns, as docs/client-api.md advises."""
+        urls, zone_count = [router.url for router in self.routers], self.settings.workload.zone_count or 1
+        zones = [urls[index::zone_count] for index in self.random.sample(range(zone_count), zone_count)]
+        for zone_urls in zones:
+            self.random.shuffle(zone_urls)
+        return [url for row in zip_longest(*zones) for url in row if url]
 
     def sign_api_key(self, wallet_id: str) -> str:
         return sign_api_key(self.settings.secrets, wallet_id, "bench")

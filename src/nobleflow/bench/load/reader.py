@@ -160,10 +160,7 @@ class Reader(ResponseListener):
     def _get_failover(self) -> Failover:
         """A hedging client chooses routers as the product's clients do, from a list in an order of its own."""
         if self._failover is None:
-            urls = [router.url for router in self._context.routers]
-            self._failover = Failover(
-                RouterPool(self._context.random.sample(urls, len(urls)), None, math.inf, math.inf)
-            )
+            self._failover = Failover(RouterPool(self._context.draw_router_urls(), None, math.inf, math.inf))
         self._failover.router_url = self._router.url
         self._failover.first_response_seconds = self._first_response_seconds
         return self._failover
