@@ -13,7 +13,9 @@ import ssl
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol, cast
+from typing import Any, Protocol, cast
+
+import aiofastnet
 
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.dialing import connect_socket
@@ -27,6 +29,8 @@ UNACKNOWLEDGED_TIMEOUT_SECONDS = 3
 """TCP_USER_TIMEOUT. Without it, retransmissions back off to minutes during a partition."""
 
 _MAX_HANDSHAKE_FRAME_BYTES = 1024
+_TLS_BUFFER_BYTES = 2 * ((16 << 10) + 64)
+"""Two records in each direction. On huge pages, the default of 16 is resident even for a link that is idle."""
 _NONCE_BYTES = 32
 _PROOF_BYTES = 32
 _HEADER = struct.Struct(">I")
@@ -213,14 +217,25 @@ def set_tcp_timeout(tcp_socket: socket.socket, timeout_seconds: int) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
 
 
+def _build_tls_arguments(options: LinkOptions) -> dict[str, Any]:
+    if options.tls_context is None:
+        return {}
+    return {
+        "ssl": options.tls_context,
+        "ssl_handshake_timeout": HANDSHAKE_TIMEOUT_SECONDS,
+        "ssl_incoming_bio_size": _TLS_BUFFER_BYTES,
+        "ssl_outgoing_bio_size": _TLS_BUFFER_BYTES,
+    }
+
+
 async def serve_links(host: str, port: int, options: LinkOptions, create_handler: HandlerFactory) -> asyncio.Server:
     """Listen for links, or raise ConfigError. Closing the returned server leaves its links open."""
-    return await asyncio.get_running_loop().create_server(
+    return await aiofastnet.create_server(
+        asyncio.get_running_loop(),
         lambda: Link(options, create_handler, is_server=True),
         sock=create_listener(host, port, LINK_RESERVED_DESCRIPTORS),
         backlog=1024,
-        ssl=options.tls_context,
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else None,
+        **_build_tls_arguments(options),
     )
 
 
@@ -231,11 +246,12 @@ async def connect_link(address: str, options: LinkOptions, create_handler: Handl
     timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if options.tls_context else CONNECT_TIMEOUT_SECONDS
     async with asyncio.timeout(timeout_seconds):
         try:
-            _, link = await loop.create_connection(
+            _, link = await aiofastnet.create_connection(
+                loop,
                 lambda: Link(options, create_handler, is_server=False),
                 sock=await connect_socket(host, port),
-                ssl=options.tls_context,
                 server_hostname=host if options.tls_context else None,
+                **_build_tls_arguments(options),
             )
         except OSError as error:
             # aiofastnet's frames refer to the error. That cycle would keep the transport's TLS buffers.
