@@ -1,10 +1,10 @@
 """The cost of giving a job to a worker. A pool takes the least. See journal/warm-standbys.md and storm-tail.md.
 
-Each function returns the cost function of one request. That gets the least cost so far, and may return infinity as
+Each `build_*` returns the cost function of one request. That gets the least cost so far, and may return infinity as
 soon as a part of the cost reaches it, which rules out most workers cheaply.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from nobleflow.protocol.generation import compute_prefill_work
@@ -48,34 +48,39 @@ _STANDBY_SPEED_COST = 0.55
 """For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
 
 
-def build_first_worker_cost(pool: PoolSnapshot, token_count: int, now: float) -> CostFunction:
-    work = compute_prefill_work(token_count)
+def compute_load_costs(pool: PoolSnapshot, workers: Iterable[WorkerView], token_count: int) -> list[float]:
+    """Return the part of a new stream's cost that is cheap to compute. `compute_delay_cost` returns the rest."""
+    work, scale = compute_prefill_work(token_count), pool.prefill_scale**2
     median_seconds_per_work, job_cost = pool.median_seconds_per_work, _SHARE_COST * pool.share_per_job
-    scale, disruptive_seconds = pool.prefill_scale**2, _DISRUPTIVE_PREFILL_SECONDS * pool.prefill_scale
-    speed_exponent = min(pool.prefill_scale, _MAX_SPEED_EXPONENT)
-
-    def compute_cost(worker: WorkerView, least_cost: float) -> float:
-        estimates, stream_count = worker.estimates, worker.stream_count
-        prefill_seconds = work * estimates.seconds_per_work
-        speed = min(median_seconds_per_work / estimates.seconds_per_work, _MAX_RELATIVE_SPEED) ** speed_exponent
+    speed_exponent, median_slot_count = min(pool.prefill_scale, _MAX_SPEED_EXPONENT), pool.median_slot_count
+    costs = []
+    for worker in workers:  # Conditional expressions are cheaper than calls of `min`.
+        seconds_per_work, stream_count = worker.estimates.seconds_per_work, worker.stream_count
+        speed = median_seconds_per_work / seconds_per_work
+        speed_cost = _SPEED_COST * (speed if speed < _MAX_RELATIVE_SPEED else _MAX_RELATIVE_SPEED) ** speed_exponent
         # Slots are declared, so more than the usual number must not make a worker cheaper.
-        cost: float = _SPEED_COST * speed * (stream_count + 1) / min(worker.slot_count, pool.median_slot_count)
-        cost += _STREAM_COST * stream_count + _STANDBY_COST * worker.standby_count
-        cost += job_cost * worker.history.recent_job_count
-        if prefill_seconds * prefill_seconds + scale * cost >= least_cost:
-            return inf
-        seconds = estimates.round_trip_seconds + prefill_seconds + worker.predict_queue_seconds(now)
-        seconds += stream_count * max(0.0, prefill_seconds - disruptive_seconds)
-        if worker.standby_count:
-            risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work
-            cost += _STANDBY_DELAY_COST * prefill_seconds * risked_seconds / scale
-            if worker.idle_slot_count <= 0:
-                cost += _EVICTION_COST * (worker.get_shortest_standby_work() / pool.typical_prefill_work) ** 2
-        if estimates.seconds_per_work < _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work:
-            cost += _LAST_QUICK_SLOT_COST * (worker.free_slot_count == 1 and stream_count > 0)
-        return seconds * seconds + scale * (cost + _RESERVE_COST * worker.is_in_reserve)
+        slot_count = worker.slot_count if worker.slot_count < median_slot_count else median_slot_count
+        cost = speed_cost * (stream_count + 1) / slot_count + _STREAM_COST * stream_count
+        cost += _STANDBY_COST * worker.standby_count + job_cost * worker.history.recent_job_count
+        costs.append((work * seconds_per_work) ** 2 + scale * cost)
+    return costs
 
-    return compute_cost
+
+def compute_delay_cost(pool: PoolSnapshot, worker: WorkerView, token_count: int, now: float) -> float:
+    """Return what the round trip, the queue and the delay of other jobs add to the load cost. It is not negative."""
+    estimates, stream_count, scale = worker.estimates, worker.stream_count, pool.prefill_scale**2
+    prefill_seconds = compute_prefill_work(token_count) * estimates.seconds_per_work
+    seconds = estimates.round_trip_seconds + prefill_seconds + worker.predict_queue_seconds(now)
+    seconds += stream_count * max(0.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS * pool.prefill_scale)
+    cost = _RESERVE_COST * worker.is_in_reserve
+    if worker.standby_count:
+        risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work
+        cost += _STANDBY_DELAY_COST * prefill_seconds * risked_seconds / scale
+        if worker.idle_slot_count <= 0:
+            cost += _EVICTION_COST * (worker.get_shortest_standby_work() / pool.typical_prefill_work) ** 2
+    if estimates.seconds_per_work < _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work:
+        cost += _LAST_QUICK_SLOT_COST * (worker.free_slot_count == 1 and stream_count > 0)
+    return seconds * seconds - prefill_seconds * prefill_seconds + scale * cost
 
 
 def build_replacement_cost(token_count: int, target_seconds: float, now: float) -> CostFunction:

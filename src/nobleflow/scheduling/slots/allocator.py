@@ -128,9 +128,11 @@ class SlotAllocator:
             target_seconds = min(config.handoff_target_seconds * pool.compute_burst_factor(now), max_seconds or inf)
             compute_cost = placement.build_replacement_cost(token_count, target_seconds, now)
         elif config.interference_limit:
-            compute_cost = placement.build_first_worker_cost(pool.snapshot, token_count, now)
-            if worker := _find_cheapest(self._sample_workers(pool, token_count), compute_cost, request):
-                return worker
+            return (
+                _find_first_worker(pool, self._sample_workers(pool, token_count), request, now)
+                or _find_first_worker(pool, reversed(pool.workers), request, now)
+                or _find_first_worker(pool, reversed(pool.workers), request, now, is_slow=True)
+            )
         else:
             compute_cost = self._draw_cost
         workers = [worker for worker in reversed(pool.workers) if worker.free_slot_count]
@@ -146,8 +148,7 @@ class SlotAllocator:
         is_long = compute_prefill_work(token_count) > _LONG_PROMPT_FACTOR * pool.snapshot.typical_prefill_work
         fast_count = int(len(pool.workers) * _FAST_SHARE) if is_long else 0
         stride = max(1, len(pool.workers) // (_SAMPLE_COUNT * (_STANDBY_SAMPLE_FACTOR if pool.standby_count else 1)))
-        workers = pool.workers[:fast_count] + pool.workers[fast_count + self._random.randrange(stride) :: stride]
-        return [worker for worker in workers if worker.free_slot_count]
+        return pool.workers[:fast_count] + pool.workers[fast_count + self._random.randrange(stride) :: stride]
 
     def _find_cache_holder(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
         """Return the worker of the conversation's previous turn, if that turn has ended and the worker is ready."""
@@ -181,6 +182,23 @@ def _find_cheapest(
     best_worker, least_cost = None, inf
     for worker in workers:
         cost = compute_cost(worker, least_cost)
+        if cost < least_cost and worker.is_slow == is_slow and is_eligible(worker, request):
+            best_worker, least_cost = worker, cost
+    return best_worker
+
+
+def _find_first_worker(
+    pool: WorkerPool, candidates: Iterable[WorkerState], request: RequestSlot, now: float, *, is_slow: bool = False
+) -> WorkerState | None:
+    """Best-first search: a load cost is a lower bound, so only the few cheapest workers need their delay cost."""
+    workers, token_count = [worker for worker in candidates if worker.free_slot_count], request.context_token_count
+    load_costs = placement.compute_load_costs(pool.snapshot, workers, token_count)
+    best_worker, least_cost = None, inf
+    for index in sorted(range(len(workers)), key=load_costs.__getitem__):
+        if load_costs[index] >= least_cost:
+            break
+        worker = workers[index]
+        cost = load_costs[index] + placement.compute_delay_cost(pool.snapshot, worker, token_count, now)
         if cost < least_cost and worker.is_slow == is_slow and is_eligible(worker, request):
             best_worker, least_cost = worker, cost
     return best_worker
