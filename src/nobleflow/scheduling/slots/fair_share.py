@@ -28,10 +28,10 @@ class _Usage:
 
 
 class WalletShares:
-    def __init__(self) -> None:
+    def __init__(self, max_prefill_seconds: float) -> None:
+        self._max_prefill_seconds = max_prefill_seconds
         self._usages: dict[str, _Usage] = {}
-        self._long_prefills: dict[Job, tuple[WorkerState, float]] = {}
-        """With their workers and predicted seconds."""
+        self._long_prefills: dict[Job, WorkerState] = {}
         self._requests: dict[int, tuple[str, float]] = {}
         """The wallet of the latest request at each level of usage, and when to forget it. Levels grow by sqrt(2)."""
         self._waiting_until: dict[str, float] = {}
@@ -57,8 +57,8 @@ class WalletShares:
         if job.is_prefilling:
             seconds = worker.estimates.predict_prefill_seconds(0, job.context_token_count)
             usage.prefill_weights[job] = (worker.slot_count - 1) * min(seconds / _FULL_WEIGHT_PREFILL_SECONDS, 1)
-            if seconds > _FULL_WEIGHT_PREFILL_SECONDS:
-                self._long_prefills[job] = worker, seconds
+            if seconds > self._max_prefill_seconds:
+                self._long_prefills[job] = worker
 
     def remove_job(self, job: Job) -> None:
         self._long_prefills.pop(job, None)
@@ -85,14 +85,15 @@ class WalletShares:
         usage = self._usages.get(wallet_id)
         if usage is None:
             return 0.0
+        if not usage.prefill_weights:
+            return usage.slot_count
         usage.prefill_weights = {job: weight for job, weight in usage.prefill_weights.items() if job.is_prefilling}
         return usage.slot_count + sum(usage.prefill_weights.values())
 
-    def count_blocked_slots(self, max_prefill_seconds: float) -> int:
+    def count_blocked_slots(self) -> int:
         """Return the free slots of the workers that have a prefill longer than `max_prefill_seconds`."""
-        self._long_prefills = {job: entry for job, entry in self._long_prefills.items() if job.is_prefilling}
-        workers = {worker for worker, seconds in self._long_prefills.values() if seconds > max_prefill_seconds}
-        return sum(worker.free_slot_count for worker in workers)
+        self._long_prefills = {job: worker for job, worker in self._long_prefills.items() if job.is_prefilling}
+        return sum(worker.free_slot_count for worker in set(self._long_prefills.values()))
 
     def record_request(self, wallet_id: str, usage: float, now: float) -> None:
         self._requests[int(2 * log2(1 + usage))] = wallet_id, now + _DEMAND_MEMORY_SECONDS

@@ -50,7 +50,7 @@ class WorkerPool:
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.demand: dict[str, float] = {}
         """By receipt, since when a stream of this process has needed a slot that it has not found."""
-        self.shares = WalletShares()
+        self.shares = WalletShares(config.max_first_token_seconds)
         self.affinity = ConversationAffinity()
         self.is_losing_workers = False
         self._losses = LossMonitor(config.usual_loss_share_per_minute)
@@ -174,7 +174,7 @@ class WorkerPool:
         if not wallet_count:
             return spare_count
         reserved_count = wallet_count * max(1, int(self.slot_count * _RESERVED_SHARE_PER_WALLET))
-        return spare_count - reserved_count - self.shares.count_blocked_slots(self._config.max_first_token_seconds)
+        return spare_count - reserved_count - self.shares.count_blocked_slots()
 
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """Return the process to ask before this one, if any."""
