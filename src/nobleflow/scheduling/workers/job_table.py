@@ -58,7 +58,9 @@ class JobTable:
         self._worker.held_slot_count -= 1
         job.is_prepared, job.prepared_at = True, now
         self.enqueue_prefill(job, now)
-        if not job.is_standby:
+        if job.priority is Priority.ADMISSION and job.holds_slot:
+            self._pool.confirm_admission(job)
+        elif not job.is_standby:
             self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
     def set_urgent(self, job: Job, *, is_urgent: bool) -> None:
