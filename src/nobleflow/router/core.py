@@ -2,9 +2,8 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from random import Random
-from typing import Protocol, cast
+from typing import Any, Protocol, cast, get_args
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from nobleflow.cluster.congestion import CongestionMonitor, SendTime
@@ -71,6 +70,12 @@ PeerMessage = (
     | TickTime
     | SendTime
 )
+# Each `isinstance` that fails for a Struct calls its metaclass, once for each member of a union.
+_LEADER_TYPES = frozenset(get_args(LeaderMessage))
+_READER_TYPES = frozenset(get_args(ReaderMessage))
+_REGISTRY_TYPES = frozenset(get_args(RegistryMessage))
+_SOURCE_TYPES = frozenset(get_args(SourceMessage))
+_VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
@@ -436,28 +441,29 @@ class RouterCore:
         self._registry.refresh_router_urls()
         self._membership.publish_load(load)
 
-    def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Struct]) -> None:
+    def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
         now = self._clock.monotonic()
         for message in messages:
-            if isinstance(message, LeaderMessage):
-                if type(message) is RelayRuns:
+            message_type = type(message)
+            if message_type in _LEADER_TYPES:
+                if message_type is RelayRuns:
                     self._ticks.request_proposal()
                 self._dispatcher.receive_worker_message(sender_id, message, now)
-            elif isinstance(message, ReaderMessage):
+            elif message_type in _READER_TYPES:
                 self._reader_registry.receive_message(sender_id, message, now)
-            elif isinstance(message, RegistryMessage):
+            elif message_type in _REGISTRY_TYPES:
                 self._registry.receive_message(sender_id, message, now)
-            elif isinstance(message, SourceMessage):
+            elif message_type in _SOURCE_TYPES:
                 self._dispatcher.receive_reader_message(sender_id, message, now)
-            elif isinstance(message, VocabularyMessage):
+            elif message_type in _VOCABULARY_TYPES:
                 self._vocabularies.receive_message(sender_id, message)
-            elif isinstance(message, Probe):
+            elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
-            elif isinstance(message, Takeover):
+            elif message_type is Takeover:
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
-            elif not isinstance(message, (NoRuns, TickTime, SendTime)):
-                self.journal.receive_message(sender_id, cast("JournalMessage", message))
+            elif message_type not in (NoRuns, TickTime, SendTime):
+                self.journal.receive_message(sender_id, message)
 
     def _deliver_local_messages(self) -> None:
         """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
