@@ -79,6 +79,10 @@ class WriterRow(TableRow):
     stop_patterns: int
     """Where the stream's stop strings are in the arena; 0 if it has none."""
     pending_bytes: int
+    quiet_until: float
+    """Until then the stream needs no periodic check, even if it is idle."""
+    may_have_timeouts: bool
+    """Whether it may need periodic checks while tokens flow."""
     is_open: bool
 
 
@@ -88,9 +92,13 @@ class WriterTable(Generic[Owner]):
         self._vocabularies = vocabularies
         self._patterns = Arena(np.uint32)
 
-    def list_idle_owners(self, idle_since: float) -> list[Owner]:
-        """Return those whose stream has had no token since `idle_since`."""
-        return self.table.list_owners(np.flatnonzero(self.table.get_column("last_token_at") < idle_since))
+    def list_idle_owners(self, idle_since: float, now: float) -> list[Owner]:
+        """Return those whose stream has had no token since `idle_since`, and is not quiet."""
+        is_idle = self.table.get_column("last_token_at") < idle_since
+        return self.table.list_owners(np.flatnonzero(is_idle & (self.table.get_column("quiet_until") <= now)))
+
+    def list_timed_owners(self) -> list[Owner]:
+        return self.table.list_owners(np.flatnonzero(self.table.get_column("may_have_timeouts")))
 
     def release_writer(self, writer: WriterRow) -> WriterRow:
         self._patterns.release_region(writer.stop_patterns)

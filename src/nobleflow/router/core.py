@@ -415,9 +415,9 @@ class RouterCore:
     def _check_streams(self, read_at: float, now: float) -> None:
         # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
         self._stream_check_count += 1
-        streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS)
+        streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS, now)
         if self._stream_check_count % _CHECKS_PER_FULL_ROUND == 0:
-            timed_streams = [stream for stream in self._streams.values() if stream.has_timeouts(now)]
+            timed_streams = [stream for stream in self._writers.list_timed_owners() if stream.has_timeouts(now)]
             streams = list(dict.fromkeys(streams + timed_streams))
         for stream in streams:
             stream.check_timeouts(read_at, now)

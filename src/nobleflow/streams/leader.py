@@ -160,8 +160,6 @@ class StreamLeader:
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         subscriptions = self._subscriptions
-        if now < self._handoff.quiet_until and subscriptions.vocabulary and not subscriptions.has_leases:
-            return
         if self._apply_event(Event.SETTLED_PROPOSED, now):
             self._segment.append_record(Settled(self._stream_index, self._is_settlement_refused))
             return
@@ -174,6 +172,12 @@ class StreamLeader:
         self._handoff.expire_leases(read_at, now)
         self.advance_handoff(now)
         self._end_unread_stream(now)
+
+    def _schedule_checks(self) -> None:
+        """The periodic round selects streams by their rows. Call it whenever a check may have become due earlier."""
+        handoff, subscriptions, row = self._handoff, self._subscriptions, self._writer.row
+        row.may_have_timeouts = handoff.has_timeouts or subscriptions.has_leases
+        row.quiet_until = handoff.quiet_until if subscriptions.vocabulary and not subscriptions.has_leases else -inf
 
     def _load_vocabulary(self) -> bool:
         request = self.request
@@ -235,6 +239,7 @@ class StreamLeader:
                     self._acknowledge_receipt(now)
                 self._deliver_whole_answer(now, request.next_offset)
             self._review_consumers(now)
+        self._schedule_checks()
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
         self._subscriptions.remove_reader(request.reader_id)
@@ -302,6 +307,7 @@ class StreamLeader:
     def advance_handoff(self, now: float) -> None:
         """Apply the rule of the handoff's state. Every event that concerns a job ends with this."""
         effect = self._handoff.advance(self, now)
+        self._schedule_checks()
         if (deadline := self._handoff.deadline) < inf:
             self._context.handoff_deadlines[self] = deadline
         else:
