@@ -172,6 +172,18 @@ hidden the interruptions, because it excused every worker that had held an epoch
 The same check had two workers per router list 256 invented jobs each. Those counted as load, 3% of the load is kept for
 handoffs, and 40 of 40 requests got 429 beside an idle worker. A restored job now counts only once a leader confirms it.
 
+## Prompts that cost nothing
+Prompts are free, and an unread stream lends its slot. So one wallet that sent 450 KB prompts and closed each request added
+611 MB to every router's memory in 25 s. Cancelled responses with a stored prompt added 364 MB to every disk.
+
+| Option | Result |
+|---|---|
+| A quota on all open streams | Not built. It limits a customer with long contexts, whose streams the slots already bound. |
+| End a wallet's oldest unread streams | Not built. It breaks the promise of the resume window. |
+| Store no prompt without a token | Not built. 450 KB would cost one credit. |
+| **32 MiB per wallet and process for unread streams, and again for stored prompts beyond 256 bytes per token** | 152 MB of memory and 101 MB of disk, then 429. A stream that is read costs one lookup. |
+
 ## Limits that remain
 A process lets 16 requests of lighter wallets wait at a time. While one wallet fills the fleet, all others share the one
-slot that was kept. With 140 empty wallets flooding 12 slots, others got some 429s for 3 s.
+slot that was kept. The prompt quota is per wallet, so many funded wallets multiply it, and a restart forgets the stored
+prompts. The log's prompts are bounded only by the rate of large bodies.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections import Counter
 from collections.abc import AsyncIterator
 
@@ -10,12 +11,14 @@ import pytest
 
 from nobleflow.localcluster import RouterNode
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS
-from tests.integration.probe import Document, Probe, ProbeFactory
+from tests.integration.probe import ENDLESS, Document, Probe, ProbeFactory
 from tests.support import wait_until
 
 WORKER_COUNT = 8
 SLOT_COUNT = 32
 MESSAGES = [{"role": "user", "content": "Hello"}]
+LARGE_PROMPT = "word " * 2000
+LARGE_PROMPT_FIELDS = {"prompt_token_ids": None, "messages": [{"role": "user", "content": LARGE_PROMPT}]}
 
 
 @contextlib.asynccontextmanager
@@ -120,6 +123,48 @@ async def test_refused_prompts_are_not_stored(start_probe: ProbeFactory) -> None
 
     assert Counter(outcomes) == {"402": 30}
     assert count_stored_bytes() - stored_bytes < 30 * 1024
+
+
+async def test_wallet_is_refused_while_its_unread_prompts_exceed_the_quota(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_options={"max_wallet_prompt_bytes": 45_000})
+    other_probe = await start_probe(probe.cluster)
+    await probe.add_scripted_worker()
+    streams = []
+    for _ in range(3):
+        streams.append(await probe.start_stream(ENDLESS, router=probe.cluster.routers[0], **LARGE_PROMPT_FIELDS))
+    assert await send_request(probe, 0, 1) == "done"
+
+    for stream in streams:
+        await stream.disconnect()
+    await asyncio.sleep(0.5)
+
+    assert [await send_request(item, 0, 1) for item in (probe, other_probe)] == ["429", "done"]
+    resumed_stream = probe.resume_stream(streams[0].receipt)
+    await resumed_stream.wait_for_new_tokens()
+    assert await send_request(probe, 0, 1) == "done"
+    await resumed_stream.disconnect()
+    await asyncio.sleep(0.5)
+    await probe.send_request("POST", f"/v1/streams/{streams[1].receipt}/cancel")
+    assert await send_request(probe, 0, 1) == "done"
+
+
+async def test_wallet_stores_no_prompt_while_its_free_ones_exceed_the_quota(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(router_options={"max_wallet_prompt_bytes": 25_000, "retention_seconds": 5})
+    worker = await probe.add_scripted_worker()
+    worker.offset_limit = 0
+
+    async def create_and_cancel_response(*, stores_prompt: bool = True) -> int:
+        body = {"model": probe.cluster.model, "input": LARGE_PROMPT, "stream": True, "store": stores_prompt}
+        async with post_request(probe, probe.cluster.routers[0], "/v1/responses", body) as response:
+            if response.ok:
+                [receipt, *_] = re.findall(r"nf_\w+", (await response.content.readuntil(b"}\n")).decode())
+                await probe.send_request("POST", f"/v1/streams/{receipt}/cancel")
+            return response.status
+
+    assert [await create_and_cancel_response() for _ in range(4)] == [200, 200, 200, 429]
+    assert await create_and_cancel_response(stores_prompt=False) == 200
+    await asyncio.sleep(5.5)
+    assert await create_and_cancel_response() == 200
 
 
 async def test_keyless_repeats_of_a_whole_answer_are_charged_once(start_probe: ProbeFactory) -> None:

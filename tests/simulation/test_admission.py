@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Deposit
 from nobleflow.protocol.worker import Hello, JobStatus, Move
+from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
+from nobleflow.streams.prompt_quota import STREAM_OVERHEAD_BYTES
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
@@ -395,3 +397,19 @@ def test_takeover_does_not_lend_the_slots_of_readers_that_are_reconnecting():
     cluster.advance_time(2.5)
 
     assert flood.count_open_streams() == 0
+
+
+def test_quota_of_unread_streams_is_free_again_after_the_resume_window():
+    config = CoreConfig(max_wallet_prompt_bytes=3 * STREAM_OVERHEAD_BYTES, resume_window_seconds=10)
+    cluster = create_cluster(config=config)
+
+    def open_unread_stream():
+        client = cluster.open_stream(router=cluster.routers[0], **ENDLESS)
+        wait_for_answers(cluster, [client])
+        client.disconnect()
+        cluster.advance_time(0.5)
+        return client.error and client.error.code
+
+    for _ in range(2):
+        assert [open_unread_stream() for _ in range(4)] == [None, None, None, "overloaded"]
+        cluster.advance_time(12)

@@ -48,6 +48,7 @@ from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
+from nobleflow.streams.prompt_quota import PromptQuota
 from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.records import Intent
@@ -149,6 +150,7 @@ class RouterCore:
             self._vocabularies,
             TokenStore(vocabulary_table, random),
             self._writers,
+            PromptQuota(config.max_wallet_prompt_bytes, config.retention_seconds),
         )
         self._handoff_deadlines = context.handoff_deadlines
         self._table = SegmentTable(context, self)

@@ -88,6 +88,7 @@ class Admission:
 
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
+        self._context.prompt_quota.remove_expired_prompts(now)
         for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
             self._abort_request(pending)
 
@@ -116,7 +117,7 @@ class Admission:
 
     def _hold_slot(self, request: NewStream, reader: Reader, *, is_prechecked: bool) -> None:
         now = self._context.clock.monotonic()
-        if error := self._check_process():
+        if error := self._check_process() or self._context.prompt_quota.check_request(request):
             self._refuse_new_request(request, reader, error)
         elif self._holds.is_denial_certain(request, now):
             self._refuse_new_request(request, reader, _describe_denial(request.model))

@@ -12,3 +12,5 @@ class StreamConfig(SchedulingConfig, kw_only=True, frozen=True):
     """How long a stream without a reader waits before it ends as abandoned."""
     segment_duration_seconds: Annotated[PositiveSeconds, Meta(le=60)] = 30.0
     """How long a journal segment receives new streams."""
+    max_wallet_prompt_bytes: Annotated[int, Meta(gt=0)] = 32 << 20
+    """Per wallet and process: of streams without a reader, and again of stored prompts. Beyond it, requests get 429."""

@@ -13,6 +13,7 @@ from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.metrics import StreamMetrics
+from nobleflow.streams.prompt_quota import PromptQuota
 from nobleflow.streams.records import Record
 from nobleflow.streams.vocabularies import VocabularyCatalog
 
@@ -54,6 +55,7 @@ class LeaderContext:
     vocabularies: VocabularyCatalog
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"
+    prompt_quota: PromptQuota
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""

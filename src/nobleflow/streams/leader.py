@@ -116,6 +116,7 @@ class StreamLeader:
         self._apply_event(Event.RELEASED, now)
         del self._context.streams[self.receipt]
         self._context.handoff_deadlines.pop(self, None)
+        self._release_unread_quota()
         self.state.set_listener(None)
         self._handoff.release_jobs(now)
         self._subscriptions.release_readers()
@@ -136,6 +137,9 @@ class StreamLeader:
             self.advance_handoff(now)
         elif type(record) is End:
             metrics.record_end(state)
+            self._release_unread_quota()
+            if self.request.keeps_prompt:
+                self._context.prompt_quota.add_stored_prompt(self.request, state.token_count, now)
             self._handoff.handle_committed_end(now)
             self._subscriptions.publish_update()
             self._settle_credits(now)
@@ -288,7 +292,7 @@ class StreamLeader:
         """Billing follows the reader: without one, tokens stay at the worker, whose slot any request may take."""
         if self._phase >= Phase.ENDING:
             return
-        caller = self._caller
+        caller, had_lent_slot = self._caller, self._caller.lends_slot
         is_reader_unproven = self.request.is_background and self.state.info and not caller.is_acknowledged
         if caller.update_presence(now, has_reader=not (self._subscriptions.is_empty or is_reader_unproven)):
             lost_at = self._subscriptions.lost_at
@@ -298,9 +302,16 @@ class StreamLeader:
                     self._stream_index, caller.has_closed, left_at, lost_at is not None, caller.get_unread_seconds(now)
                 )
             )
+        if caller.lends_slot != had_lent_slot:
+            self._context.prompt_quota.count_unread_stream(self.request, 1 if caller.lends_slot else -1)
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)
+
+    def _release_unread_quota(self) -> None:
+        if self._caller.lends_slot:
+            self._caller.lends_slot = False
+            self._context.prompt_quota.count_unread_stream(self.request, -1)
 
     # Workers.
 
