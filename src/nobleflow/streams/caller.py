@@ -93,6 +93,11 @@ class Caller:
     def get_unread_seconds(self, now: float) -> float:
         return 0.0 if self.is_consuming else self._inherited_unread_seconds + now - self._unread_since
 
+    def stop_lending_slot(self) -> bool:
+        """The stream or the leadership has ended. Return the previous `lends_slot`."""
+        had_lent_slot, self.lends_slot = self.lends_slot, False
+        return had_lent_slot
+
     def choose_end(self, now: float, resume_window_seconds: float) -> DoneReason | None:
         """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
         if self.is_consuming:

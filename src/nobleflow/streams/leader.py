@@ -179,9 +179,9 @@ class StreamLeader:
 
     def _schedule_checks(self) -> None:
         """The periodic round selects streams by their rows. Call it whenever a check may have become due earlier."""
-        handoff, subscriptions, row = self._handoff, self._subscriptions, self._writer.row
-        row.may_have_timeouts = handoff.has_timeouts or subscriptions.has_leases
-        row.quiet_until = handoff.quiet_until if subscriptions.vocabulary and not subscriptions.has_leases else -inf
+        handoff, subscriptions = self._handoff, self._subscriptions
+        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not subscriptions.has_leases else -inf
+        self._writer.schedule_checks(quiet_until, may_have_timeouts=handoff.has_timeouts or subscriptions.has_leases)
 
     def _load_vocabulary(self) -> bool:
         request = self.request
@@ -309,8 +309,7 @@ class StreamLeader:
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)
 
     def _release_unread_quota(self) -> None:
-        if self._caller.lends_slot:
-            self._caller.lends_slot = False
+        if self._caller.stop_lending_slot():
             self._context.prompt_quota.count_unread_stream(self.request, -1)
 
     # Workers.

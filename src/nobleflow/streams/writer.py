@@ -50,6 +50,9 @@ class StreamWriter:
             self._has_stop_match = self._table.set_stop_strings(self.row, stop_strings, text, token_ids)
         self._update_row()
 
+    def schedule_checks(self, quiet_until: float, *, may_have_timeouts: bool) -> None:
+        self.row.quiet_until, self.row.may_have_timeouts = quiet_until, may_have_timeouts
+
     def set_enabled(self, is_enabled: bool, now: float) -> None:
         """The time without a reader is not a stall."""
         if is_enabled and self.row.next_offset:

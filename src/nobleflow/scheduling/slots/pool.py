@@ -97,7 +97,7 @@ class WorkerPool:
         self._idle_slot_count += sign * max(0, min(worker.idle_slot_count, worker.free_slot_count))
 
     def add_job(self, job: Job, worker: WorkerState) -> None:
-        """`job` holds a slot. Until `remove_job`, only this class may change its wallet or priority."""
+        """`job` holds a slot. Its wallet and priority must not change without `remove_job` or `confirm_admission`."""
         if job.priority in self.preemptible_jobs:
             self.preemptible_jobs[job.priority][job] = worker
         if job.priority in (Priority.HANDOFF, Priority.ADMISSION):
@@ -112,9 +112,8 @@ class WorkerPool:
         self._count_job(job, worker, -1)
 
     def confirm_admission(self, job: Job) -> None:
-        """Raise the priority of `job` from ADMISSION to HANDOFF, which changes no slot count and no wallet's usage."""
+        """The priority of `job` rises from ADMISSION to HANDOFF, which changes no slot count and no wallet's usage."""
         del self.preemptible_jobs[Priority.ADMISSION][job]
-        job.priority = Priority.HANDOFF
 
     def _count_job(self, job: Job, worker: WorkerState, sign: int) -> None:
         worker.count_job(job, sign)

@@ -60,6 +60,7 @@ class JobTable:
         self.enqueue_prefill(job, now)
         if job.priority is Priority.ADMISSION and job.holds_slot:
             self._pool.confirm_admission(job)
+            job.priority = Priority.HANDOFF
         elif not job.is_standby:
             self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
 
