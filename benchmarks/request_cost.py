@@ -61,6 +61,10 @@ class Meter:
         return count_bytecode
 
 
+def delay_until_batch(events, batch_seconds, callback, *arguments):
+    events.schedule(batch_seconds - events.now % batch_seconds, callback, *arguments)
+
+
 def measure_load(options, has_requests):
     """Return the meter's totals and the load's counts."""
     logging.disable()
@@ -69,6 +73,8 @@ def measure_load(options, has_requests):
     load, meter = SteadyLoad(cluster), Meter(options.unit)
     load.add_workers(WORKER_COUNT)
     if has_requests:
+        if options.batch_seconds:
+            load.start_client = partial(delay_until_batch, cluster.events, options.batch_seconds, load.start_client)
         load.start_requests()
     else:
         for _ in range(int(STREAMS_PER_WORKER * WORKER_COUNT)):
@@ -86,6 +92,7 @@ def main():
     parser.add_argument("--unit", choices=["bytecodes", "calls", "microseconds"], default="bytecodes")
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--batch-seconds", type=float, default=0, help="requests arrive together at this interval")
     parser.add_argument("--functions", type=int, default=0, help="how many of the most expensive ones to list")
     options = parser.parse_args()
     with ProcessPoolExecutor(2) as executor:
