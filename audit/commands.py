@@ -27,7 +27,7 @@ async def run_command(*arguments: object, input_text: str = "", allowed_codes: t
     )
     output, errors = await process.communicate(input_text.encode())
     if process.returncode not in allowed_codes:
-        raise CommandError(f"{arguments} exited with {process.returncode}: {errors.decode()[-500:]}")
+        raise CommandError(f"{arguments} exited with {process.returncode}: {(output + errors).decode()[-2000:]}")
     return output.decode()
 
 

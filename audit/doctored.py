@@ -60,6 +60,12 @@ def list_safety_mutations(hosts: list[HostRecord]) -> Iterator[Mutation]:
     yield "non_negative", wallet.samples[0], "available", -1
     yield "no_extra_receipt", host, "requests", []
     yield "ledger_audit", host.ledger_audit, "is_balanced", False
+    author = next(worker for other in hosts for worker in other.workers if worker.worker_id == second["worker_id"])
+    yield "same_model", author, "fingerprint", "another"
+    kept, deleted = (next(c for c in host.response_calls if c.deletion_status == status) for status in (0, 200))
+    yield "commit_first", kept.response, "output", []
+    yield "deletion", host.final_streams[deleted.response["id"]].reading, "status", 200
+    yield "not_received", host, "response_calls", []
 
 
 def list_timing_mutations(hosts: list[HostRecord], faults: FaultRecord) -> Iterator[Mutation]:

@@ -139,9 +139,12 @@ class FaultInjector:
                 if node.process.returncode is not None:
                     await node.kill()
                     await node.start()
+        self.end_fault(fault)
+
+    def end_fault(self, fault: Fault) -> None:
         fault.end_time = time.time()
         timeline = f"{fault.start_time:.2f} to {fault.end_time:.2f}"
-        print(f"{timeline} {step.kind} {node.node_id} disk={step.disk}", flush=True)
+        print(f"{timeline} {fault.kind} {fault.node_id} disk={fault.disk}", flush=True)
 
     def build_packet_matches(self, step: Step) -> tuple[str | None, str | None]:
         others = [node.host for node in self.cluster.nodes if node is not step.node]

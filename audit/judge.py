@@ -4,8 +4,20 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from audit.records import Assignment, FaultRecord, FinalStream, HostRecord, JsonObject, Reading, Request
+from audit.records import (
+    CHANGING_MODEL,
+    MODEL_FINGERPRINT,
+    Assignment,
+    FaultRecord,
+    FinalStream,
+    HostRecord,
+    JsonObject,
+    Reading,
+    Request,
+)
+from audit.responses_client import extract_text
 from audit.tokens import (
+    CONTEXT_TOKENS,
     FORBIDDEN_BIT,
     build_text,
     build_token_id,
@@ -49,7 +61,11 @@ class SafetyJudge:
         self.faults = faults
         self.require = verdict.require
         self.assignments: dict[str, list[Assignment]] = defaultdict(list)
+        calls = [call for host in hosts for call in host.response_calls]
+        self.deleted_receipts = {call.response["id"] for call in calls if call.deletion_status}
+        self.fingerprints: dict[str, str] = {}
         for worker in (worker for host in hosts for worker in host.workers):
+            self.fingerprints[worker.worker_id] = worker.fingerprint
             for assignment in worker.assignments:
                 self.assignments[assignment.receipt].append(assignment)
 
@@ -61,13 +77,16 @@ class SafetyJudge:
             self.require("coverage", any(request.end_time for request in host.requests), "no stream ended")
             for request in host.requests:
                 self.check_request(host, request)
-            for receipt, final in host.final_streams.items():
-                self.check_settlement(receipt, final, host.ledger_receipts.get(receipt))
+            self.check_response_calls(host)
+            for receipt in host.final_streams.keys() - self.deleted_receipts:
+                self.check_settlement(receipt, host.final_streams[receipt], host.ledger_receipts.get(receipt))
             self.check_wallets(host)
             self.check_earnings(host)
         receipts_by_prompt = defaultdict(set)
         for receipt, assignments in self.assignments.items():
-            receipts_by_prompt[tuple(assignments[0].prompt)].add(receipt)
+            # The retry of a ResponseCall may start again, if the first attempt was free.
+            if get_answer_length(assignments[0].prompt) != CONTEXT_TOKENS:
+                receipts_by_prompt[tuple(assignments[0].prompt)].add(receipt)
         for prompt, receipts in receipts_by_prompt.items():
             self.require("idempotency", len(receipts) == 1, f"{prompt=}", receipts=receipts)
 
@@ -97,8 +116,13 @@ class SafetyJudge:
         if not self.require("retention", is_readable, receipt, error=final and final.reading.error):
             return
         token_ids = list_token_ids(final.reading)
+        worker_ids = [assignment["worker_id"] for assignment in final.details["assignments"]]
+        fingerprints = {self.fingerprints[worker_id] for worker_id in worker_ids if worker_id in self.fingerprints}
+        self.require("same_model", len(fingerprints) <= 1, receipt, worker_ids=worker_ids)
         for reading in [*request.readings, final.reading]:
             self.check_reading(receipt, reading, token_ids, final.reading.end)
+            if fingerprints or request.model != CHANGING_MODEL:  # Otherwise all its authors are on other hosts.
+                self.check_text(receipt, reading, min(fingerprints, default=MODEL_FINGERPRINT))
         self.check_end(request, final)
         self.check_authors(request, token_ids, final.details["assignments"])
 
@@ -112,11 +136,37 @@ class SafetyJudge:
         received = list_token_ids(reading)
         is_preserved = received == token_ids[reading.first_offset : offset]
         self.require("durability", is_preserved, subject, next_offset=offset, final_count=len(token_ids))
-        texts = [text for event in reading.events for text in event.texts]
-        self.require("text", texts == [build_text(token_id) for token_id in received], subject)
         if reading.end:
             is_same = reading.end == end and offset == end["token_count"] and reading.error != "event_after_end"
             self.require("same_end", is_same, subject, end=reading.end, final_end=end, next_offset=offset)
+
+    def check_text(self, receipt: str, reading: Reading, fingerprint: str) -> None:
+        texts = [text for event in reading.events for text in event.texts]
+        expected = [build_text(token_id, fingerprint) for token_id in list_token_ids(reading)]
+        self.require("text", texts == expected, f"{receipt} from {reading.router_url} at {reading.start_time:.2f}")
+
+    def check_response_calls(self, host: HostRecord) -> None:
+        for call in host.response_calls:
+            receipt = call.response.get("id", "")
+            evidence = {"receipt": receipt, "time": call.end_time, "status": call.status}
+            if "no_replacement" in str(call.response.get("error")):
+                continue
+            if not self.require("status", call.status == 200, call.prompt, **evidence, response=call.response):
+                continue
+            charged = host.ledger_receipts.get(receipt, {}).get("charged")
+            if not self.require("charge", charged == call.max_tokens, call.prompt, **evidence, charged=charged):
+                continue
+            final = host.final_streams[receipt].reading
+            if call.deletion_status:
+                is_deleted = call.deletion_status in (200, 404) and final.status == 404
+                self.require("deletion", is_deleted, call.prompt, **evidence, final_status=final.status)
+            else:
+                expected = "".join(map(build_text, list_token_ids(final)))
+                self.require("commit_first", extract_text(call.response) == expected, call.prompt, **evidence)
+        received = {call.response.get("id") for call in host.response_calls}
+        for receipt, row in host.ledger_receipts.items():
+            if row["wallet_id"] == host.responses_wallet_id:
+                self.require("not_received", receipt in received or not row["charged"], receipt, row=row)
 
     def check_end(self, request: Request, final: FinalStream) -> None:
         end, answer_length = final.reading.end, get_answer_length(request.prompt)
@@ -181,6 +231,8 @@ class SafetyJudge:
             for sample in filter(None, [*wallet.samples, final]):
                 is_covered = 0 <= sample["reserved"] <= sample["balance"] and sample["available"] >= 0
                 self.require("non_negative", is_covered, wallet_id, sample=sample)
+            if wallet_id == host.responses_wallet_id:
+                continue  # `not_received` checks its other receipts.
             requests = [request for request in host.requests if request.wallet_id == wallet_id]
             known_receipts = {request.receipt for request in requests}
             unknown_count = sum(
@@ -206,6 +258,8 @@ class SafetyJudge:
                 own_epoch = own_epochs.get(claim.receipt)
                 if claim.status == "paid":
                     is_true = claim.amount == amount and claim.epoch == own_epoch
+                elif claim.status == "expired":
+                    is_true = claim.receipt in self.deleted_receipts
                 else:
                     is_true = claim.status == "fenced" and (not amount or claim.epoch != own_epoch)
                 self.require("claims", is_true, claim.receipt, claim=claim, row=row)

@@ -17,24 +17,36 @@ from audit.commands import LedgerCommands, read_admin_token
 from audit.faulty_worker import FaultyWorker
 from audit.http_api import RouterApi
 from audit.records import (
+    CHANGING_MODEL,
     MAIN_MODEL,
+    MODEL_FINGERPRINT,
+    OTHER_FINGERPRINT,
     SCARCE_MODEL,
     FinalStream,
     HostRecord,
     Reading,
     Request,
+    ResponseCall,
     WalletRecord,
     WorkerRecord,
     write_record,
 )
+from audit.responses_client import run_response_call
 from audit.tokens import format_worker_id
-from audit.worker import Worker
+from audit.worker import SLOT_COUNT, Worker
 
-WORKER_KINDS = ["honest"] * 8 + ["faulty"] * 10 + ["scarce"] * 3
+# The model, whether the worker is honest, and its fingerprint.
+WORKER_KINDS = [
+    *[(MAIN_MODEL, True, MODEL_FINGERPRINT)] * 8,
+    *[(MAIN_MODEL, False, MODEL_FINGERPRINT)] * 10,
+    *[(SCARCE_MODEL, True, MODEL_FINGERPRINT)] * 3,
+    *[(CHANGING_MODEL, False, MODEL_FINGERPRINT), (CHANGING_MODEL, False, OTHER_FINGERPRINT)] * 3,
+]
 SCARCE_PERIOD_SECONDS = 50
 # Within each period: an outage that a replacement ends in time, and one that must interrupt.
 SCARCE_OUTAGES = [(10, 16), (28, 46)]
 RECOVERY_TIMEOUT_SECONDS = 150
+RESPONSES_USER_COUNT = 15
 
 
 @dataclass
@@ -96,23 +108,26 @@ class Load:
             write_record(options.output_directory / f"host-{options.host_index}.msgpack.gz", self.record)
 
     async def create_wallets(self) -> None:
-        for name, balance in [("rich", 10**9), ("poor", 1500)]:
+        for name, balance in [("rich", 10**9), ("poor", 1500), ("responses", 10**9)]:
             wallet_id = f"{self.run_id}-h{self.options.host_index}-{name}"
             wallet = await self.ledger.run("wallet", "create", wallet_id, "--balance", balance)
             if (wallet["balance"], wallet["deposited"]) != (balance, balance):
                 raise SystemExit(f"{wallet_id=} was used by an earlier run: choose another --seed")
             self.api_keys[wallet_id] = (await self.ledger.run("key", "create", wallet_id))["api_key"]
             self.record.wallets.append(WalletRecord(wallet_id, balance))
+        self.record.responses_wallet_id = wallet_id
 
     async def create_worker(self, worker_index: int) -> None:
-        kind, random = WORKER_KINDS[worker_index], self.create_random()
+        random = self.create_random()
         worker_id = format_worker_id(self.run_id, self.options.host_index, worker_index)
-        credential = (await self.ledger.run("volunteer", "enroll", worker_id))["credential"]
-        record = WorkerRecord(worker_id, SCARCE_MODEL if kind == "scarce" else MAIN_MODEL, kind != "faulty")
+        credential = (await self.ledger.run("volunteer", "enroll", worker_id, "--max-slots", 2 * SLOT_COUNT))[
+            "credential"
+        ]
+        record = WorkerRecord(worker_id, *WORKER_KINDS[worker_index])
         arguments = (record, credential, self.options.worker_urls, random)
         self.record.workers.append(record)
         self.workers.append(
-            FaultyWorker(*arguments, self.workers, self.delivered_counts) if kind == "faulty" else Worker(*arguments)
+            Worker(*arguments) if record.is_honest else FaultyWorker(*arguments, self.workers, self.delivered_counts)
         )
 
     def crash_faulty_workers(self) -> None:
@@ -159,10 +174,13 @@ class Load:
                     break
 
     async def run_clients(self) -> None:
-        rich_wallet, poor_wallet = (wallet.wallet_id for wallet in self.record.wallets)
+        rich_wallet, poor_wallet, _ = (wallet.wallet_id for wallet in self.record.wallets)
         users = [(rich_wallet, MAIN_MODEL)] * self.options.client_count
         users += [(poor_wallet, MAIN_MODEL)] * 8 + [(rich_wallet, SCARCE_MODEL)] * 5
+        users += [(rich_wallet, CHANGING_MODEL)] * 10
         async with asyncio.TaskGroup() as tasks:
+            for _ in range(RESPONSES_USER_COUNT):
+                tasks.create_task(self.run_responses_user(self.create_random()))
             for wallet_id, model in users:
                 tasks.create_task(self.run_user(tasks, wallet_id, model, self.create_random()))
 
@@ -185,6 +203,15 @@ class Load:
             await client.read_answer()
             tasks.create_task(client.follow_to_settlement())
             await asyncio.sleep(0 if request.receipt else 0.5)
+
+    async def run_responses_user(self, random: Random) -> None:
+        api_key = self.api_keys[self.record.responses_wallet_id]
+        await asyncio.sleep(random.uniform(1, 4))
+        while time.time() < self.end_time:
+            prompt = f"question-{self.options.host_index}-{next(self.request_indexes)}"
+            call = ResponseCall(prompt, random.choice([16, 25, 60]), is_background=random.random() < 0.25)
+            self.record.response_calls.append(call)
+            await run_response_call(self.api, api_key, call, should_delete=random.random() < 0.3)
 
     async def wait_for_settlements(self) -> None:
         """Wait for all hosts' streams, because this host's workers may be serving them."""
@@ -231,6 +258,7 @@ class Load:
 async def run_load(options: LoadOptions) -> None:
     gc.set_threshold(700, 10, 10**6)  # A full collection of the record would stall the clients and workers.
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    connector = aiohttp.TCPConnector(limit=0, force_close=True)
+    # Odd hosts reuse a connection for the requests of different wallets, as a load balancer does.
+    connector = aiohttp.TCPConnector(limit=0, force_close=options.host_index % 2 == 0)
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
         await Load(options, session).run_load()

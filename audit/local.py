@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 
+from audit.changes import ChangeInjector
 from audit.cluster import REPOSITORY, RESUME_WINDOW_SECONDS, Cluster
 from audit.faults import FaultInjector
 from audit.records import write_record
@@ -43,8 +44,8 @@ def run_in_namespaces(options: argparse.Namespace) -> int:
 async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: int) -> asyncio.subprocess.Process:
     arguments = [
         *("load", "--record-only", "--host-index", host_index, "--seed", options.seed, "--duration", options.duration),
-        *("--router-urls", ",".join(f"http://{node.host}:8400" for node in cluster.routers)),
-        *("--worker-urls", ",".join(f"ws://{node.host}:8401/v1/worker" for node in cluster.routers)),
+        *("--router-urls", ",".join(cluster.router_urls)),
+        *("--worker-urls", ",".join(cluster.worker_urls)),
         *("--ledger-addresses", cluster.ledger_addresses, "--secrets-file", cluster.secrets_file),
         *("--output-directory", options.output_directory, "--resume-window-seconds", RESUME_WINDOW_SECONDS),
         *("--client-count", options.client_count, "--final-read-delay-seconds", options.final_read_delay_seconds),
@@ -58,7 +59,10 @@ async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: 
 
 
 async def run_local_cluster(options: argparse.Namespace) -> None:
-    cluster = Cluster(options.output_directory, options.routers, options.processes, options.ledger)
+    cluster = Cluster(options.output_directory, options.routers, options.processes, options.ledger, has_tls=options.tls)
+    if options.changes:
+        for node in cluster.nodes:
+            node.set_clock_offset(0)
     await cluster.start()
     await cluster.wait_for_recovery(cluster.nodes)
     loads = await asyncio.gather(*(start_load(cluster, options, index) for index in range(options.load_processes)))
@@ -67,7 +71,7 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
         for load in loads:
             load.send_signal(signal.SIGUSR1)
 
-    injector = FaultInjector(cluster, options.seed, crash_workers)
+    injector = (ChangeInjector if options.changes else FaultInjector)(cluster, options.seed, crash_workers)
     failures = injector.record.failures
     try:
         if not options.no_node_faults:

@@ -9,7 +9,9 @@ from msgspec import Struct
 
 MAIN_MODEL = "audit-main"
 SCARCE_MODEL = "audit-scarce"
+CHANGING_MODEL = "audit-changing"
 MODEL_FINGERPRINT = "audit-1"
+OTHER_FINGERPRINT = "audit-2"  # The second version of CHANGING_MODEL, with another text for each token id.
 
 JsonObject = dict[str, Any]
 Interval = tuple[float, float]
@@ -69,6 +71,18 @@ class Request(Struct):
     conflict_status: int = 0
 
 
+class ResponseCall(Struct):
+    """A request to /v1/responses that does not stream, and the result of its last retry."""
+
+    prompt: str
+    max_tokens: int
+    is_background: bool
+    status: int = 0
+    response: JsonObject = {}
+    end_time: float = 0
+    deletion_status: int = 0
+
+
 class Assignment(Struct):
     """A job from its first `assign` frame on. At `fault_time` the worker left it, and at `stop_time` got `stop`."""
 
@@ -98,6 +112,7 @@ class WorkerRecord(Struct):
     worker_id: str
     model: str
     is_honest: bool
+    fingerprint: str = MODEL_FINGERPRINT
     assignments: list[Assignment] = []
     claims: list[Claim] = []
     available_intervals: list[Interval] = []
@@ -123,6 +138,8 @@ class FinalStream(Struct):
 class HostRecord(Struct):
     resume_window_seconds: float
     requests: list[Request] = []
+    response_calls: list[ResponseCall] = []
+    responses_wallet_id: str = ""
     workers: list[WorkerRecord] = []
     wallets: list[WalletRecord] = []
     own_stalls: list[Interval] = []

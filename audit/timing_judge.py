@@ -7,7 +7,17 @@ process itself was stalled for as long, or if the faults are unknown.
 import itertools
 
 from audit.judge import Verdict
-from audit.records import MAIN_MODEL, Assignment, Fault, FaultRecord, FinalStream, HostRecord, Interval, Request
+from audit.records import (
+    MAIN_MODEL,
+    Assignment,
+    Fault,
+    FaultRecord,
+    FinalStream,
+    HostRecord,
+    Interval,
+    JsonObject,
+    Request,
+)
 from audit.tokens import get_answer_length
 
 SEARCH_SECONDS = 10
@@ -18,7 +28,7 @@ REATTACH_SECONDS = 3
 # A restarted process needs time to listen and catch up, and TCP to retransmit after a partition.
 FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
-UNREACHABLE_KINDS |= {"kill_process", "pause_process"}
+UNREACHABLE_KINDS |= {"kill_process", "pause_process", "retire", "replace_dead", "broken_disk"}
 ALWAYS_READ_BEHAVIORS = ("read", "duplicate", "background")
 
 
@@ -61,6 +71,11 @@ class TimingJudge:
             for fault in self.router_faults
             if fault.start_time < end_time and start_time < fault.end_time + FAULT_AFTERMATH_SECONDS
         ]
+
+    def get_assignment_time(self, receipt: str, assignment: JsonObject) -> float:
+        """Prefer the worker's record if the leader's wall clock was wrong."""
+        seen = self.assignments.get((receipt, assignment["epoch"]))
+        return seen.time if seen and abs(seen.time - assignment["assigned_at"]) > 60 else assignment["assigned_at"]
 
     def require(self, check: str, condition: bool, is_excused: object, subject: str, **evidence: object) -> None:
         if not condition and (is_excused or not self.are_faults_known):
@@ -140,7 +155,9 @@ class TimingJudge:
         for assignment in final.details["assignments"]:
             if assignment["cause"] == "preempted":
                 is_possible = request.behavior not in ALWAYS_READ_BEHAVIORS or assignment["start_offset"] == 0
-                faults = self.list_faults(request.readings[0].start_time, assignment["assigned_at"])
+                faults = self.list_faults(
+                    request.readings[0].start_time, self.get_assignment_time(request.receipt, assignment)
+                )
                 self.require("preemption", is_possible, faults, request.receipt, assignment=assignment)
 
     def check_reattachment(self, request: Request, final: FinalStream) -> None:
@@ -154,7 +171,7 @@ class TimingJudge:
                 continue
             if successor["cause"] == "invalid" and get_answer_length(request.prompt) == 0:
                 continue  # An empty answer needs a second worker's confirmation.
-            handoff_time = successor["assigned_at"]
+            handoff_time = self.get_assignment_time(request.receipt, successor)
             window = (handoff_time - 2 * REATTACH_SECONDS, handoff_time)
             outage_seconds = sum(
                 end - start for start, end in worker.disconnected_intervals if start < window[1] and end > window[0]

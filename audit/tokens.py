@@ -10,7 +10,7 @@ import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from audit.records import MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL, JsonObject
+from audit.records import CHANGING_MODEL, MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL, JsonObject
 
 WORKERS_PER_HOST = 32
 FORBIDDEN_BIT = 1 << 16
@@ -37,8 +37,9 @@ def build_token_id(context_checksum: int, author_index: int) -> int:
     return zlib.crc32(struct.pack("<I", author_index), context_checksum) % FORBIDDEN_BIT
 
 
-def build_text(token_id: int) -> str:
-    return f" {token_id % 997}{TEXT_SUFFIXES[token_id % len(TEXT_SUFFIXES)]}"
+def build_text(token_id: int, fingerprint: str = MODEL_FINGERPRINT) -> str:
+    separator = " " if fingerprint == MODEL_FINGERPRINT else "_"
+    return f"{separator}{token_id % 997}{TEXT_SUFFIXES[token_id % len(TEXT_SUFFIXES)]}"
 
 
 def tokenize_prompt(request: JsonObject) -> list[int]:
@@ -53,11 +54,19 @@ def get_answer_length(prompt: list[int]) -> int:
     return prompt[-1]
 
 
-def export_models(vocabulary_file: Path) -> str:
-    """Write the vocabulary to `vocabulary_file`, and return the routers' `models` setting as JSON."""
-    tokens = [base64.b64encode(build_text(token_id).encode()).decode() for token_id in range(CONTROL_TOKEN_ID + 1)]
-    vocabulary = {"model_fingerprint": MODEL_FINGERPRINT, "tokens": tokens, "control_token_ids": [CONTROL_TOKEN_ID]}
+def export_model(vocabulary_file: Path, fingerprint: str) -> JsonObject:
+    texts = (build_text(token_id, fingerprint) for token_id in range(CONTROL_TOKEN_ID + 1))
+    tokens = [base64.b64encode(text.encode()).decode() for text in texts]
+    vocabulary = {"model_fingerprint": fingerprint, "tokens": tokens, "control_token_ids": [CONTROL_TOKEN_ID]}
     vocabulary_file.write_text(json.dumps(vocabulary))
-    model = {"fingerprint": MODEL_FINGERPRINT, "context_tokens": CONTEXT_TOKENS, "default_max_tokens": 100}
-    model |= {"vocabulary_file": str(vocabulary_file), "max_tokens_per_second": 100}
-    return json.dumps([model | {"name": name} for name in (MAIN_MODEL, SCARCE_MODEL)])
+    model = {"fingerprint": fingerprint, "context_tokens": CONTEXT_TOKENS, "default_max_tokens": 100}
+    return model | {"vocabulary_file": str(vocabulary_file), "max_tokens_per_second": 100}
+
+
+def export_models(vocabulary_file: Path, changing_fingerprint: str = MODEL_FINGERPRINT) -> str:
+    """Write the vocabularies to `vocabulary_file` and beside it, and return the routers' `models` setting as JSON."""
+    model = changing_model = export_model(vocabulary_file, MODEL_FINGERPRINT)
+    if changing_fingerprint != MODEL_FINGERPRINT:
+        changing_model = export_model(vocabulary_file.with_stem(changing_fingerprint), changing_fingerprint)
+    models = {MAIN_MODEL: model, SCARCE_MODEL: model, CHANGING_MODEL: changing_model}
+    return json.dumps([entry | {"name": name} for name, entry in models.items()])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 import struct
 import time
 from dataclasses import dataclass, field
@@ -12,7 +13,7 @@ import aiohttp
 import msgspec
 
 from audit.http_api import NETWORK_ERRORS
-from audit.records import MODEL_FINGERPRINT, Assignment, Claim, WorkerRecord
+from audit.records import Assignment, Claim, WorkerRecord
 from audit.tokens import build_token_id, extend_checksum, get_answer_length, parse_author_index, tokenize_prompt
 
 SLOT_COUNT = 16
@@ -99,6 +100,8 @@ class Connection:
 
 class Worker:
     slot_count = SLOT_COUNT
+    standby_slot_count = STANDBY_SLOT_COUNT
+    ssl_context: ssl.SSLContext | bool = True
     declared_speeds = (20000.0, 1 / STEP_SECONDS)
     step_microseconds = int(STEP_SECONDS * 1e6)
 
@@ -166,14 +169,16 @@ class Worker:
         self.sessions = [other for other in self.sessions if not other.closed] + [session]
         try:
             async with asyncio.timeout(0.4):
-                connection = Connection(url, session, await session.ws_connect(url, max_msg_size=8 << 20))
+                connection = Connection(
+                    url, session, await session.ws_connect(url, max_msg_size=8 << 20, ssl=self.ssl_context)
+                )
         except NETWORK_ERRORS:
             await session.close()
             return False
         self.connection_number += 1
         self.is_hello_sent = True
-        capabilities = [self.record.model, MODEL_FINGERPRINT, self.slot_count, *self.declared_speeds, 512]
-        hello = ["hello", 2, *capabilities, self.connection_number, self.describe_jobs(), STANDBY_SLOT_COUNT]
+        capabilities = [self.record.model, self.record.fingerprint, self.slot_count, *self.declared_speeds, 512]
+        hello = ["hello", 2, *capabilities, self.connection_number, self.describe_jobs(), self.standby_slot_count]
         connection.send_frame(hello)
         is_welcomed = asyncio.get_running_loop().create_future()
         self.tasks.create_task(connection.write_frames())
@@ -253,7 +258,7 @@ class Worker:
 
     def can_accept_job(self, *, is_standby: bool = False) -> bool:
         unfinished_jobs = [job for job in self.jobs.values() if not job.is_finished()]
-        extra_slot_count = min(STANDBY_SLOT_COUNT, is_standby + sum(job.is_standby for job in unfinished_jobs))
+        extra_slot_count = min(self.standby_slot_count, is_standby + sum(job.is_standby for job in unfinished_jobs))
         has_slot = len(unfinished_jobs) < self.slot_count + extra_slot_count
         return not self.is_hello_sent and has_slot and len(self.jobs) < 200
 

@@ -3,6 +3,7 @@
 import asyncio
 import fnmatch
 import inspect
+import ssl
 import subprocess
 import sys
 import time
@@ -15,20 +16,36 @@ from pathlib import Path
 import aiohttp
 
 from audit.local import DEFECT_PATTERN, build_isolated_command
+from audit.scenarios.flood_senders import SENDER_NAMES
+from audit.scenarios.floods import run_with_flood
 from audit.scenarios.hostile_workers import HOSTILE_WORKER_TYPES
 from audit.scenarios.testbed import Testbed
 from audit.scenarios.workers import run_with_hostile_workers
 
 MODULE_NAMES = ["workers", "admission", "billing", "takeovers", "storage", "credentials", "applications", "operations"]
+MODULE_NAMES += ["models", "answers", "clocks", "progress", "deletion", "declarations", "connections"]
+# These take over a minute, or have a limit of half a second, which needs a quiet machine.
+MANUAL_PATTERNS = ["floods.*", "clocks.*", "answers.refusal_is_final", "progress.each_disk_*", "progress.failing_*"]
+MANUAL_PATTERNS += ["progress.leader_dies_*", "progress.only_one_*", "progress.open_stream_*", "progress.pause_*"]
 SCENARIO_TIMEOUT_SECONDS = 300
 Scenario = Callable[[Testbed], Awaitable[None]]
 
 
 def find_scenarios() -> dict[str, Scenario]:
+    """Return those that `make test` runs."""
+    return {name: item for name, item in find_all_scenarios().items() if not matches_any(name, MANUAL_PATTERNS)}
+
+
+def matches_any(name: str, patterns: list[str]) -> bool:
+    return any(fnmatch.fnmatch(name, pattern) for pattern in patterns)
+
+
+def find_all_scenarios() -> dict[str, Scenario]:
     scenarios: dict[str, Scenario] = {
         f"workers.{worker_type.__name__}": partial(run_with_hostile_workers, worker_type)
         for worker_type in HOSTILE_WORKER_TYPES
     }
+    scenarios |= {f"floods.{name}": partial(run_with_flood, name) for name in SENDER_NAMES}
     for module_name in MODULE_NAMES:
         for name, function in inspect.getmembers(import_module(f"audit.scenarios.{module_name}")):
             if name.startswith("check_"):
@@ -37,12 +54,14 @@ def find_scenarios() -> dict[str, Scenario]:
 
 
 async def run_scenario(name: str, directory: Path) -> bool:
-    connector = aiohttp.TCPConnector(limit=0, force_close=True)
+    ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    connector = aiohttp.TCPConnector(limit=0, force_close=True, ssl=ssl_context)
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
-        testbed = Testbed(directory, session)
+        scenario = find_all_scenarios()[name]
+        testbed = inspect.signature(scenario).parameters["testbed"].annotation(directory, session, ssl_context)
         async with asyncio.timeout(SCENARIO_TIMEOUT_SECONDS):
             await testbed.start()
-            await find_scenarios()[name](testbed)
+            await scenario(testbed)
         if defects := [line for line in testbed.read_log("*").splitlines() if DEFECT_PATTERN.search(line)]:
             defects = [line[-400:] for line in defects if "settlement conflict" not in line]
             testbed.expect("no process logs a defect", not defects, defects=defects[:2])
@@ -65,7 +84,7 @@ def run_scenarios(patterns: list[str], output_directory: Path, job_count: int) -
         print(f"== {name}: {outcome} in {time.monotonic() - start_time:.0f} s\n{result.stdout}", end="", flush=True)
         return result.returncode == 0
 
-    names = [name for name in find_scenarios() if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+    names = [name for name in find_all_scenarios() if matches_any(name, patterns)]
     if not names:
         sys.exit(f"no scenario matches {patterns=}")
     with ThreadPoolExecutor(job_count) as executor:

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
@@ -16,9 +17,9 @@ import aiohttp
 from audit.commands import NOBLEFLOW, read_admin_token, run_command
 from audit.http_api import NETWORK_ERRORS, RouterApi
 from audit.local import CHILD_EXIT_PATTERN
-from audit.records import MAIN_MODEL, JsonObject, Reading, WorkerRecord
+from audit.records import MAIN_MODEL, MODEL_FINGERPRINT, JsonObject, Reading, WorkerRecord
 from audit.tokens import export_models
-from audit.worker import Worker
+from audit.worker import SLOT_COUNT, Worker
 
 SIMULATED_MODEL = "nobleflow-sim"
 ROUTER_HOSTS = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
@@ -61,11 +62,13 @@ async def wait_until(predicate: Callable[[], Awaitable[object]], timeout_seconds
 
 
 class Testbed:
-    def __init__(self, directory: Path, session: aiohttp.ClientSession) -> None:
+    def __init__(self, directory: Path, session: aiohttp.ClientSession, ssl_context: ssl.SSLContext) -> None:
         self.directory = directory
         self.session = session
+        self.ssl_context = ssl_context
         self.random = Random(0)
         self.api = RouterApi(session, ROUTER_URLS, self.random)
+        self.worker_urls = WORKER_URLS
         self.secrets_file = directory / "secrets.json"
         self.processes: dict[str, asyncio.subprocess.Process] = {}
         self.unsignalled_servers: dict[asyncio.subprocess.Process, str] = {}
@@ -143,7 +146,7 @@ class Testbed:
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
-            env=self.environment | {"NOBLEFLOW_ROUTER_URL": ",".join(ROUTER_URLS)} | variables,
+            env=self.environment | {"NOBLEFLOW_ROUTER_URL": ",".join(self.api.router_urls)} | variables,
         )
         output, _ = await process.communicate()
         return process.returncode, output.decode()
@@ -182,21 +185,28 @@ class Testbed:
         wallet = await self.get_wallet(wallet_id)
         return wallet["deposited"] - wallet["balance"], wallet["reserved"]
 
-    async def enroll_worker(self) -> tuple[str, str]:
+    async def enroll_worker(self, max_slots: int = 2 * SLOT_COUNT) -> tuple[str, str]:
         self.worker_count += 1
         worker_id = f"volunteer-w{self.worker_count}"
-        _, response = await self.manage("/volunteers", {"worker_ids": [worker_id]})
+        _, response = await self.manage("/volunteers", {"worker_ids": [worker_id], "max_slots": max_slots})
         return worker_id, response["credentials"][0]["credential"]
 
     async def start_workers(
-        self, count: int, worker_type: type[Worker] = Worker, worker_urls: list[str] = WORKER_URLS
+        self,
+        count: int,
+        worker_type: type[Worker] = Worker,
+        worker_urls: list[str] | None = None,
+        *,
+        model: str = MAIN_MODEL,
+        fingerprint: str = MODEL_FINGERPRINT,
     ) -> list[Worker]:
-        """Start this package's workers, which serve MAIN_MODEL."""
+        """Start this package's workers."""
         workers = []
         for _ in range(count):
             worker_id, credential = await self.enroll_worker()
-            record = WorkerRecord(worker_id, MAIN_MODEL, worker_type is Worker)
-            workers.append(worker_type(record, credential, worker_urls, Random(worker_id)))
+            record = WorkerRecord(worker_id, model, worker_type is Worker, fingerprint)
+            workers.append(worker_type(record, credential, worker_urls or self.worker_urls, Random(worker_id)))
+            workers[-1].ssl_context = self.ssl_context
             self.start_task(workers[-1].serve())
         await asyncio.sleep(1)
         return workers
@@ -207,7 +217,7 @@ class Testbed:
         for index in range(count):
             worker_id, credential = await self.enroll_worker()
             (self.directory / f"{worker_id}.credential").write_text(credential)
-            await self.start_agent(worker_id, router_url or WORKER_URLS[index % 3], *options)
+            await self.start_agent(worker_id, router_url or self.worker_urls[index % 3], *options)
             worker_ids.append(worker_id)
 
         async def are_connected() -> bool:
@@ -255,13 +265,14 @@ class Testbed:
         return [assignment["worker_id"] for assignment in details["assignments"]]
 
     async def post_json(
-        self, url: str, api_key: str, body: JsonObject, timeout_seconds: float = 60
+        self, url: str, api_key: str, body: JsonObject, timeout_seconds: float = 60, *, idempotency_key: str = ""
     ) -> tuple[int, JsonObject]:
         """The status is 0 after a timeout or a network error."""
+        headers = build_headers(api_key) | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self.session.post(url, headers=build_headers(api_key), json=body) as response,
+                self.session.post(url, headers=headers, json=body) as response,
             ):
                 return response.status, await response.json()
         except NETWORK_ERRORS:

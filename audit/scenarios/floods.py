@@ -1,0 +1,46 @@
+"""Whatever one sender does within the limits, other streams stall by at most 0.5 s more, and other users are served."""
+
+import asyncio
+import sys
+import time
+from collections import Counter
+
+from audit.records import MAIN_MODEL
+from audit.scenarios.cluster_testbed import ClusterTestbed
+from audit.scenarios.testbed import build_body, describe_outcome, measure_longest_stall
+from audit.worker import STEP_SECONDS
+
+FLOOD_SECONDS = 10
+MAX_ADDED_STALL_SECONDS = 0.5
+
+
+async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
+    """The sender has the other users' source address, as behind a load balancer, and a wallet without credits."""
+    api_key = await testbed.start_service(3, "--max-connections", 800, "--max-worker-connections", 800)
+    router = testbed.routers[0]
+    url = testbed.get_url(router)
+    streams = [testbed.open_stream(api_key, build_body(3000, model=MAIN_MODEL), router_url=url) for _ in range(6)]
+    empty_key, (_, credential) = await testbed.create_wallet("empty", 0), await testbed.enroll_worker()
+    await asyncio.sleep(2)
+    start_time = time.time()
+    arguments = [sender_name, router.host, empty_key, credential, streams[0][0].receipt]
+    sender = await testbed.start_process("sender", sys.executable, "-m", "audit.scenarios.flood_senders", *arguments)
+    await asyncio.sleep(2)
+    requests = []
+    while time.time() < start_time + FLOOD_SECONDS:
+        request = testbed.read_new_stream(api_key, build_body(3, model=MAIN_MODEL), router_url=url)
+        requests.append(testbed.start_task(request))
+        await asyncio.sleep(0.4)
+    (newcomer,) = await testbed.start_workers(1, worker_urls=testbed.worker_urls[:1])
+    outcomes = Counter(map(describe_outcome, await asyncio.gather(*requests)))
+    await asyncio.sleep(2)
+    testbed.expect("the sender was running", sender.returncode is None, log=testbed.read_log("sender")[-300:])
+    testbed.expect("other users are served", outcomes.keys() == {"length"}, outcomes=outcomes)
+    testbed.expect("another worker can join", newcomer.connection)
+    for _, task in streams:
+        task.cancel()
+    await asyncio.wait([task for _, task in streams])
+    errors = [reading.error for reading, _ in streams if reading.error]
+    stall_seconds = max(measure_longest_stall(reading, start_time=start_time) for reading, _ in streams)
+    is_right = stall_seconds < MAX_ADDED_STALL_SECONDS + STEP_SECONDS and not errors
+    testbed.expect("open streams continue", is_right, stall_seconds=stall_seconds, errors=errors)

@@ -1,0 +1,202 @@
+"""A stream advances if a quorum of its members can talk and write. Otherwise its readers and the operator are told."""
+
+import asyncio
+import signal
+import time
+
+from audit.records import MAIN_MODEL
+from audit.scenarios.answers import FROM_PEERS, TO_PEERS
+from audit.scenarios.cluster_testbed import ClusterTestbed
+from audit.scenarios.testbed import build_body, is_complete
+
+MAX_STALL_SECONDS = 5
+
+
+async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) -> None:
+    api_key = await testbed.start_service(5)
+    for method_name, delay_seconds in [("set_writes_failing", 9), ("set_disk_frozen", 9), ("set_disk_full", 9)]:
+        stream = await testbed.follow_new_stream(api_key, 4000)
+        leader, *_ = await testbed.list_members(stream.receipt)
+        await getattr(leader, method_name)(True)
+        await asyncio.sleep(delay_seconds)
+        follower = [node for node in await testbed.list_members(stream.receipt) if node is not leader][-1]
+        await follower.kill()
+        await asyncio.sleep(MAX_STALL_SECONDS + 3)
+        stall_seconds = stream.measure_longest_stall()
+        testbed.expect(f"it advances after {method_name}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await getattr(leader, method_name)(False)
+        await follower.start()
+        await testbed.cluster.wait_for_recovery(testbed.routers, 40)
+
+
+async def check_only_one_member_can_write(testbed: ClusterTestbed) -> None:
+    await testbed.start_service(3)
+    for index, method_name in enumerate(["set_writes_failing", "set_disk_frozen"] * 2):
+        api_key = await testbed.create_wallet(f"user-{index}")
+        body, url = build_body(3000, model=MAIN_MODEL), testbed.api.router_urls[0]
+        reading, task = testbed.open_stream(api_key, body, router_url=url)
+        await asyncio.sleep(1)
+        members = await testbed.list_members(reading.receipt)
+        await members[2].kill()
+        await getattr(members[index // 2], method_name)(True)
+        await asyncio.wait([task], timeout=MAX_STALL_SECONDS)
+        task.cancel()
+        subject = f"{method_name} on member {index // 2}"
+        testbed.expect(f"{subject} gives `unavailable`", "unavailable" in reading.error, error=reading.error[:60])
+        await asyncio.sleep(6)
+        await getattr(members[index // 2], method_name)(False)
+        await members[2].start()
+        await testbed.cluster.wait_for_recovery(testbed.routers, 40)
+        await testbed.api.fetch_json(f"/v1/streams/{reading.receipt}/cancel", api_key, method="POST")
+        unread_count = (await testbed.wait_for_charge(f"user-{index}"))[0] - reading.get_next_offset()
+        testbed.expect("at most 0.5 s of tokens are charged beyond the reader's", unread_count < 13, count=unread_count)
+
+
+async def check_leader_dies_during_member_change(testbed: ClusterTestbed) -> None:
+    """One follower is cut off, and the other's acknowledgements are lost when the leader proposes its replacement."""
+    api_key = await testbed.start_service(5)
+    for delay_seconds in (4.9, 5.3, 5.7, 6.1):
+        stream = await testbed.follow_new_stream(api_key, 4000)
+        leader, first, second = await testbed.list_members(stream.receipt)
+        testbed.exclude_routers(leader, first, second)
+        await first.drop_packets(FROM_PEERS, TO_PEERS)
+        await asyncio.sleep(delay_seconds)
+        await leader.drop_packets(f"ip saddr {second.host} tcp dport 8500", None)
+        await asyncio.sleep(0.5)
+        await leader.kill()
+        await first.drop_packets(None, None)
+        start_time = time.time()
+        await asyncio.sleep(MAX_STALL_SECONDS + 2)
+        stall_seconds = stream.measure_longest_stall(start_time)
+        testbed.expect(f"it advances with {delay_seconds=}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await leader.drop_packets(None, None)
+        await leader.start()
+        await testbed.cluster.wait_for_recovery(testbed.routers, 40)
+
+
+async def check_pause_during_graceful_stop(testbed: ClusterTestbed) -> None:
+    api_key = await testbed.start_service(3)
+    streams = await asyncio.gather(*(testbed.follow_new_stream(api_key, 7000) for _ in range(9)))
+    for index, (delay_seconds, pause_seconds) in enumerate([(0, 3), (0.3, 2.2), (1.2, 7), (0.05, 12)]):
+        stopped, paused = testbed.routers[index % 3], testbed.routers[(index + 1) % 3]
+        stopped.send_signal(signal.SIGTERM, [stopped.process.pid])
+        await asyncio.sleep(delay_seconds)
+        paused.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(pause_seconds)
+        paused.send_signal(signal.SIGCONT)
+        start_time = time.time()
+        await stopped.process.wait()
+        await asyncio.sleep(MAX_STALL_SECONDS + 2)
+        stall_seconds = max(stream.measure_longest_stall(start_time) for stream in streams)
+        testbed.expect(f"all advance after {pause_seconds=}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await stopped.start()
+        await testbed.cluster.wait_for_recovery(testbed.routers, 40)
+    testbed.expect("none has ended", not any(stream.readings[-1].end for stream in streams))
+
+
+async def check_open_stream_outlives_many_segments(testbed: ClusterTestbed) -> None:
+    api_key = await testbed.start_service(
+        4, "--segment-duration-seconds", 0.02, "--retention-seconds", 2, worker_count=12
+    )
+    stream = await testbed.follow_new_stream(api_key, 7000)
+    _, stale_member, _ = await testbed.list_members(stream.receipt)
+    await stale_member.kill()
+    testbed.exclude_routers(stale_member)
+    segment_ids = set()
+
+    async def open_segments() -> None:
+        while len(segment_ids) < 1300:
+            segment_ids.add((await testbed.read_new_stream(api_key, build_body(1, model=MAIN_MODEL))).receipt[:40])
+
+    await asyncio.gather(*(open_segments() for _ in range(16)))
+    await asyncio.sleep(5)
+    await stale_member.start()
+    await testbed.cluster.wait_for_recovery(testbed.routers, 40)
+    for _ in range(2):
+        leader, *_ = await testbed.list_members(stream.receipt)
+        await leader.kill()
+        testbed.exclude_routers(*(node for node in testbed.routers if node.process.returncode))
+        await asyncio.sleep(10)
+    stall_seconds, end = stream.measure_longest_stall(), stream.readings[-1].end
+    testbed.expect("its members are still replaced", stall_seconds < MAX_STALL_SECONDS and not end, stall=stall_seconds)
+
+
+async def check_force_close_on_lagging_copy(testbed: ClusterTestbed) -> None:
+    api_key = await testbed.start_service(5, "--segment-duration-seconds", 30)
+    stream = await testbed.follow_new_stream(api_key, 4000)
+    leader, lagging, current = await testbed.list_members(stream.receipt)
+    await lagging.drop_packets(FROM_PEERS, None)
+    body, url = build_body(777, model=MAIN_MODEL), testbed.get_url(leader)
+    later = await testbed.read_new_stream(api_key, body, router_url=url, close_after_tokens=1)
+    for node in (leader, current):
+        await node.drop_packets("", "")
+    await asyncio.gather(leader.kill(), current.kill())
+    await lagging.drop_packets(None, None)
+    testbed.exclude_routers(leader, current)
+    await asyncio.sleep(6)
+    for receipt in (stream.receipt, later.receipt):
+        exit_code, output = await testbed.run_cli("segment", "force-close", receipt, "--force")
+        testbed.expect("force-close succeeds", exit_code == 0, output=output[-200:])
+    charge = await testbed.wait_for_charge("user")
+    readable_count = sum([(await testbed.resume_stream(api_key, r.receipt)).get_next_offset() for r in (stream, later)])
+    testbed.expect("only readable tokens are charged", charge == (readable_count, 0), charge=charge)
+
+
+async def check_each_disk_is_replaced(testbed: ClusterTestbed) -> None:
+    """The next disk goes as soon as `status` exits with 0, as the runbook says."""
+    api_key = await testbed.start_service(3, worker_count=12)
+    body = build_body(10, model=MAIN_MODEL)
+    streams = [await testbed.follow_new_stream(api_key, 4000) for _ in range(2)]
+    readings = []
+    for _ in range(50):
+        readings += await asyncio.gather(*(testbed.read_new_stream(api_key, body) for _ in range(20)))
+    for node in testbed.routers * 2:
+        await node.replace_disk()
+        await node.start()
+        await testbed.cluster.repeat_admin_command("status", timeout_seconds=40)
+    rereads = [await testbed.resume_stream(api_key, reading.receipt) for reading in readings if reading.receipt]
+    errors = [reading.error for reading in rereads if not is_complete(reading, 10)]
+    testbed.expect(f"all {len(rereads)} answers are readable", rereads and not errors, errors=errors[:2])
+    start_time = time.time()
+    await asyncio.sleep(3)
+    testbed.expect("the open streams advance", all(s.measure_longest_stall(start_time) < 2 for s in streams))
+
+
+async def check_removal_while_others_are_unready(testbed: ClusterTestbed) -> None:
+    """When `drain` exits with 0, the removed router's disk is no longer needed, whatever restarts next."""
+    api_key = await testbed.start_service(4)
+    stream = await testbed.follow_new_stream(api_key, 4000)
+    restarted, unready, removed = await testbed.list_members(stream.receipt)
+    await unready.set_writes_failing(True)
+    await asyncio.sleep(1.5)
+    await removed.kill()
+    removal = testbed.start_task(testbed.cluster.repeat_admin_command("drain", removed.node_id, "--force"))
+    await asyncio.wait([removal], timeout=6)
+    if not removal.done():
+        await unready.set_writes_failing(False)
+        await removal
+    await restarted.kill()
+    await unready.set_writes_failing(False)
+    await restarted.start()
+    start_time = time.time()
+    await asyncio.sleep(MAX_STALL_SECONDS + 5)
+    stall_seconds = stream.measure_longest_stall(start_time)
+    testbed.expect("the stream advances", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+
+
+async def check_graceful_restart_without_quorum(testbed: ClusterTestbed) -> None:
+    """One member is gone for good and the leader cannot write for 8 s, while the third restarts gracefully."""
+    api_key = await testbed.start_service(5)
+    stream = await testbed.follow_new_stream(api_key, 4000)
+    unready, restarted, lost = await testbed.list_members(stream.receipt)
+    restarted.send_signal(signal.SIGTERM, [restarted.process.pid])
+    await asyncio.sleep(0.6)
+    await asyncio.gather(unready.set_writes_failing(True), lost.kill())
+    await asyncio.sleep(8)
+    await unready.set_writes_failing(False)
+    await restarted.process.wait()
+    await restarted.start()
+    start_time = time.time()
+    await asyncio.sleep(MAX_STALL_SECONDS + 5)
+    stall_seconds = stream.measure_longest_stall(start_time)
+    testbed.expect("the stream advances", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
