@@ -87,6 +87,15 @@ prototype had 0.33 writes per token at 70 ms without a hold, instead of 1. It wa
 **Reports as arrays.** The first version split the loop's output into a list of objects, which the ingress joined again.
 That was about 1% of a profile.
 
+**A second poll of the client port,** a quarter of a tick after the first and without accepts. The request of a nearby TLS
+client then waits for one tick instead of two. In one simultaneous pair of runs on a busy host, both invalid, with a 60 ms
+tick, the median time to the first token fell from 1.33 to 1.28 s, at 24.3 and 24.1 µs per token. A client with a round
+trip of over 15 ms gains nothing. Reading each request at once had [cost](http-server.md#reading-in-batches) about 0.35 ms.
+
+**Smaller buffers for TLS links.** aiofastnet reserves 16 records in each direction, which huge pages make resident. The 190
+link ends of a process among 96 took 104 MB, and with two records 18 MB. A frame of 40 KB takes 65 to 73 µs for both ends,
+instead of 51 to 54.
+
 ## What remains
 Samples of CPU time by Python frame at 35,000 tokens/s, with TLS, on a busy host:
 

@@ -138,9 +138,12 @@ class ConnectionTable:
             self._loop.remove_reader(epoll.fileno())
             epoll.close()
             free_bio(bio)
+        self.batch_epoll_fd = self.urgent_epoll_fd = -1  # A later poll finds nothing.
 
     def set_deferred(self, is_deferred: bool) -> None:
         """While the table is deferred, input that is not urgent waits in its socket for `poll`."""
+        if self.batch_epoll_fd < 0:
+            return
         if is_deferred and not self.is_deferred:
             self._loop.remove_reader(self.batch_epoll_fd)
         elif self.is_deferred and not is_deferred:
@@ -149,6 +152,9 @@ class ConnectionTable:
 
     def poll(self) -> None:
         self._poll_connections(self.batch_epoll_fd)
+
+    def poll_without_accepting(self) -> None:
+        self._poll_connections(self.batch_epoll_fd, accepts=False)
 
     # The connections' calls.
 
@@ -174,9 +180,9 @@ class ConnectionTable:
         if self._worker_input is not None and self.is_deferred:
             self._worker_input.handle_urgent_input()
 
-    def _poll_connections(self, epoll_fd: int) -> None:
+    def _poll_connections(self, epoll_fd: int, *, accepts: bool = True) -> None:
         handles, others = self._find_ready_connections(epoll_fd)
-        if _LISTENER_HANDLE in others and self._accept_connections():
+        if accepts and _LISTENER_HANDLE in others and self._accept_connections():
             # The first bytes have usually arrived with a connection.
             handles, others = self._find_ready_connections(epoll_fd)
         if len(handles) + len(others) == _MAX_READY_COUNT and epoll_fd == self.batch_epoll_fd:

@@ -88,7 +88,8 @@ class Driver:
 
     def check_timeouts(self) -> None:
         """Run the periodic work, now and from then on."""
-        self._loop.call_later(self.core.compute_timer_delay(), self.check_timeouts)
+        delay_seconds = self.core.compute_timer_delay()
+        self._loop.call_later(delay_seconds, self.check_timeouts)
         self._measure_utilization()
         self.core.check_timeouts()
         self.membership.check_timeouts()
@@ -96,6 +97,8 @@ class Driver:
         clients.set_deferred(self.worker_connections.is_deferred and len(clients) >= MIN_DEFERRED_CLIENT_COUNT)
         if clients.is_deferred:
             clients.poll()
+            # The requests that follow these handshakes are read together too, in time for the next tick.
+            self._loop.call_later(delay_seconds / 4, clients.poll_without_accepting)
 
     def _measure_utilization(self) -> None:
         """The work of a cause beyond its share yields to streams, so it is no reason to refuse them."""
