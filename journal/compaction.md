@@ -42,8 +42,8 @@ Users also could not delete a stored response, and the event loop read archives 
 
 ## Cost
 On a shared 32-vCPU machine, building a snapshot takes 3 to 11 µs of the event loop per unsettled stream, and restoring one
-14 µs. With 470 streams per process, `full-restart` wrote 115 to 121 bytes per token, snapshots included. After 11 minutes of it,
-the largest process had 203 MB of memory and its data directory 667 MB.
+14 µs. With 470 streams per process, `full-restart` writes 110 to 113 bytes per token, against 99 to 101 in 0.2.0 (nine runs
+each). Its 84 s take 207 to 219 MB of a router's disk instead of 465 to 518. After 11 minutes, the largest process had 203 MB of memory and its data directory 667 MB.
 
 ## Vocabularies
 A holder that fetched an archive did not fetch its vocabularies, so retiring the last router of an old model made charged
@@ -60,5 +60,7 @@ would have been cheaper, but would not cover the archives of earlier releases, o
   must. It also showed that a repair became durable only with the next snapshot, which is now written at once.
 - **A deleted response came back.** Its third router was down from before the deletion until the others had expired the
   segment and forgotten its bitmaps. A check from outside found it. A peer's tombstone now ends a closed copy at once.
+- **An item that was erased before its write was stored as empty.** A crash between the snapshot and the catalog undid the
+  erasure and left a valid, empty item. One of 5,200 further runs found it. Such an item is now recorded as missing.
 - **Reading the source missed one file access on the event loop.** A test that traces the calls of a running router found
   that aiofastnet writes each peer's certificate to a temporary file. Routers now keep those in `/dev/shm`.

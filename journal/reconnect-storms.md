@@ -162,6 +162,36 @@ segment. **This case misses the target.** The routers stay at their CPU limit fo
 segments in which nearly every stream is settled. A snapshot of a segment's few unsettled streams, or moving them to a
 new segment, would remove most of the scan and the replay, and free the disk sooner. Neither was built.
 
+## Third version: snapshots, and one election
+[Snapshots](compaction.md) bound the scan and the replay to about 20 s of log, so every led segment is urgent again.
+Timelines, in seconds after the kill, on a 32-vCPU machine that other work kept at a load average of 30 to 70:
+
+| Step | 50 s of traffic\*† | 70 s | 660 s | 350 s, one election\* |
+|---|---|---|---|---|
+| The first port opens | 3.5 | 3.3 | 3.6 | 3.4 |
+| From then until the last takeover | 1.9 | 1.2 | 1.6 | 0.9 |
+| Median job is assigned again | 5.5 | 4.5 | 5.5 | 4.5 |
+| Stall p99 | 6.8 | 5.5 | 6.8 | 5.6 |
+
+The first column showed a slow mode. One router won 11 of 12 segments, replayed them, and handed seven to their openers,
+whose elections then ran behind the handshakes. That cost about 1 s. It also depended on a race that a quicker replay loses
+more often, and the winner then keeps every segment. Restarted members now send each other their last entries with their
+term reports. The logs become equal, the opener wins at once, and the handover is deleted. A member takes only entries that
+end in its current term, so this equals a delayed append whose acknowledgement was lost.
+
+Release 0.2.0 against commit 3779663, alternately on a quiet 32-vCPU machine, with `--duration 84` and pinned routers. The three
+rows ran at the same time on separate CPUs. All runs were valid, without a violation. The commit also has a new socket path
+and other work, whose shares were not measured separately.
+
+| Stall p99, s | 0.2.0 | 3779663 |
+|---|---|---|
+| The workload's seed | 6.7, 6.9, 7.1 | 5.9, 5.3, 5.4 |
+| Seed 7 | 6.4, 6.6, 6.8 | 5.4, 5.6, 5.7 |
+| A busy loop shares each router's CPU during the restart | 8.0, 8.0, 9.4 | 7.0, 6.1, 5.9 |
+
+**A slow machine still misses the 6 s.** What remains is CPU time: about 1.2 s of imports, and 1.2 s of handshakes and first
+reads. An old log was not measured on a quiet machine.
+
 ## Wrong guesses and rejected options
 - **A fixed number of handshakes per pass** made the peak worse than no queue: a busy pass takes 50 ms, so a router
   admitted 80 clients a second. The batch is now a time, divided by the measured cost of a handshake.

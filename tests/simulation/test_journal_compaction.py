@@ -4,7 +4,7 @@ import pytest
 
 from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.messages import ItemReply
+from nobleflow.journal.messages import ItemReply, ItemsErased
 from nobleflow.journal.segment_log import RECENT_ENTRY_COUNT
 from nobleflow.journal.write_ahead_log import MAX_FILE_AGE_SECONDS
 from nobleflow.protocol.identifiers import SegmentId
@@ -167,3 +167,17 @@ def test_holder_that_missed_a_deletion_and_the_expiry_drops_its_copy_when_it_ret
     cluster.advance_time(0.5)
 
     assert absent.journal.get_phase(segment_id) == "deleted" and not has_payload(absent, PAYLOADS[0])
+
+
+def test_item_whose_early_erasure_is_undone_by_a_crash_is_fetched_again(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster, [b"first"]), cluster.nodes[1]
+    cluster.is_dropped = lambda packet: isinstance(packet.message, ItemsErased)
+    node.journal.delete_archive_item(segment_id, 1)
+    cluster.commit_entry(segment_id, b"second")
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    node.crash()
+    del node.disk.files["catalog"]
+    node.start()
+
+    cluster.run_until(lambda: node.read_item(segment_id, 1) is not None)
+    assert node.read_archive(segment_id) == [b"first", b"second"]

@@ -86,8 +86,9 @@ class Archive:
 
     def write_item(self, item_index: int, data: bytes) -> None:
         if item_index in self.erased_indexes:
-            data = b""
-        self._set_slot(item_index, (self._append_data(data), len(data), crc32(data)))
+            self.expect_item(item_index)  # If a crash undoes the erasure, the item is missing and not empty.
+        else:
+            self._set_slot(item_index, (self._append_data(data), len(data), crc32(data)))
 
     def expect_item(self, item_index: int) -> None:
         if not self.has_item(item_index):

@@ -1,6 +1,7 @@
 """Router processes: the production core, membership and HTTP server on simulated disks and an unreliable network."""
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
+from copy import copy
 from functools import partial
 from math import inf
 from random import Random
@@ -65,6 +66,13 @@ class MemoryVocabularies:
     def __init__(self, models):
         self.by_model = {model.name: get_simulated_vocabulary() for model in models}
         self.saved = {}
+        self._saved_by_process = defaultdict(dict)
+
+    def select_process(self, process_index):
+        """A router's processes share its models, but each has its own files."""
+        storage = copy(self)
+        storage.saved = self._saved_by_process[process_index]
+        return storage
 
     def save_vocabulary(self, vocabulary):
         self.saved[vocabulary.digest] = vocabulary
@@ -112,7 +120,7 @@ class RouterProcess:
             clock=self.machine,
             random=random,
             storage=self._storage,
-            vocabularies=router.vocabularies,
+            vocabularies=router.vocabularies.select_process(index),
             membership=self._membership,
             ledger=ledger,
             host=self,
