@@ -16,6 +16,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
+| [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and why that is not yet half of the CPU time |
@@ -33,6 +34,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Compaction](compaction.md) | Snapshots of open segments, erasing single answers, and no disk access on the event loop |
 | [Tombstones](tombstones.md) | Remembering exactly which segments have expired, without a clock |
 | [Member replacement](member-replacement.md) | Three copies again after a loss, and restarts with only two routers |
+| [Segment progress](segment-progress.md) | Failing disks, pending member changes and graceful stops, with a model of progress |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |
 | [Storage](journal-storage.md) | One log per process, compared with embedded stores |
 
@@ -69,6 +71,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 |---|---|
 | [First working version](first-working-version.md) | The baseline commit and its test results |
 | [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the peak on 16 to 56 machines |
+| [The journal at scale](journal-at-scale.md) | Quiet segments, lookups, the rate of a catch-up, and who takes over |
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
 | [Load generator](load-generator.md) | Thousands of clients and workers on real connections, and which of their work is native |

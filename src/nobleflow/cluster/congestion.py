@@ -12,6 +12,8 @@ from nobleflow.protocol.identifiers import ProcessId, count_routers
 
 NORMAL_DELAY_SECONDS = 0.125
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
+_NORMAL_STALL_SECONDS = 0.4
+"""A shorter stall of this process must not delay its detection of failures."""
 MAX_TIMEOUT_FACTOR = 10.0
 MAX_FRAME_INTERVAL_SECONDS = 0.25
 _MIN_FRAME_INTERVAL_SECONDS = 0.04
@@ -67,8 +69,10 @@ class CongestionMonitor:
         link.received_at = now
         if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
             return
-        self.timeout_factor = max(self.timeout_factor, min(delay_seconds / NORMAL_DELAY_SECONDS, MAX_TIMEOUT_FACTOR))
-        if (network_seconds := delay_seconds - (now - read_at)) > NORMAL_DELAY_SECONDS:
+        network_seconds = delay_seconds - (now - read_at)
+        factor = max(network_seconds / NORMAL_DELAY_SECONDS, delay_seconds / _NORMAL_STALL_SECONDS)
+        self.timeout_factor = max(self.timeout_factor, min(factor, MAX_TIMEOUT_FACTOR))
+        if network_seconds > NORMAL_DELAY_SECONDS:
             interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)
             self._frame_intervals[sender_id] = max(self._frame_intervals.get(sender_id, 0.0), interval_seconds)
             link.late_at = now

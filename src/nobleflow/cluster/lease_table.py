@@ -18,7 +18,7 @@ from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECO
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
-SEARCHES_PER_CHECK = 8
+SEARCHES_PER_CHECK = 2
 """Further searches are repeated less often. A member announces its takeover to every process that has asked it."""
 
 Holder = TypeVar("Holder")

@@ -1,4 +1,4 @@
-"""Links to other router processes: opened on demand, addressed by process id, and closed when idle.
+"""Links to other router processes: opened on demand, addressed by process id, and closed when too many are idle.
 
 A process sends only on links that it opened, and only the opener closes an idle link. Any other close therefore
 means that the peer is gone.
@@ -12,6 +12,7 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
+from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MemberRecord
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
@@ -20,6 +21,8 @@ from nobleflow.protocol.identifiers import ProcessId
 PEER_SERVICE = "peer/3"
 """Changing it rules out a rolling upgrade. router/peer_frames.py lists what a release may add instead."""
 IDLE_TIMEOUT_SECONDS = 10.0
+KEPT_LINK_COUNT = 128
+"""Handshakes would delay a takeover, which needs most peers at once. See journal/failover-under-load.md."""
 RECONNECT_DELAY_SECONDS = 0.1
 
 Frame = TypeVar("Frame")
@@ -85,7 +88,7 @@ class PeerNetwork:
             if (peer := self.membership.get_peer(process_id)) is None:
                 return
             outbound = self._outbound_links[process_id] = _OutboundLink(self, process_id, self._client_options)
-            self._start_task(self._maintain_link(process_id, peer.info.peer_address, outbound))
+            self._start_task(self._maintain_link(peer.info, outbound))
         outbound.send_frame(payload)
 
     def introduce_to(self, address: str) -> None:
@@ -96,11 +99,12 @@ class PeerNetwork:
     def get_link_count(self) -> int:
         return len(self._outbound_links)
 
-    async def _maintain_link(self, process_id: ProcessId, address: str, outbound: "_OutboundLink") -> None:
+    async def _maintain_link(self, info: ProcessInfo, outbound: "_OutboundLink") -> None:
+        process_id = info.process_id
         with suppress(OSError):
-            await outbound.connect(address)
+            await outbound.connect(info.peer_address)
             while not await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS):
-                if not outbound.was_used:
+                if not (outbound.was_used or self._should_keep_link(info)):
                     del self._outbound_links[process_id]
                     outbound.close()
                     return
@@ -110,6 +114,12 @@ class PeerNetwork:
         # Frames are dropped during the delay, which limits the rate of attempts.
         await asyncio.sleep(RECONNECT_DELAY_SECONDS)
         del self._outbound_links[process_id]
+
+    def _should_keep_link(self, info: ProcessInfo) -> bool:
+        """The link to a boot that has lost power would look open until its next frame."""
+        peer = self.membership.get_peer(info.process_id)
+        is_running = peer is not None and peer.is_alive and peer.info.boot_id == info.boot_id
+        return is_running and len(self._outbound_links) <= KEPT_LINK_COUNT
 
     async def _send_introduction(self, address: str) -> None:
         outbound = _OutboundLink(self, None, self._client_options)

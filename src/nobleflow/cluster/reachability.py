@@ -32,6 +32,8 @@ class Reachability:
         self._membership = membership
         self._list_failing_ids = list_failing_ids
         self._watched_until: dict[ProcessId, float] = {}
+        self._requested_ids: set[ProcessId] = set()
+        """Those that a search has needed since the last round. One that has answered is probed only then."""
         self._unanswered_since: dict[ProcessId, float] = {}
         self._surveyed_peers: list[ProcessInfo] = []
         """One process of each of the next routers that were alive when a partition was first suspected."""
@@ -97,7 +99,11 @@ class Reachability:
         elif now > self._survey_until:
             self._surveyed_peers = []
         probed_peers = (*(peer.info for peer in failing_peers), *self._surveyed_peers)
-        probed_ids = (*self._watched_until, *(info.process_id for info in probed_peers))
+        watched_ids = [
+            key for key in self._watched_until if key in self._requested_ids or key in self._unanswered_since
+        ]
+        self._requested_ids.clear()
+        probed_ids = (*watched_ids, *(info.process_id for info in probed_peers))
         self._unanswered_since = {key: self._unanswered_since.get(key, now) for key in probed_ids}
         # A failed dial would keep a dead peer failing for ever. Gossip notices its return.
         dead_ids = {peer.info.process_id for peer in failing_peers if not peer.is_alive} - self._watched_until.keys()
@@ -119,6 +125,7 @@ class Reachability:
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""
         remote_ids = [member_id for member_id in member_ids if member_id != self._outbox.local_id]
+        self._requested_ids.update(remote_ids)
         for member_id in remote_ids:
             is_new = member_id not in self._watched_until
             if is_new and (peer := self._membership.get_peer(member_id)) and not peer.is_alive:

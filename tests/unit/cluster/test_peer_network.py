@@ -80,6 +80,7 @@ async def test_idle_link_closes_without_a_reset_and_reopens(
     connection: Connection, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(peer_network, "IDLE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(peer_network, "KEPT_LINK_COUNT", 0)
     sender, receiver, _ = connection
     for frames in ([b"1", b"2"], [b"3"]):
         for frame in frames:
@@ -88,6 +89,16 @@ async def test_idle_link_closes_without_a_reset_and_reopens(
     await wait_until(lambda: receiver.frames == [(sender.process_id, frame) for frame in (b"1", b"2", b"3")])
     assert sender.reset_ids == receiver.reset_ids == []
     assert receiver.membership.get_peer(sender.process_id) is not None
+
+
+async def test_idle_link_is_kept_while_its_peer_is_alive(connection: Connection, monkeypatch) -> None:
+    monkeypatch.setattr(peer_network, "IDLE_TIMEOUT_SECONDS", 0.05)
+    sender, receiver, _ = connection
+    sender.network.send_frame(receiver.process_id, b"1")
+    await asyncio.sleep(0.3)
+    assert sender.network.get_link_count() == 1
+    sender.membership.retire_router("receiver")
+    await wait_until(lambda: sender.network.get_link_count() == 0)
 
 
 async def test_broken_link_is_reported_and_reopens(connection: Connection) -> None:
@@ -134,6 +145,7 @@ def test_closed_tls_link_is_freed_without_the_garbage_collector(tmp_path, monkey
         server.close()
 
     monkeypatch.setattr(peer_network, "IDLE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(peer_network, "KEPT_LINK_COUNT", 0)
     gc.disable()
     try:
         uvloop.run(open_and_close_link())
