@@ -10,7 +10,7 @@ from math import inf
 from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.identifiers import ProcessId, count_routers
 
-NORMAL_DELAY_SECONDS = 0.125
+NORMAL_DELAY_SECONDS = 0.1
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
 _NORMAL_STALL_SECONDS = 0.4
 """A shorter stall of this process must not delay its detection of failures."""
@@ -70,9 +70,11 @@ class CongestionMonitor:
         if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
             return
         network_seconds = delay_seconds - (now - read_at)
-        factor = max(network_seconds / NORMAL_DELAY_SECONDS, delay_seconds / _NORMAL_STALL_SECONDS)
+        is_late = network_seconds > NORMAL_DELAY_SECONDS
+        # TCP doubles its delay with each loss, so the timeouts must be ahead of it from the first one on.
+        factor = 2 * delay_seconds / NORMAL_DELAY_SECONDS if is_late else delay_seconds / _NORMAL_STALL_SECONDS
         self.timeout_factor = max(self.timeout_factor, min(factor, MAX_TIMEOUT_FACTOR))
-        if network_seconds > NORMAL_DELAY_SECONDS:
+        if is_late:
             interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)
             self._frame_intervals[sender_id] = max(self._frame_intervals.get(sender_id, 0.0), interval_seconds)
             link.late_at = now

@@ -40,7 +40,7 @@ def test_late_frames_have_an_effect_until_they_end(late_count):
     assert receiver.monitor.timeout_factor > 3 and receiver.list_paced_ids() == PEER_IDS[:late_count]
     assert receiver.monitor.is_congested == (late_count == 3)
 
-    receiver.receive_frames(20)
+    receiver.receive_frames(30)
     assert (receiver.monitor.timeout_factor, receiver.list_paced_ids(), receiver.monitor.is_congested) == (1, [], False)
 
 
