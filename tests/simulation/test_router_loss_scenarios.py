@@ -122,3 +122,22 @@ def test_drain_waits_for_an_election_that_needs_its_vote(router_count):
     drained.kill()
     drained.start()
     assert_progress(cluster, client)
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+@pytest.mark.parametrize("restarted_index", range(3))
+def test_new_segment_names_the_router_that_is_restarting_and_not_one_that_is_gone(is_retired, restarted_index):
+    cluster = SimulatedCluster(router_count=6).start(worker_count=2)
+    restarted, gone_routers = cluster.routers[restarted_index], cluster.routers[3:]
+    opener = cluster.routers[(restarted_index + 1) % 3]
+    for router in [restarted, *gone_routers] if is_retired else [*gone_routers, opener, restarted]:
+        router.kill()
+        if router is opener:
+            router.start()
+        cluster.advance_time(3)
+    for router in gone_routers if is_retired else ():
+        opener.processes[0]._membership.retire_router(router.router_id)
+    cluster.advance_time(2)
+    client = cluster.open_stream(router=opener, answer_length=10)
+    cluster.run_until(lambda: client.receipt)
+    assert restarted.processes[0].info.process_id in get_segment_members(parse_receipt(client.receipt).segment_id)

@@ -44,6 +44,14 @@ class Peer(Protocol):
     @property
     def is_alive(self) -> bool: ...
 
+    @property
+    def is_retired(self) -> bool:
+        """An operator has removed its router for good."""
+
+    @property
+    def heartbeat_time(self) -> float:
+        """When it was last known to run, on the local monotonic clock."""
+
 
 class MembershipView(Protocol):
     def list_peers(self) -> Sequence[Peer]:

@@ -39,6 +39,10 @@ class Member:
     def is_retired(self) -> bool:
         return not self.is_alive and self.info.process_id in self._table.list_retired_ids()
 
+    @property
+    def heartbeat_time(self) -> float:
+        return self._table.get_heartbeat_time(self.info.process_id)
+
 
 class MemberView:
     """The queries of MembershipView. Whatever takes a loop over all members is computed once for each change."""

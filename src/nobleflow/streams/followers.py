@@ -37,17 +37,18 @@ def _select_pair(
         other_zones_first = chain((peer for peer in candidates if peer.info.zone not in zones), candidates)
         return next(filter(is_usable, other_zones_first), None)
 
-    def has_same_index(peer: Peer) -> bool:
-        """A router that is down may return with fewer processes, but rarely with fewer than this one has."""
-        return (peer.info.process_id - info.process_id) % MAX_PROCESSES_PER_ROUTER == 0
+    def rank_dead_peer(peer: Peer) -> tuple[bool, bool, float]:
+        """The likeliest to return is the greatest. Its router rarely returns with fewer processes than this one has."""
+        has_same_index = (peer.info.process_id - info.process_id) % MAX_PROCESSES_PER_ROUTER == 0
+        return not peer.is_retired, has_same_index, peer.heartbeat_time
 
     if (first := find_peer(is_healthy, info.zone)) is None:
         return None
     candidates = [peer for peer in candidates if peer.info.router_id != first.info.router_id]
-    for is_usable in (is_healthy, attrgetter("is_alive"), has_same_index, bool):
+    for is_usable in (is_healthy, attrgetter("is_alive")):
         if second := find_peer(is_usable, info.zone, first.info.zone):
             return first, second
-    return None
+    return (first, max(candidates, key=rank_dead_peer)) if candidates else None
 
 
 def select_replacement(

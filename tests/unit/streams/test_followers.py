@@ -17,6 +17,8 @@ def build_peers(process_counts, zones="a"):
                 build_process_id(f"r{router}", index), f"r{router}", 1, zones[router % len(zones)], "", "", ""
             ),
             is_alive=True,
+            is_retired=False,
+            heartbeat_time=0.0,
         )
         for router, process_count in enumerate(process_counts)
         for index in range(process_count)
