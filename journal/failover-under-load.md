@@ -98,3 +98,32 @@ the process itself. A local lease never times out, so the readers waited for eve
 
 The simulator's network delivered such frames, and the real one drops them. Local messages are now delivered after every
 proposal, and the outbox asserts that none is left. With the assertion alone, 2 of 8 seeds of a scripted drain fail.
+
+## A partition during a storm
+With nearly half of the routers cut off for 35 s, clients that retry at random stalled for 11 to 14 s at p99. We suspected the
+storm's handoffs. But of the 30 slow streams that we printed, every one had its worker back within 3 s. Its client was visiting routers
+on the wrong side, each of which searched for 1.3 s, in case the stream had ended and the one member on that side could serve it.
+
+That member now answers that it cannot, and a router that gossip or probes show to be cut off refuses at once.
+`storm-with-partition` on nine routers at scale 0.015 went from a p99 of 7.7 s and a maximum of 12.7 s to 4.2 and 8.4 s. That is one run
+each on a shared machine, and the second was invalid through a late load generator. A refusal takes 10 to 70 ms. The rest is the
+client's own backoff of 0.6 s for each wrong guess; ours follow the routers that the error names.
+
+## A zone's loss
+`zone-loss` on nine routers with TLS had a p99 of 3.8 s once the benchmark's clients followed ours. The slowest had hedged twice into the
+dead zone, for 1.2 s each. The first three hedges now get 1.5 times as long as the client's own first response took, and at
+least 0.6 s. Overlapping hedges would not depend on that estimate, but need a third connection in four clients.
+
+## A kill at the peak
+With the streams of a dead process dealt to four others, 96 processes took over within 0.15 to 0.57 s, yet the p99 stall was 1.75 s.
+The worst streams were those of the two busiest new leaders, which ran at 95% CPU. A new leader must talk to nearly every process at once.
+
+| Its work | Change | Gain by itself |
+|---|---|---|
+| Up to 186 TLS handshakes, because idle links closed after 10 s | Up to 128 links to live peers stay open. | A link took 10 ms of CPU at its two ends together, on a busy machine. It holds 100 KB. |
+| Answering probes, for 1.5 s after each search | A member that has answered is probed only while a search goes on. | From 4,886 to 4,339 frames in 2.5 s, among 32 simulated routers |
+| Searches that repeat during the election | Two for each check instead of eight. The new leader announces itself anyway. | From 4,403 to 3,418 messages there |
+| The candidate's write of its term, and then the voter's | Both write at once. | One sync of three; not measured |
+
+Journaling for a second without a reader would spare a returning reader one commit. We did not build it, because a client that never
+returns would pay for those tokens.

@@ -27,6 +27,8 @@ sketched a versioned configuration for them too. A stale member could then adopt
 
 ## The model
 
+This section describes the rules of release 0.2.0. They could strand a segment, and [were replaced](segment-progress.md) together with their model.
+
 `tests/model/check` searches a model of one segment exhaustively, and takes about a quarter of an hour. It assumes that at most
 one process has lost state and not recovered, counting the present members and the former ones that once carried the
 segment into a new generation. It checks that no term has two leaders, that every later leader holds what was committed,

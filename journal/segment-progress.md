@@ -68,9 +68,21 @@ fair schedule, so it shows that the rules allow progress; the simulator shows th
 deliverable for ever. Votes and reports are atomic. One disk at a time can stop writing, and a restart then returns to what it
 held. Disk losses are unbounded; "faults" counts restarts, resignations and disk failures. Terms count in each generation.
 
-MODEL_TABLE
+| Processes | Terms | Log length | Changes | Faults | States without a violation |
+|---|---|---|---|---|---|
+| 3 | 2 | 2 | 0 | 2 | 18,863,354 |
+| 3 | 2 | 1 | 0 | 3 | 9,928,060 |
+| 3 | 3 | 1 | 0 | 2 | 50,286,104 |
+| 3 | 2 | 2 | 1 | 0 | 1,636,178 |
+| 3 | 2 | 1 | 1 | 2 | 9,163,792 |
+| 3 | 1 | 3 | 2 | 0 | 379,952 |
+| 4 | 2 | 1 | 1 | 1 | 85,145,947 |
 
-Each of 16 weakenings has a counterexample, and a test in `test_journal_configurations.py` or `test_journal_progress.py`
+Four processes with a log of two did not fit in 20 GB. The last two rows ran under a weaker assumption, in which a removed
+member that had not decided its removal could lose its disk at any time. With two faults that fails, in 22 steps, so the model
+counts all former members, as the manual does.
+
+Each of the 16 weakenings has a counterexample, and a test in `test_journal_configurations.py` or `test_journal_progress.py`
 whose docstring names it. Five violate progress in one to four steps, and four of those five are the earlier rules.
 
 **The model corrected the design once,** in 26 steps, after the code had passed all its tests. We had ended a resignation when
@@ -94,3 +106,10 @@ release 0.2.0's journal.
 Each process lists its copies, and the answering one counts complete copies for each segment. It asks a second time about
 any that look short, because a segment opens and expires at different times on its members. Making the empty process
 wait for word from every peer would have needed a link to each.
+
+## What the independent check found afterwards
+All three lay outside the model, in who becomes or stays a member.
+
+- `nobleflow drain` did not wait at all if fewer than three routers were serving at its start. It now waits until no segment needs the router.
+- A draining process exited during an election that needed its vote. It now waits while another member is alive.
+- With one of three routers restarting, a new segment could name a long-retired router as its third member. It now names the dead router that ran last.

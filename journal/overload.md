@@ -1,0 +1,56 @@
+# An overload must limit itself
+
+## Problem
+At the peak on 24 machines, with routers 90% busy, one router's kill brought the whole cluster down, and it stayed down
+without any new request. The machines next to the dead one lost packets first. Their peers took the silence for failures,
+and every remedy added traffic: 164,000 step-downs for lack of a quorum, 144,000 elections, 30,000 client retries a second.
+Readers and workers that are sent away come back through other routers, so their tokens are relayed from then on.
+
+The simulator could not show this, because its CPUs and networks were infinite. `tests/simulation/cluster/capacity.py` now
+charges CPU time for frames, messages and handshakes, and gives each router one packet queue. A lost frame holds up its link
+for 0.2, 0.6, 1.4 and 3 s, as in TCP, and the link is then reset. The costs are estimates, and one stream stands for eight.
+
+## Decision
+A dead peer sends nothing, while a slow one's frames arrive late. Every frame carries its send time, and the receiver
+compares it with the least difference that it has seen on that link (`cluster/congestion.py`). That one measurement has three uses:
+
+| Use | Rule |
+|---|---|
+| Timeouts | One factor, up to 10, multiplies the waits of elections, leases, searches, probes, gossip and member replacement. Its half-life grows from 1.5 to 8 s as the congestion lasts. |
+| Pacing | Messages to a slow peer share a frame for up to 0.25 s. |
+| Admission | A process refuses new streams with 429 while frames from most routers keep arriving late. |
+
+| Alternative | Why not |
+|---|---|
+| Longer fixed timeouts | Every pause and partition would cost its streams that much longer. |
+| Backing off after each expiry | One segment without a quorum would slow the detection of failures everywhere, for as long as its readers retry. |
+| A factor for each peer | A link would learn only from its own first loss, when the election has already begun. |
+
+The price: for up to half a minute after a congestion, a silent failure is noticed later. A kill is not, since it resets the links.
+
+## Measurements
+`python -m benchmarks.overload_recovery`: 8 routers of 2 processes, one seed each, with a fault of 9 s. A calm process
+sends 165 frames and delivers 3,000 tokens a second. The two builds also differ by unrelated commits.
+
+| Fault | Before | After |
+|---|---|---|
+| All networks at a quarter, which is less than the calm traffic | No token, still 18 s after the fault | 1,200 to 3,000 tokens/s meanwhile; requests are accepted again after 3 to 6 s |
+| One router's network at a quarter: frames/s at most; packet loss after the fault | 776; for 12 s | 408; none |
+| The same: stall p50 / p99 of all streams, s | 0.32 / 2.40 | 0.21 / 4.24 |
+| A kill: the same | 0.39 / 1.17 | 0.37 / 1.16 |
+
+The slow router's own streams now wait for it instead of fleeing, which is the higher p99. With all CPUs at a twelfth, the
+cluster delivered 700 to 1,000 tokens/s and recovered within 6 s.
+
+## Failures and wrong guesses
+- **The factor first decayed in 1.5 s.** In bad congestion hardly any frame arrives, so the evidence vanished and the storm began.
+- **The first loss decides.** To keep short stalls of a busy process from raising the factor, we subtracted the time that a frame
+  may have waited in it. The first retransmission then raised the factor too little, and the collapse was back. A late frame now raises it to twice its measure.
+- **A near-total blackout still collapses in the simulator.** At an eighth of the network, frames stop before any arrives late. The
+  handshakes of clients and workers then fill the network by themselves. We built three remedies, and none was enough, alone
+  or combined: 429 instead of 503 without a quorum; holding readers for 3.5 s once many had been sent away; and taking silence after a late frame
+  for congestion. They were not kept. The model is harsh here: its handshakes lose no packets, those of clients are not queued behind
+  established work as they are in the product, and they take three times the share of the network that they had on the real machines. With that share
+  corrected, an eighth and a sixteenth recover within 4 s. But at that setting an eighth also recovers with fixed timeouts on 8 processes, so the test keeps the harsh one.
+- **A longer tick exposed a miscount.** A member's absence was counted in reviews of 0.25 s, which then came every 0.3 s. The `attrition`
+  scenario crashed a router after 35 s and stranded a segment.
