@@ -14,7 +14,7 @@ from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.localcluster import LocalCluster
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.tls import create_client_context
-from nobleflow.protocol.credentials import Secrets, sign_worker_credential
+from nobleflow.protocol.credentials import HIGHEST_MAX_SLOTS, Secrets, sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import GeneratorProfile
@@ -107,7 +107,10 @@ class _LoadProcess:
             WorkerAgent(
                 SimulatedGenerator(profile, clock=time, timers=loop, random=random),
                 router_urls=self.worker_urls,
-                dialer=WebSocketDialer(sign_worker_credential(self.secrets, f"w{random.getrandbits(60)}"), ssl_context),
+                dialer=WebSocketDialer(
+                    sign_worker_credential(self.secrets, f"w{random.getrandbits(60)}", max_slots=HIGHEST_MAX_SLOTS),
+                    ssl_context,
+                ),
                 clock=time,
                 timers=loop,
                 random=random,

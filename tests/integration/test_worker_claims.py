@@ -8,6 +8,7 @@ from nobleflow.protocol import worker as frames
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
+from tests.integration.commands import run_json_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
 from tests.support import wait_until
 
@@ -128,7 +129,10 @@ async def test_workers_keep_their_epochs_when_their_router_receives_nothing(
 async def test_declared_slots_count_only_as_far_as_the_enrolment_and_completed_answers_allow(
     start_probe: ProbeFactory,
 ) -> None:
-    probe = await start_probe(worker_count=1, worker_options={"slots": 64})
+    probe = await start_probe()
+    worker = await probe.add_scripted_worker(slot_count=64)
+    worker._credential = (await run_json_command(probe.cluster, "volunteer", "enroll", worker.worker_id))["credential"]
+    await worker.connect(probe.cluster.routers[0])
     slot_counts = []
     for _ in range(3):
         page = await probe.get_document("/admin/workers", token=probe.cluster.admin_token)

@@ -12,7 +12,7 @@ from nobleflow.localcluster.disk import Disk, LoopDisk
 from nobleflow.localcluster.network import Network
 from nobleflow.localcluster.node import LedgerNode, RouterNode, WorkerNode
 from nobleflow.localcluster.ports import PortAllocator
-from nobleflow.protocol.credentials import Secrets, sign_worker_credential
+from nobleflow.protocol.credentials import Secrets, compute_max_slots, sign_worker_credential
 
 _POSTGRES_NODE_COUNT = 3
 _PORTS_PER_POSTGRES_NODE = 6
@@ -72,7 +72,9 @@ class NodeFactory:
     def create_worker(self, routers: Sequence[RouterNode], options: Options) -> WorkerNode:
         worker_id = f"worker-{next(self._worker_indexes)}"
         credential_file = self._directory.create_node_directory(worker_id) / "credential"
-        write_private_file(credential_file, sign_worker_credential(self._secrets, worker_id).encode())
+        max_slots = compute_max_slots(int(str({**self._config.worker_options, **options}.get("slots") or 0)))
+        credential = sign_worker_credential(self._secrets, worker_id, max_slots=max_slots)
+        write_private_file(credential_file, credential.encode())
         defaults = {
             "router": [router.worker_url for router in routers],
             "credential_file": credential_file,

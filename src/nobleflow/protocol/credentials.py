@@ -88,6 +88,11 @@ def verify_api_key(secrets: Secrets, token: str) -> ApiKey | None:
     return ApiKey(*fields) if fields else None
 
 
+def compute_max_slots(initial_slot_count: int) -> int:
+    """Return the `max_slots` with which a worker gets `initial_slot_count` answers at a time from its start."""
+    return max(DEFAULT_MAX_SLOTS, 2 * initial_slot_count)
+
+
 def sign_worker_credential(
     secrets: Secrets, worker_id: str, credential_id: str = "", max_slots: int = DEFAULT_MAX_SLOTS
 ) -> str:

@@ -13,7 +13,7 @@ from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
 from nobleflow.bench.load.worker_recorder import WorkerRecorder
 from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
 from nobleflow.bench.workload import WorkerDrop, WorkerMisbehaviour, WorkerOutage, WorkerPause, WorkerSlowdown
-from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.credentials import compute_max_slots, sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
 
@@ -27,7 +27,8 @@ class SimulatedWorker:
         self._plan = plan
         self._timers = TimerGroup(context.reactor.timer_queue)
         self._is_asleep = False
-        credential = sign_worker_credential(context.settings.secrets, plan.worker_id)
+        max_slots = compute_max_slots(plan.worker_class.slots)
+        credential = sign_worker_credential(context.settings.secrets, plan.worker_id, max_slots=max_slots)
         self._network = WorkerNetwork(context, credential, plan.rtt_seconds)
         self.record = WorkerRecord(
             worker_id=plan.worker_id,
