@@ -105,14 +105,16 @@ storm's handoffs. But of the 30 slow streams that we printed, every one had its 
 on the wrong side, each of which searched for 1.3 s, in case the stream had ended and the one member on that side could serve it.
 
 That member now answers that it cannot, and a router that gossip or probes show to be cut off refuses at once.
-`storm-with-partition` on nine routers at scale 0.015 went from a p99 of 7.7 s and a maximum of 12.7 s to 4.2 and 8.4 s. That is one run
-each on a shared machine, and the second was invalid through a late load generator. A refusal takes 10 to 70 ms. The rest is the
+`storm-with-partition` on nine routers at scale 0.015 went from a p99 of 7.7 s and a maximum of 12.7 s to 4.2 and 8.4 s, and 3.9 and 5.4 s
+in another run. The machine was shared, and both later runs were invalid through a late load generator. A refusal takes 10 to 70 ms. The rest is the
 client's own backoff of 0.6 s for each wrong guess; ours follow the routers that the error names.
 
 ## A zone's loss
 `zone-loss` on nine routers with TLS had a p99 of 3.8 s once the benchmark's clients followed ours. The slowest had hedged twice into the
 dead zone, for 1.2 s each. The first three hedges now get 1.5 times as long as the client's own first response took, and at
 least 0.6 s. Overlapping hedges would not depend on that estimate, but need a third connection in four clients.
+The p99 was then 3.6 s, from workers whose spare connection led into the same zone. With spares in other zones it was 2.4 s. Each
+figure is one run on a shared machine, and the last two were invalid through a late load generator.
 
 ## A kill at the peak
 With the streams of a dead process dealt to four others, 96 processes took over within 0.15 to 0.57 s, yet the p99 stall was 1.75 s.

@@ -18,7 +18,7 @@ compares it with the least difference that it has seen on that link (`cluster/co
 |---|---|
 | Timeouts | One factor, up to 10, multiplies the waits of elections, leases, searches, probes, gossip and member replacement. Its half-life grows from 1.5 to 8 s as the congestion lasts. |
 | Pacing | Messages to a slow peer share a frame for up to 0.25 s. |
-| Admission | A process refuses new streams with 429 while frames from most routers keep arriving late. |
+| Admission | A process refuses new streams with 429 while frames from most routers keep arriving over 1 s late. |
 
 | Alternative | Why not |
 |---|---|
@@ -30,7 +30,7 @@ The price: for up to half a minute after a congestion, a silent failure is notic
 
 ## Measurements
 `python -m benchmarks.overload_recovery`: 8 routers of 2 processes, one seed each, with a fault of 9 s. A calm process
-sends 165 frames and delivers 3,000 tokens a second. The two builds also differ by unrelated commits.
+sends 165 frames and delivers 3,000 tokens a second. The two builds also differ by unrelated commits, and "after" is the first version.
 
 | Fault | Before | After |
 |---|---|---|
@@ -42,7 +42,22 @@ sends 165 frames and delivers 3,000 tokens a second. The two builds also differ 
 The slow router's own streams now wait for it instead of fleeing, which is the higher p99. With all CPUs at a twelfth, the
 cluster delivered 700 to 1,000 tokens/s and recovered within 6 s.
 
+## Each use by itself
+Eight routers of one process with about 550 streams, seeds 0 and 1. A stalled second is one in which a stream got no token.
+
+| In use | Networks at a quarter for 6 s: seconds until all streams flow again | Networks at 40% for 24 s: stalled seconds | Thousands of tokens | Refusals |
+|---|---|---|---|---|
+| Pacing, admission, or both | Not within 14 | | | |
+| Timeouts | 4, 1 | 1,233, 1,525 | 590, 561 | 0 |
+| Timeouts and pacing | 1, 2 | 435, 998 | 577, 550 | 0 |
+| All three, refusing after any late frames | 2, 3 | 833, 417 | 363, 337 | 858, 826 |
+| All three, as built | | 1,182, 834 | 570, 549 | 22, 43 |
+
+The timeouts are what prevents the collapse. Pacing roughly halves the stalls. Admission shows no gain in these runs. It remains as
+the only limit on a network that cannot carry its streams at all.
+
 ## Failures and wrong guesses
+- **Refusing early cost 40% of the throughput.** Any lasting packet loss stopped nearly all requests, as the table shows.
 - **The factor first decayed in 1.5 s.** In bad congestion hardly any frame arrives, so the evidence vanished and the storm began.
 - **The first loss decides.** To keep short stalls of a busy process from raising the factor, we subtracted the time that a frame
   may have waited in it. The first retransmission then raised the factor too little, and the collapse was back. A late frame now raises it to twice its measure.

@@ -23,7 +23,9 @@ _MAX_HALF_LIFE_SECONDS = 8.0
 _CLOCK_DRIFT_RATIO = 0.05
 """How fast a lasting difference between two clocks stops counting as a delay."""
 _REVIEW_INTERVAL_SECONDS = 0.25
-_RECENT_SECONDS = 1.0
+_STALLED_LINK_SECONDS = 1.0
+"""Three losses in a row. A network that only loses some packets still carries new streams."""
+_RECENT_SECONDS = 3.0
 _CONGESTED_REVIEW_COUNT = 3
 """A pause or a healed partition delivers its late frames within one or two reviews."""
 
@@ -42,6 +44,7 @@ class _Link:
     """The local time minus the sender's, for a frame without delay."""
     received_at: float
     late_at: float = -inf
+    stalled_at: float = -inf
 
 
 class CongestionMonitor:
@@ -57,7 +60,7 @@ class CongestionMonitor:
 
     @property
     def is_congested(self) -> bool:
-        """Whether frames from most routers keep arriving late, so that the cause is here or everywhere."""
+        """Whether frames from most routers keep arriving very late, so that the cause is here or everywhere."""
         return self._congested_review_count >= _CONGESTED_REVIEW_COUNT
 
     def record_frame(self, sender_id: ProcessId, stamp: SendTime, read_at: float, now: float) -> None:
@@ -78,6 +81,8 @@ class CongestionMonitor:
             interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)
             self._frame_intervals[sender_id] = max(self._frame_intervals.get(sender_id, 0.0), interval_seconds)
             link.late_at = now
+        if network_seconds > _STALLED_LINK_SECONDS:
+            link.stalled_at = now
 
     def reserve_frame(self, receiver_id: ProcessId, now: float) -> bool:
         """Return False if the messages to that peer must wait, and share a later frame."""
@@ -112,4 +117,5 @@ class CongestionMonitor:
 
     def _are_most_routers_slow(self, now: float) -> bool:
         recent_ids = [key for key, link in self._links.items() if link.received_at > now - _RECENT_SECONDS]
-        return 2 * count_routers(self._frame_intervals) > count_routers([*recent_ids, *self._frame_intervals])
+        slow_ids = [key for key, link in self._links.items() if link.stalled_at > now - _RECENT_SECONDS]
+        return 2 * count_routers(slow_ids) > count_routers(recent_ids)

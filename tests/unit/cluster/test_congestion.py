@@ -13,12 +13,12 @@ class Receiver:
         self.monitor, self.now = CongestionMonitor(), 0.0
         self.receive_frames(1)
 
-    def receive_frames(self, seconds, late_ids=(), clock_rate=1.0, boot_id=1):
-        """Every other frame of `late_ids` is 0.5 s late."""
+    def receive_frames(self, seconds, late_ids=(), delay_seconds=1.5, clock_rate=1.0, boot_id=1):
+        """Every other frame of `late_ids` is late."""
         for index in range(round(seconds / 0.05)):
             self.now += 0.05
             for peer_id in PEER_IDS:
-                send_time = clock_rate * self.now - 1000 * boot_id - 0.5 * (peer_id in late_ids) * (index % 2)
+                send_time = clock_rate * self.now - 1000 * boot_id - delay_seconds * (peer_id in late_ids) * (index % 2)
                 self.monitor.record_frame(peer_id, SendTime(boot_id, send_time), self.now - 0.05, self.now)
             self.monitor.check_timeouts(self.now)
 
@@ -49,3 +49,9 @@ def test_own_pause_lengthens_only_the_timeouts():
     for peer_id in PEER_IDS:
         receiver.monitor.record_frame(peer_id, SendTime(1, receiver.now - 1000), receiver.now, receiver.now + 5)
     assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (MAX_TIMEOUT_FACTOR, [])
+
+
+def test_single_losses_on_all_links_refuse_no_stream():
+    receiver = Receiver()
+    receiver.receive_frames(10, PEER_IDS, delay_seconds=0.25)
+    assert receiver.monitor.timeout_factor > 3 and not receiver.monitor.is_congested
