@@ -164,6 +164,19 @@ def count_shared_streams(warm_standbys, seed):
     return sum(len(worker.agent.jobs) for worker in remote_workers)
 
 
+def test_new_streams_prefer_the_worker_that_was_measured_to_decode_faster():
+    cluster = create_cluster(worker_count=1, warm_standbys="never")
+    fast_worker = cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=80)
+    for router in 2 * cluster.routers[1:]:
+        cluster.add_worker(router=router)
+    cluster.advance_time(2)
+    for _ in range(2):
+        open_stream(cluster, prompt_length=20)
+    cluster.run_until(lambda: all(client.is_finished for client in cluster.clients))
+
+    assert start_stream(cluster, prompt_length=20)[1] is fast_worker
+
+
 def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
     cluster = create_cluster(worker_count=0, warm_standbys="never")
     fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000, slot_count=2)
@@ -172,8 +185,8 @@ def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
         cluster.add_worker(router=router)
     cluster.advance_time(2)
 
-    assert start_stream(cluster, prompt_length=6000)[1] is fast_worker
-    assert start_stream(cluster, prompt_length=6000)[1] is not fast_worker
+    assert start_stream(cluster, prompt_length=4400)[1] is fast_worker
+    assert start_stream(cluster, prompt_length=4400)[1] is not fast_worker
 
 
 @pytest.mark.parametrize(("lost_worker_count", "expects_fast_worker"), [(0, True), (4, False)])
@@ -246,7 +259,7 @@ def test_long_prompt_gets_the_fast_worker_and_a_short_one_leaves_it_free():
     cluster.advance_time(2)
 
     assert start_stream(cluster, prompt_length=100)[1] is not fast_worker
-    assert start_stream(cluster)[1] is fast_worker
+    assert start_stream(cluster, prompt_length=3400)[1] is fast_worker
 
 
 def test_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token():

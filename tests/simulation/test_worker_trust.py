@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
-from nobleflow.protocol.worker import MAX_SLOTS, Prepare, Refused
+from nobleflow.protocol.worker import MAX_SLOTS, Hello, Prepare, Refused
 from tests.simulation.cluster.attrition import drain_router
-from tests.simulation.cluster.behaviors import IgnoreFrames, Trait
+from tests.simulation.cluster.behaviors import IgnoreFrames, Misreport, Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -37,8 +37,9 @@ def count_prompts(cluster, request_count, interval_seconds, **fields):
     return Counter({worker: len(worker.list_jobs()) for worker in cluster.workers})
 
 
-def test_declared_slots_win_no_more_answers_than_others_get():
+def test_declared_slots_and_speed_win_no_more_answers_than_others_get():
     cluster = create_cluster(30, slot_count=MAX_SLOTS)
+    cluster.workers[0].restart([Misreport(Hello, "decode_tokens_per_second", 1e9)])
     assert count_prompts(cluster, 300, 0.05, answer_length=20)[cluster.workers[0]] <= 1.5 * 300 / 30
 
 

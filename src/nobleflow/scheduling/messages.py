@@ -67,7 +67,7 @@ class RequestSlot(RelayMessage, tag="s_request"):
     slack_seconds: float = 0.0
     """A warm standby need not be ready sooner, because the stream has no token until then."""
     avoids_contention: bool = False
-    """A slot is denied if it is `contended`, so that other pools are asked first."""
+    """A slot is denied if it is `contended`, or very slow for a handoff, so that better ones are sought first."""
     conversation_key: int = 0
     """Equal for all turns of a conversation; 0 if the request is not one."""
     is_last_resort: bool = False

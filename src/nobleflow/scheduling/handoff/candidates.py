@@ -124,6 +124,7 @@ class Candidates:
     def build_slot_request(self, query: SlotQuery, primary: JobProxy | None, slack_seconds: float = 0.0) -> RequestSlot:
         stream, excluded_ids = self._stream, self._list_excluded_worker_ids(primary)
         is_needed = query.priority <= Priority.FIRST_WORKER and query.max_first_token_seconds is None
+        is_stalling = is_needed and stream.next_offset > 0 and not self.jobs
         return RequestSlot(
             stream.receipt,
             self.pool_key,
@@ -132,7 +133,8 @@ class Candidates:
             excluded_ids,
             stream.request.wallet_id,
             query.max_first_token_seconds,
-            is_stalling=is_needed and stream.next_offset > 0 and not self.jobs,
+            is_stalling=is_stalling,
+            avoids_contention=is_stalling,
             expects_success=is_needed
             and self.attempts.failure_count < _MAX_DEMAND_FAILURES
             and not self._has_only_worker(primary),

@@ -13,6 +13,8 @@ _AMPLE_SPARE_SHARE = 0.1
 """Below these shares of the pool's slots, only ever longer contexts get a standby."""
 _MAX_PREFILLING_SHARE = 0.2
 """Of the workers. A standby's prefill slows their streams, which then hold their slots for longer."""
+AT_RISK_FACTOR = 1.25
+"""A context this much above the threshold would stall for long. Only that is worth a standby in another pool."""
 _MAX_BURST_FACTOR = 1.5
 """A standby that starts during a burst is too late for it, and its chunks delay the handoffs."""
 

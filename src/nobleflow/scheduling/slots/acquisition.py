@@ -21,6 +21,7 @@ from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSl
 from nobleflow.scheduling.policy.priorities import POLICIES, SlotPolicy
 from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory, read_loads
+from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 
 _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = 0.25
@@ -72,7 +73,9 @@ class SlotAcquirer:
         """
         previous = self.cancel_acquisition(request.receipt)
         policy, pool = POLICIES[request.priority], self._directory.local_pools.get(request.pool_key)
-        acquisition = _Acquisition(request, policy, seeker, handle_denials, now, previous.denials if previous else {})
+        acquisition = _Acquisition(request, policy, seeker, handle_denials, now)
+        if previous:
+            acquisition.started_at, acquisition.denials = previous.started_at, previous.denials
         self.acquisitions[request.receipt] = acquisition
         if pool and policy.limits_admission and request.expects_success:
             pool.add_demand(request.receipt, now)
@@ -132,6 +135,8 @@ class SlotAcquirer:
                 self._advance(acquisition, now)
 
     def _advance(self, acquisition: _Acquisition, now: float) -> None:
+        if acquisition.request.is_stalling and now - acquisition.started_at > EXHAUSTION_SECONDS:
+            acquisition.request = replace(acquisition.request, avoids_contention=False)
         request, policy, local_id = acquisition.request, acquisition.policy, self._outbox.local_id
         grant_slot = self._allocator.grant_slot
         is_starved = now - acquisition.started_at > _SCARCITY_SECONDS

@@ -20,7 +20,6 @@ UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
 _SAMPLE_COUNT = 48
-_STANDBY_SAMPLE_FACTOR = 2
 _LONG_PROMPT_FACTOR = 2.5
 """A prompt with this many times the typical work is also compared on all of the fastest workers."""
 _FAST_SHARE = 0.2
@@ -67,6 +66,10 @@ class SlotAllocator:
         is_standby = request.priority is Priority.STANDBY
         predict_seconds = worker.predict_standby_seconds if is_standby else worker.predict_first_token_seconds
         seconds = predict_seconds(request.context_token_count, now)
+        if request.is_stalling and request.avoids_contention and pool.used_slot_count > _SAMPLE_COUNT:
+            # A pool with many streams soon frees the slot of a typical worker.
+            median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
+            max_seconds = max(_LONG_STALL_SECONDS, 2 * median_seconds)
         if max_seconds is not None and seconds > max_seconds:
             return OfferSlot(request.receipt, request.priority, denial="unsuitable")
         session = self._sessions[worker.worker_id]
@@ -147,7 +150,7 @@ class SlotAllocator:
         """The workers are sorted by speed, so a stride meets every speed in proportion."""
         is_long = compute_prefill_work(token_count) > _LONG_PROMPT_FACTOR * pool.snapshot.typical_prefill_work
         fast_count = int(len(pool.workers) * _FAST_SHARE) if is_long else 0
-        stride = max(1, len(pool.workers) // (_SAMPLE_COUNT * (_STANDBY_SAMPLE_FACTOR if pool.standby_count else 1)))
+        stride = max(1, len(pool.workers) // _SAMPLE_COUNT)
         return pool.workers[:fast_count] + pool.workers[fast_count + self._random.randrange(stride) :: stride]
 
     def _find_cache_holder(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:

@@ -15,7 +15,12 @@ from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
 from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.policy.snapshot import PoolSnapshot
-from nobleflow.scheduling.policy.standbys import StandbyThresholds, compute_standby_thresholds, count_standby_starts
+from nobleflow.scheduling.policy.standbys import (
+    AT_RISK_FACTOR,
+    StandbyThresholds,
+    compute_standby_thresholds,
+    count_standby_starts,
+)
 from nobleflow.scheduling.slots.fair_share import WalletShares
 from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
@@ -43,7 +48,7 @@ class WorkerPool:
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
         self.snapshot = PoolSnapshot()
-        self.slow_step_seconds = inf
+        self.slow_step_seconds, self._median_step_seconds = inf, 0.0
         self.slot_count = self.free_slot_count = self.standby_count = self.overflow_worker_count = 0
         self.used_slot_count = 0
         """Without the restored jobs that no leader has confirmed, because a worker can invent those."""
@@ -71,6 +76,7 @@ class WorkerPool:
     def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
         self._last_join_at = now
+        worker.estimates.rank_decode_speed(self._median_step_seconds)
         self._count_slots(worker, 1)
         self.update_free_slots(worker)
         if len(self.workers) == 1:
@@ -228,7 +234,7 @@ class WorkerPool:
             self.slot_count,
             self._losses.compute_score(now),
             sum(now - since > EXHAUSTION_SECONDS for since in self.demand.values()),
-            self.count_min_standby_tokens(),
+            ceil(AT_RISK_FACTOR * self.count_min_standby_tokens()),
         )
 
     def review_fleet(self, others: PoolLoad, neighbor_loads: Mapping[ProcessId, PoolLoad], now: float) -> None:
@@ -283,12 +289,13 @@ class WorkerPool:
         measured = [worker for worker in workers if worker.estimates.is_prefill_measured]
         measured.sort(key=lambda worker: worker.estimates.round_trip_seconds + work * worker.estimates.seconds_per_work)
         reserve = set(measured[: int(len(workers) * self._config.reserve_share)])
+        self._median_step_seconds = median_low(worker.estimates.decode_step_seconds for worker in workers)
         for worker in workers:
+            worker.estimates.rank_decode_speed(self._median_step_seconds)
             worker.set_reserve(worker in reserve)
             worker.history.decay_recent_jobs(_RECENT_JOB_COUNT / max(job_count, _RECENT_JOB_COUNT))
         if self._config.slow_worker_replacement:
-            median_seconds = median_low(worker.estimates.decode_step_seconds for worker in workers)
-            relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * median_seconds)
+            relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * self._median_step_seconds)
             self.slow_step_seconds = min(
                 relative_seconds, MAX_SLOW_STEP_SECONDS, _MAX_THRESHOLD_GROWTH * self.slow_step_seconds
             )

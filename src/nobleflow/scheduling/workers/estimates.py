@@ -23,7 +23,16 @@ _PREFILL_HISTORY_WEIGHT = 0.7
 
 
 class WorkerEstimates:
-    __slots__ = ("_prefill_seconds", "_prefill_work", "chunk_tokens", "is_prefill_measured", "row", "seconds_per_work")
+    __slots__ = (
+        "_declared_step_seconds",
+        "_prefill_seconds",
+        "_prefill_work",
+        "chunk_tokens",
+        "is_prefill_measured",
+        "ranked_step_seconds",
+        "row",
+        "seconds_per_work",
+    )
 
     round_trip_seconds = RowField[float]()
     decode_step_seconds = RowField[float]()
@@ -32,9 +41,15 @@ class WorkerEstimates:
         self.row = row
         self.chunk_tokens = hello.prefill_chunk_tokens
         self.decode_step_seconds = min(1 / hello.decode_tokens_per_second, 1.0)
+        self._declared_step_seconds = self.ranked_step_seconds = self.decode_step_seconds
         self.is_prefill_measured = False
         self._prefill_work = self._prefill_seconds = 0.0
         self._add_prefill_sample(_DECLARED_SPEED_WEIGHT, _DECLARED_SPEED_WEIGHT / hello.prefill_tokens_per_second)
+
+    def rank_decode_speed(self, median_step_seconds: float) -> None:
+        """Set the step time for placement. A declaration must win no prompts, so only a measured one counts."""
+        is_measured = self.decode_step_seconds != self._declared_step_seconds
+        self.ranked_step_seconds = self.decode_step_seconds if is_measured else median_step_seconds
 
     def record_prefill(self, start_position: int, end_position: int, seconds: float) -> None:
         """A chunk's start is only predicted, so its end can be reported earlier. Such a sample is ignored."""

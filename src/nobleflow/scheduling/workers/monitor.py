@@ -42,7 +42,8 @@ class WorkerMonitor:
             if now - job.progress_at > progress_timeout_seconds:
                 self._check_stall(job, now)
             # A job that sends neither renewals nor tokens must still be compared with its stream.
-            if now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped:
+            is_idle = now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped
+            if is_idle and not (job.is_standby and job.lease.is_local and not job.is_prefilling):
                 self._jobs.send_report(job, now)
         if step_seconds is not None:
             self._check_decode_speed(step_seconds, now)
