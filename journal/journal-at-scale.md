@@ -39,3 +39,6 @@ time with two copies: about 2 minutes for each GiB.
 A hash used to decide which follower won a segment, so the busiest survivor of a kill led 1.9 times the mean number of
 streams. A busy leader now deals its streams to four segments with different first followers, and the first follower
 wins. A second follower whose log is longer still wins, because a transfer would cost its streams another election.
+
+In `python -m benchmarks.cluster_scale --routers 8 --processes 2 --workers 240`, the busiest survivor now leads 1.24 times the
+mean, against 1.10 before the kill. That is one seed with both changes; the 1.9 came from a larger cluster, and we did not measure the ranking alone.

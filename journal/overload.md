@@ -69,3 +69,8 @@ the only limit on a network that cannot carry its streams at all.
   corrected, an eighth and a sixteenth recover within 4 s. But at that setting an eighth also recovers with fixed timeouts on 8 processes, so the test keeps the harsh one.
 - **A longer tick exposed a miscount.** A member's absence was counted in reviews of 0.25 s, which then came every 0.3 s. The `attrition`
   scenario crashed a router after 35 s and stranded a segment.
+
+## Ordinary faults
+Late frames after one fault could slow the detection of the next. One valid run of `router-stalls` with TLS, on five routers at scale
+0.008, had these p99 stalls: a kill 0.77 s, a pause 2.12 s, partitions of one router 1.63 and 1.56 s, and of two 2.48 s. The pause's
+figure is a single client with a round trip of 0.29 s; the next had 1.85 s.
