@@ -195,13 +195,17 @@ def test_output_that_a_prompt_can_provoke_quarantines_only_on_the_streams_of_two
     assert list_quarantined_ids(cluster) == [suspect.worker_id] * is_quarantined
 
 
-def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one():
+@pytest.mark.parametrize(("answer_length", "min_complete_count"), [(60, 3), (120, 2)])
+def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one(answer_length, min_complete_count):
+    """Two answers of 120 tokens occupy the only correct slot for 10.3 s, so the third may be interrupted."""
     cluster = SimulatedCluster().start(12)
     for worker in cluster.workers:
         write_control_tokens(worker)
     correct_worker = cluster.add_worker(slot_count=1, prefill_tokens_per_second=100)
-    clients = [cluster.open_stream(answer_length=60) for _ in range(3)]
+    clients = [cluster.open_stream(answer_length=answer_length) for _ in range(3)]
 
     for client in clients:
         assert set(settle_stream(cluster, client)) == {correct_worker.worker_id}
-        assert client.end == ("stop", 60)
+        is_interrupted = client.end.reason == "no_replacement" and client.ended_at - client.token_times[-1] > 10
+        assert client.end == ("stop", answer_length) or is_interrupted
+    assert sum(client.end.reason == "stop" for client in clients) >= min_complete_count

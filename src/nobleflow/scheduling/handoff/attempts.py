@@ -1,6 +1,5 @@
 """The workers that failed one stream: which to exclude, how many to try at once, and whether the prompt is at fault."""
 
-from collections.abc import Callable
 from statistics import median_low
 
 _MAX_PARALLEL_JOBS = 32
@@ -59,16 +58,11 @@ class FailedAttempts:
     def count_empty_outputs(self) -> int:
         return sum(cause in EMPTY_OUTPUT_VIOLATIONS for cause in self.suspects.values())
 
-    def is_empty_output_confirmed(self, count_workers: Callable[[], int], *, is_search_exhausted: bool) -> bool:
+    def is_empty_output_confirmed(self, *, is_search_exhausted: bool) -> bool:
         """Few prompts yield only control tokens, and those are paid for, so far more workers must agree on them."""
-        if is_request_at_fault(
-            [*self.suspects.values()].count("empty_answer"), is_search_exhausted=is_search_exhausted
-        ):
-            return True
-        count = self.count_empty_outputs()
-        return count >= _MAX_PARALLEL_JOBS or (
-            is_search_exhausted and count >= max(_MIN_AGREEING_WORKERS, count_workers())
-        )
+        empty_answer_count = [*self.suspects.values()].count("empty_answer")
+        is_answer_empty = is_request_at_fault(empty_answer_count, is_search_exhausted=is_search_exhausted)
+        return is_answer_empty or self.count_empty_outputs() >= _MAX_PARALLEL_JOBS
 
     def record_progress(self) -> dict[str, str]:
         """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.

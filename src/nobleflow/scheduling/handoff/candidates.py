@@ -136,7 +136,7 @@ class Candidates:
             is_stalling=is_stalling,
             avoids_contention=is_stalling,
             expects_success=is_needed
-            and self.attempts.failure_count < _MAX_DEMAND_FAILURES
+            and self.attempts.failure_count + len(self.attempts.suspects) < _MAX_DEMAND_FAILURES
             and not self._has_only_worker(primary),
             slack_seconds=slack_seconds,
         )

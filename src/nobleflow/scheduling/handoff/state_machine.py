@@ -6,7 +6,6 @@ applies that state's rule, and returns the record to propose, if any.
 
 import logging
 from collections.abc import Callable
-from functools import partial
 from math import inf
 from typing import NamedTuple
 
@@ -515,9 +514,12 @@ class Handoff:
             attempts.prompt_refusal_count, is_search_exhausted=is_exhausted
         ):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        count_workers = partial(self._context.directory.count_workers, candidates.pool_key)
-        if attempts.suspects and attempts.is_empty_output_confirmed(count_workers, is_search_exhausted=is_exhausted):
+        if attempts.suspects and attempts.is_empty_output_confirmed(is_search_exhausted=is_exhausted):
             return EndStream("stop")
+        # Gossip can miss a worker that joins or moves, so another stream's slot counts as an untried worker.
+        directory, pool_key = self._context.directory, candidates.pool_key
+        if is_exhausted and attempts.count_empty_outputs() > 1 and directory.count_used_slots(pool_key) <= 1:
+            return EndStream("stop") if attempts.count_empty_outputs() >= directory.count_workers(pool_key) else None
         return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
@@ -528,7 +530,7 @@ class Handoff:
             or not self._stream.is_accepted
             or any(job.is_accepted for job in self._candidates.jobs)
             # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
-            or (self._is_preempted() and self._context.directory.has_busy_workers(self._candidates.pool_key))
+            or (self._is_preempted() and self._context.directory.count_used_slots(self._candidates.pool_key))
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None
@@ -544,10 +546,10 @@ class Handoff:
     def _end_search(self) -> EndStream:
         """One worker's word on the prompt is believed only if the model has no other worker."""
         stream, attempts = self._stream, self._candidates.attempts
-        is_only_worker = self._context.directory.count_workers(self._candidates.pool_key) <= 1
-        if stream.next_offset == 0 and attempts.prompt_refusal_count >= (1 if is_only_worker else 2):
+        worker_count = max(1, self._context.directory.count_workers(self._candidates.pool_key))
+        if stream.next_offset == 0 and attempts.prompt_refusal_count >= min(worker_count, 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if is_only_worker and attempts.count_empty_outputs():
+        if attempts.count_empty_outputs() >= worker_count:
             return EndStream("stop")
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

@@ -39,10 +39,10 @@ class PoolDirectory:
         """Count those of the whole cluster that serve this process's version of `model`."""
         return sum(self.count_workers(key) for key, pool in self.local_pools.items() if pool.model.name == model)
 
-    def has_busy_workers(self, pool_key: str) -> bool:
-        """Return whether any stream in the cluster holds a slot, which it will free when it ends."""
+    def count_used_slots(self, pool_key: str) -> int:
+        """Count those of the whole cluster. Each becomes free when its stream ends."""
         pool = self.local_pools.get(pool_key)
-        return bool((pool and pool.used_slot_count) or self.sum_peer_loads(pool_key).used_slot_count)
+        return (pool.used_slot_count if pool else 0) + self.sum_peer_loads(pool_key).used_slot_count
 
     def is_losing_workers(self, pool_key: str) -> bool:
         pool = self.local_pools.get(pool_key)
