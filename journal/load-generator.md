@@ -242,7 +242,15 @@ The last two runs had `--duration 55` and no violation, but were invalid: late 3
 
 With a shuffled list, the worst streams sent two hedges in a row into the dead zone, at 1.2 s each. So the target of 3 s needs the order that the manual now advises.
 Abandoning a hedge without a TCP connection after 0.3 s would need no such order, but a browser's `fetch` cannot see the connection.
-A shorter timeout for the whole hedge would fail clients with a long round trip, and waste handshakes at busy routers. Neither was built.
+It was not built.
+
+**A shorter timeout for the first hedges was built and removed.** Commit 339fc62 gave them 0.6 s or more, by the client's first response time. Under load, the surviving routers
+need longer than that for the burst of handshakes, so clients abandoned live routers and added further handshakes. One valid run each at `--scale 0.06 --duration 45`, with SQLite:
+
+| First hedges' timeout | Resumes abandoned at live routers | Stall p50 / p99, s (streams) | Added latency p99, ms |
+|---|---|---|---|
+| From 0.6 s | 527 | 1.90 / 3.82 (1,212) | 281 |
+| **1.2 s** | 0 | 1.75 / 2.35 (1,189) | 148 |
 
 ## Decisions
 

@@ -1,6 +1,5 @@
 """Chooses the router for each attempt of one operation, and decides when to give up. It does no I/O."""
 
-import math
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -12,9 +11,6 @@ RESPONSE_TIMEOUT_SECONDS = 6.0
 """A router answers or refuses within about 4 s, and sends no keepalive before that."""
 HEDGE_TIMEOUT_SECONDS = 1.2
 """A hedge that is silent for this long yields to the next router, since its own may have lost power earlier."""
-MIN_HEDGE_TIMEOUT_SECONDS = 0.6
-SHORT_HEDGE_COUNT = 3
-"""So many hedges of a wait get only 1.5 times as long as the operation's first response took. A zone fails together."""
 MAX_HEDGE_BUDGET = 10
 HEDGE_BUDGET_PER_OPERATION = 0.1
 
@@ -53,8 +49,7 @@ class Failover:
         """The routers that the last answer named. Only configured ones are used."""
         self.hedged_urls: set[str] = set()
         """The routers whose hedges got no answer during the current wait. If that wait fails, so have they."""
-        self.first_response_seconds = math.inf
-        self._created_at = self._wait_started_at = time.monotonic()
+        self._wait_started_at = time.monotonic()
         self._failed_urls: set[str] = set()
         self._round_count = 0
         self._first_failure_time: float | None = None
@@ -65,7 +60,6 @@ class Failover:
         self.hedged_urls.clear()
 
     def record_progress(self) -> None:
-        self.first_response_seconds = min(self.first_response_seconds, time.monotonic() - self._created_at)
         self.forget_failures()
         self.pool.preferred_url = self.router_url
 
@@ -96,11 +90,9 @@ class Failover:
     def plan_hedges(self) -> Iterator[tuple[str, float | None]]:
         """Yield the URL and the timeout of each hedge of one wait, for as long as the budget lasts."""
         urls = self.list_hedge_urls()
-        short_seconds = min(max(1.5 * self.first_response_seconds, MIN_HEDGE_TIMEOUT_SECONDS), HEDGE_TIMEOUT_SECONDS)
-        for index, url in enumerate(urls):
+        for url in urls:
             if self.pool.hedge_budget >= 1:
-                timeout_seconds = short_seconds if index < SHORT_HEDGE_COUNT else HEDGE_TIMEOUT_SECONDS
-                yield url, None if url == urls[-1] else timeout_seconds
+                yield url, None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS
 
     def record_lost_hedge(self, url: str, *, is_refused: bool) -> bool:
         """Return whether to try the next router. A refusal is what any other would answer."""

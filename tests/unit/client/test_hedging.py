@@ -10,7 +10,7 @@ import openai
 import pytest
 
 from nobleflow.client import AsyncClient
-from nobleflow.client.failover import MAX_HEDGE_BUDGET, Failover, RouterPool
+from nobleflow.client.failover import MAX_HEDGE_BUDGET
 from nobleflow.client.openai import create_async_http_client, create_http_client
 from nobleflow.protocol.errors import RequestError
 from nobleflow.streams.interface import StreamSink
@@ -272,10 +272,3 @@ async def test_refused_hedge_neither_replaces_a_new_request_nor_is_repeated(
         acceptance = defer_acceptance(gateway, lambda: full_service.create_stream.called)
         await asyncio.gather(start_reading([routers[0], full_router, other_full_router], 0.5), acceptance)
     assert (gateway.create_stream.call_count, full_service.create_stream.call_count) == (1, 1)
-
-
-@pytest.mark.parametrize(("response_seconds", "expected_seconds"), [(0.1, 0.6), (0.5, 0.75), (5, 1.2)])
-def test_first_hedges_wait_as_long_as_this_client_needs(response_seconds: float, expected_seconds: float) -> None:
-    failover = Failover(RouterPool([f"http://router{index}.test" for index in range(6)], 1.2, 3, 60))
-    failover.first_response_seconds = response_seconds
-    assert [timeout_seconds for _, timeout_seconds in failover.plan_hedges()] == [expected_seconds] * 3 + [1.2, None]

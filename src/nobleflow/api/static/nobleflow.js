@@ -8,9 +8,6 @@ const MAX_BACKOFF_MS = 1000;
 const CANCELLATION_HEDGE_AFTER_MS = 250;
 // A hedge that is silent for this long yields to the next router, since its own may have lost power earlier.
 const HEDGE_TIMEOUT_MS = 1200;
-const MIN_HEDGE_TIMEOUT_MS = 600;
-// So many hedges of a wait get only 1.5 times as long as the operation's first response took. A zone fails together.
-const SHORT_HEDGE_COUNT = 3;
 // A hedge that does not win costs 1, and each operation earns HEDGE_BUDGET_PER_OPERATION. See journal/router-stalls.md.
 const MAX_HEDGE_BUDGET = 10;
 const HEDGE_BUDGET_PER_OPERATION = 0.1;
@@ -249,8 +246,6 @@ export class Failover {
   suggestedUrls = [];
   /** The routers whose hedges got no answer during the current wait. If that wait fails, so have they. */
   hedgedUrls = new Set();
-  #creationTime = performance.now();
-  #firstResponseMs = Infinity;
   #waitStartTime = performance.now();
   #failedUrls = new Set();
   #roundCount = 0;
@@ -268,13 +263,7 @@ export class Failover {
     this.hedgedUrls.clear();
   }
 
-  getHedgeTimeoutMs(hedgeIndex) {
-    const shortMs = Math.min(Math.max(1.5 * this.#firstResponseMs, MIN_HEDGE_TIMEOUT_MS), HEDGE_TIMEOUT_MS);
-    return hedgeIndex < SHORT_HEDGE_COUNT ? shortMs : HEDGE_TIMEOUT_MS;
-  }
-
   recordProgress() {
-    this.#firstResponseMs = Math.min(this.#firstResponseMs, performance.now() - this.#creationTime);
     this.forgetFailures();
     this.pool.preferredUrl = this.routerUrl;
   }
@@ -377,11 +366,10 @@ export class HedgedReader {
     await waitForAnyRead([read], hedgeAfterMs);
     const { pool } = this.#failover;
     const routerUrls = read.state === "pending" ? this.#failover.listHedgeUrls() : [];
-    for (const [index, routerUrl] of routerUrls.entries()) {
+    for (const routerUrl of routerUrls) {
       if (read.state !== "pending" || pool.hedgeBudget < 1) break;
       const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
-      const timeoutMs = routerUrl === routerUrls.at(-1) ? null : this.#failover.getHedgeTimeoutMs(index);
-      if (await this.#raceAttempts(read, timeoutMs)) return hedge;
+      if (await this.#raceAttempts(read, routerUrl === routerUrls.at(-1) ? null : HEDGE_TIMEOUT_MS)) return hedge;
       pool.hedgeBudget -= 1;
       this.#discardSecond();
       // That router works, and has answered what any other would.

@@ -51,8 +51,6 @@ class Reader(ResponseListener):
         self._failover: Failover | None = None
         self._hedge_plan: Iterator[tuple[str, float | None]] = iter(())
         self._hedged_silence_start = 0.0
-        self._start_time = start_time
-        self._first_response_seconds = math.inf
         rtt_seconds = client.plan.rtt_seconds
         self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
         """From an event at the socket to the arrival of a request on a new connection."""
@@ -78,8 +76,6 @@ class Reader(ResponseListener):
     def handle_receipt(self, receipt: str) -> None:
         self._context.counts["accepted"] += self._is_first
         self._receipt = receipt
-        response_seconds = self._context.get_time() + self._client.plan.rtt_seconds / 2 - self._start_time
-        self._first_response_seconds = min(self._first_response_seconds, response_seconds)
         if self.watched_offset == 0 and not self._is_slow:
             self._trigger_behaviour()
 
@@ -162,7 +158,6 @@ class Reader(ResponseListener):
         if self._failover is None:
             self._failover = Failover(RouterPool(self._context.draw_router_urls(), None, math.inf, math.inf))
         self._failover.router_url = self._router.url
-        self._failover.first_response_seconds = self._first_response_seconds
         return self._failover
 
     def _find_router(self, url: str) -> RouterEntry | None:
@@ -205,8 +200,7 @@ class Reader(ResponseListener):
         if router := self._find_router(url):
             hedge = self._send_hedge(router, response.next_offset, is_moving=False)
             if timeout_seconds is not None:
-                answer_seconds = max(timeout_seconds - self._reaction_seconds, 0)
-                self._timer = self._context.timers.call_later(answer_seconds, partial(hedge.finish, "superseded"))
+                self._timer = self._context.timers.call_later(timeout_seconds, partial(hedge.finish, "superseded"))
         else:
             self._schedule_hedge(time.monotonic())
 
@@ -219,7 +213,9 @@ class Reader(ResponseListener):
         is_refused = not is_retryable(hedge.record.status)
         if not self._is_moving and not self._get_failover().record_lost_hedge(hedge.router.url, is_refused=is_refused):
             self._hedge_plan = iter(())
-        self._timer = self._context.timers.call_later(self._reaction_seconds, self._send_hedge_if_silent)
+        # The timer of an abandoned hedge has already run for the reaction time.
+        delay_seconds = 0 if hedge.record.outcome == "superseded" else self._reaction_seconds
+        self._timer = self._context.timers.call_later(delay_seconds, self._send_hedge_if_silent)
 
     def _trigger_behaviour(self) -> None:
         assert self._response is not None
