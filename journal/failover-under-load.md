@@ -111,10 +111,11 @@ client's own backoff of 0.6 s for each wrong guess; ours follow the routers that
 
 ## A zone's loss
 `zone-loss` on nine routers with TLS had a p99 of 3.8 s once the benchmark's clients followed ours. The slowest had hedged twice into the
-dead zone, for 1.2 s each. The first three hedges now get 1.5 times as long as the client's own first response took, and at
+dead zone, for 1.2 s each. The first three hedges were given 1.5 times as long as the client's own first response took, and at
 least 0.6 s. Overlapping hedges would not depend on that estimate, but need a third connection in four clients.
 The p99 was then 3.6 s, from workers whose spare connection led into the same zone. With spares in other zones it was 2.4 s. Each
 figure is one run on a shared machine, and the last two were invalid through a late load generator.
+The short timeouts did harm under load, and [were removed](load-generator.md#hedging-as-the-shipped-clients-do).
 
 ## A kill at the peak
 With the streams of a dead process dealt to four others, 96 processes took over within 0.15 to 0.57 s, yet the p99 stall was 1.75 s.

@@ -28,6 +28,8 @@ Cells are the resident MB of the routers that had not restarted.
 |---|---|---|---|---|
 | Only the link's cycle fixed | 155 to 165 | 189 to 202 | 274 to 285 | Stopped |
 | No cycles | 159 to 173 | 196 to 210 | | Stopped |
+| Each member's clock counts the resume window | 171 to 174 | 202 to 208 | 229 to 231 | Stopped |
+| **The journal counts it** | 171 to 174 | 194 to 201 | 209 to 214 | 217 to 221 at 30 minutes |
 
 A count of live objects showed one router in 79 open segments after 7 minutes, and in 143 after 11. In 14 minutes no stream had ended as `abandoned`.
 Each new leader started the 5 minutes of the resume window again, and the soak pauses each router every 5 minutes. So those streams kept their reservations and segments for ever.
@@ -35,10 +37,21 @@ Each new leader started the 5 minutes of the resume window again, and the soak p
 | Option | Verdict |
 |---|---|
 | Compare the time in `UNREAD` with the new leader's clock | A wrong clock would end a stream early. |
-| The leader journals the elapsed time now and then | More records |
-| **Each member notes on its monotonic clock when it applied `UNREAD`** | Chosen. Late application and restarts only lengthen the window. |
+| Each member notes on its monotonic clock when it applied `UNREAD` | Built in 768cdca, and useless in the soak: a pause of 8 s replaces a member, so none lasted 5 minutes. |
+| **`UNREAD` has the elapsed time, and is repeated every 30 s** | Chosen. An abandoned stream costs ten more records. Open segments stay near 110. |
 
 A reader's return has no record before its first token. If the leader fails in between, the next one counts the earlier absence too, so it always waits at least 60 s.
+
+**The target, flat after 15 minutes of an hour, is still missed.** Live memory is flat, but the resident size grows by about 1.3 MB a minute, and no run lasted the whole hour.
+One router's `mallinfo2` shows that the growth is free space inside glibc's heap:
+
+| Minute | 11 | 21 | 31 |
+|---|---|---|---|
+| In use, MiB | 49 | 49 | 50 |
+| Free, MiB | 25 | 37 | 50 |
+| Python's blocks | 552,000 | 555,000 | 557,000 |
+
+Which allocations fragment it is unknown. Not yet tried: `malloc_trim`, whose holes `MADV_COLLAPSE` would fill again; a lower mmap threshold than our 4 MiB; another allocator.
 
 ## What could block the loop
 
