@@ -134,3 +134,45 @@ Not tried: placement in a compiled loop, estimated at 90 µs, would split the co
 progress could stay in the data plane, and `Stop` could share a write with the payment. Together these might reach 1.3 ms.
 0.6 ms needs the common life of a stream, from INTENT to SETTLED, on rows and in loops, with objects only for a stream
 that has a fault. That is a second implementation of the state machine, beside the one that the simulator checks.
+
+## Third round: halving the core's part
+
+**Missed: the changes save about a fifth.** No record and no round trip was removed.
+
+### Method
+`python -m benchmarks.request_cost` runs three simulated processes, each at 1/64 of the peak, and subtracts a run with as
+many tokens but no requests. It has no sockets and no ledger client. Its count of bytecodes is deterministic, so each row
+below compares a commit with its parent. The count does not see time in C, and work in other areas added about 4,000.
+
+| Change | Bytecodes per request |
+|---|---|
+| A punctual first job skips the handoff's rules for a search | 37,275 to 34,126 |
+| Placement is a best-first search with the same cost function | 34,168 to 31,505 |
+| Records are dispatched by their exact type | 34,198 to 33,169 |
+| An admitted job is confirmed without leaving its pool's counts | 30,679 to 29,806 |
+| Wallet shares track only the prefills that block slots | 31,505 to 30,679 |
+| The periodic round selects its streams by their rows | 29,806 to 29,144 |
+| A new stream's caller attaches without a message, and an ended stream skips the handoff's checks | 37,694 to 37,150 |
+| Peer messages are dispatched by their exact type, because a failing `isinstance` calls a metaclass | 40 more; not timed by itself |
+| A receipt is encoded with six shifts | 104 more, but 2.4 µs instead of 7.5 on warm caches |
+| `ignore_eos` is stored beside the prompt, which the leader no longer decodes | Not counted; a sampler had shown 30 µs |
+
+CPU time was measured with all ten against the same tree without them: four alternating runs of three seeds, on Python 3.11
+and an otherwise idle 32-core virtual machine. The four pairs saved 15, 26, 23 and 5%.
+
+| Requests arrive | µs per request before: median (range) | After |
+|---|---|---|
+| At random | 2,208 (1,963 to 2,555) | 1,766 (1,517 to 2,429) |
+| Together every 0.12 s (`--batch-seconds`) | 2,038 (1,708 to 2,303) | 1,461 (1,102 to 2,066) |
+| Together every 0.48 s | 1,745 (1,493 to 1,909) | 1,183 (1,066 to 1,410) |
+
+### Not built
+| Option | Why |
+|---|---|
+| Admit requests in batches | A tick has 2 to 4. Batches of 7 gain 8 to 17%, within the noise, and delay each first token by 60 ms on average. Batches of 30 gain 21 to 33%, for 240 ms. |
+| No INTENT record | An estimated 2 to 3%. A new leader needs it to withdraw a reservation. |
+| Prefill progress in a kernel | About 5,000 bytecodes, the largest group that remains. The speed estimates and the prefill queue would have to move to rows. |
+| A kernel for each common transition | One cold kernel call, with its batch, takes about 130 µs, which a tick's few requests do not repay. |
+
+**A wrong guess:** that a small fleet would do as the harness. Placement and prefill reports only show with the peak's
+workers and prompts.
