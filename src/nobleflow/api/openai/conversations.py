@@ -41,10 +41,11 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
         if remaining_bytes < 0:
             message = f"the body and what it refers to exceed max_request_bytes={context.max_request_bytes}"
             raise RequestError("too_large", message, "input")
-        reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, byte_count))
         messages.extend(referenced_messages)
 
     with reservations:
+        if body.previous_response_id or reference_count:  # Their size is known only once they are in memory.
+            reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, context.max_request_bytes))
         if body.previous_response_id:
             summary = await _find_previous_response(request, wallet_id, body.previous_response_id)
             earlier_messages = _decode_request(summary.generation_request).messages or []
