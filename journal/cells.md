@@ -47,10 +47,11 @@ instead of 1.4, but of only about 165 streams. Three on each side make a pool of
 |---|---|---|---|---|
 | 280 workers each, 60 ms tick | 289 / 407 | 278 / 441 | | |
 | 40 workers, 30 ms | | 170 / 344 | 182 / 343 | |
-| 10 workers, with the 60 ms tick forced on | | 134 / 165 | | 135 / LIGHT |
+| 10 workers, with the 60 ms tick forced on | | 134 / 165 | | 135 / 171 |
 
 The first row takes 45 minutes at 64 processes, so the larger clusters ran only with less load. **Most of the fall from
-779 is the longer tick:** 8 processes sent 575 frames in the storm at 30 ms, and 395 at 60 ms with the pacer below. The neighbors remove
+779 is the longer tick:** 8 processes sent 575 frames in the storm at 30 ms, and 395 in a later build with 60 ms and the pacer.
+The neighbors remove
 the growth. With 40 workers there was little to remove: 64 processes sent 359 frames before.
 
 ## After a router's failure
@@ -66,7 +67,7 @@ index, so all successors sat on four machines. [Overload](overload.md) has the o
 | A busy leader deals its streams to four open segments, each with another first follower, which wins the takeover. | Busiest survivor 1.25 times the mean instead of 1.9. Below 200 streams there is one segment, and it is still 1.7 to 2.2. | Four followers instead of two: 227 calm frames instead of 157, and 3 to 7% of CPU in the table above. `MAX_OPEN_SEGMENTS = 2` takes that back, and had the longer storm tail in all three clusters. |
 | The routers' order rotates from one process index to the next. | Among 24 or 32 routers of four, the successors are on at least eight machines instead of four. | More pairs of machines share a segment. With 16 routers, a few have only 14 distinct successors. |
 | A process's workers keep their spare connections on about 16 processes. Together, a router's processes still cover many. | A new leader gets runs from 16 peers instead of all. Not measured alone. | Those 16 get a quarter more workers. |
-| The pacer (`router/core_pacing.py`): at most 300 token frames to non-neighbors, and confirmations of leases ride in other frames. | After a kill among 64: mean 970 to 713 frames, busiest process 3,368 to 2,174, busiest router 9,489 to 6,538. Storm: 473 to 441. | With more than 18 such peers, their tokens wait up to three ticks. KILL |
+| The pacer (`router/core_pacing.py`): at most 300 token frames to non-neighbors, and confirmations of leases ride in other frames. | After a kill among 64: mean 970 to 713 frames, busiest process 3,368 to 2,174, busiest router 9,489 to 6,538. Storm: 473 to 441. | With more than 18 such peers, their tokens wait up to three ticks. |
 | Rebalancing moves the latest arrivals, only as many as are lacking, and none while workers still connect. | A restarted router gets its own workers back. Not measured alone. | Busy workers move too, and their tokens are relayed. |
 
 Redirecting clients to the leader was not built: behind a load balancer or `SO_REUSEPORT`, no URL names a process.
@@ -75,7 +76,7 @@ Redirecting clients to the leader was not built: behind a load balancer or `SO_R
 
 | Change | Gain |
 |---|---|
-| Entries stood in for a heartbeat for 50 ms, so at a tick of 60 ms heartbeats and their answers took frames of their own. It is now 75 ms, and the remaining ones wait for the tick's frame. | 225 calm frames to 152 with four followers. The tables above are from before this change, except for 227, 157, 340 and 385. FINAL |
+| Entries stood in for a heartbeat for 50 ms, so at a tick of 60 ms heartbeats and their answers took frames of their own. It is now 75 ms, and the remaining ones wait for the tick's frame. | 225 calm frames to 152 with four followers. The tables above are from before this change, except for 227, 157, 340 and 385. |
 | A worker gets a new `Welcome` only if its spare's router has left, or a fifth of its list is outdated. | Among 32 routers, a failure concerns the workers whose spare was there, and a return none. Before, each reached every worker. |
 | Quarantines travel in the gossip's frames. | No link is opened for them. |
 
