@@ -54,6 +54,10 @@ The first row takes 45 minutes at 64 processes, so the larger clusters ran only 
 The neighbors remove
 the growth. With 40 workers there was little to remove: 64 processes sent 359 frames before.
 
+**Small pools may pay for it in the tail.** With 40 workers each, the storm's p99 was 1.17 s before (107 streams), and then
+1.53 s among 64 processes (70 streams; 1.12 s of 99 with cells) and 1.62 s among 256 (332). With 10 workers it was 3.5 s among 1,024 (331).
+Slot acquisition was rewritten in between, and the samples are small. With 280 workers it was 0.97 s (655).
+
 ## After a router's failure
 
 The first run of the peak with neighbors as followers collapsed. The killed router's clients and workers reconnected everywhere, the
