@@ -68,7 +68,7 @@ was about to be replaced, so the new checks could not depend on how it works.
 | **The production HTTP server on a simulated asyncio loop and transport** | Chosen. The loop has 60 lines. Clients send bytes and parse the answer with h11, a parser that the product does not use. A seed took 0.25 s instead of 0.19 s, with the new checks. |
 
 The data plane then replaced the sinks, the encoders and the flush, and no client or check had to change.
-[Development](../docs/development.md#the-cluster-simulator) lists the scenarios and checks. Four choices made them sharp:
+[Development](../tests/README.md#the-cluster-simulator) lists the scenarios and checks. Four choices made them sharp:
 
 - **Thresholds are drawn too.** With the batching threshold at 0 readers, entries of 1 byte and arenas of 2 items, a
   cluster with ten streams takes the paths of a large one. The `busy` scenario, at 3 s a seed, confirms the real values.

@@ -16,7 +16,7 @@ STATE_MACHINE_MODULES = [
     *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "attempts", "job_proxy")),
     *(f"scheduling/slots/{name}" for name in ("allocator", "directory", "pool")),
 ]
-DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md"]
+DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md", "src/**/*.md"]
 
 
 def read_imports(*, includes_type_imports: bool = True) -> dict[str, set[str]]:
