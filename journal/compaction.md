@@ -64,3 +64,16 @@ would have been cheaper, but would not cover the archives of earlier releases, o
   erasure and left a valid, empty item. One of 5,200 further runs found it. Such an item is now recorded as missing.
 - **Reading the source missed one file access on the event loop.** A test that traces the calls of a running router found
   that aiofastnet writes each peer's certificate to a temporary file. Routers now keep those in `/dev/shm`.
+
+## Commits during a restart
+
+`python benchmarks/journal_load.py DIRECTORY` runs three journals that each write 3.6 MB/s of log, with a flush every 10
+ms and 1.4 GB of open segments. Applying an entry costs nothing in it. These are from one run on a 32-vCPU AMD EPYC
+guest with ext4 on virtio, which other work kept at a load average of about 40.
+
+| Situation | Duration | Commit p50 | Commit p99 | Longest call |
+|---|---|---|---|---|
+| Steady load | | 8-9 ms | 27 ms | 11 ms |
+| Restart with its disk: scan, before it serves | 0.2 s | | | |
+| Restart with its disk: verifying the archives | 6 s | 13-17 ms | 40-73 ms | 59 ms |
+| Restart with an empty disk: catch-up at 8 MiB/s | 107 s | 11-12 ms | 47-52 ms | 104 ms |

@@ -3,7 +3,7 @@
 ## Problem
 
 The promises must be checkable from outside, for 1.4 million streams and 800 million tokens, by a tool that neither
-shares the router's mistakes nor raises false alarms. `docs/checker.md` lists the rules.
+shares the router's mistakes nor raises false alarms. `src/nobleflow/bench/checker/README.md` lists the rules.
 
 ## One expected answer
 

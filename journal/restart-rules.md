@@ -8,7 +8,7 @@ loss. The cost: one member down plus another restarting stalls a segment, unless
 
 An earlier prototype model-checked the rules (235 million states). Its first version let a recovering member vote in a
 unanimous election without a term exchange, and the checker found three ways to lose a committed entry. It also produced
-a counterexample for each weaker reading of the corrected rules. `docs/journal.md` states the rules.
+a counterexample for each weaker reading of the corrected rules. `src/nobleflow/journal/README.md` states the rules.
 
 ## Do the tests notice a weaker rule?
 `tests/simulation/test_journal_restart_rules.py` scripts those counterexamples against the production code, up to the
