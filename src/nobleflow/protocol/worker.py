@@ -190,8 +190,6 @@ class Prepare(Frame, tag="prepare"):
     """The job may take a standby slot, and its prefill yields to that of other jobs until it decodes."""
     cache_scope: bytes = b""
     """A prompt cache may be reused only between jobs of one scope. The empty scope shares nothing."""
-    deferred_token_count: int = 0
-    """The context's last tokens that need no prefill until the job decodes."""
 
 
 class Extend(Frame, tag="extend"):

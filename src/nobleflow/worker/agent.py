@@ -180,7 +180,6 @@ class WorkerAgent:
             handle = next(handle for handle in range(MAX_JOBS) if handle not in used_handles)
             job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
             job.max_chunk_seconds, job.cache_scope = frame.max_chunk_seconds, frame.cache_scope
-            job.deferred_token_count = frame.deferred_token_count
             job.is_standby = job.may_use_standby_slot = frame.is_standby
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)

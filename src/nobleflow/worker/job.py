@@ -19,7 +19,6 @@ class Job:
     cache_scope: bytes = b""
     is_standby: bool = False
     """Its prefill yields to that of other jobs."""
-    deferred_token_count: int = 0
     may_use_standby_slot: bool = False
     decodes: bool = False
     """It has an epoch, or was told to generate early."""
@@ -41,10 +40,6 @@ class Job:
     @property
     def context_token_count(self) -> int:
         return self.prompt_token_count + len(self.prefix_token_ids)
-
-    @property
-    def prefill_end(self) -> int:
-        return self.context_token_count - (0 if self.decodes else self.deferred_token_count)
 
     @property
     def holds_slot(self) -> bool:

@@ -116,7 +116,7 @@ class SimulatedGenerator:
             state.remaining_token_ids = self._generate_tokens(state, token_count)[::-1]
             # The first token needs the logits of the last context token, which an earlier prefill did not keep.
             job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
-        if job.prefill_position < job.prefill_end:
+        if job.prefill_position < job.context_token_count:
             self._queue_prefill(state)
 
     def remove_job(self, job: Job) -> None:
@@ -185,7 +185,7 @@ class SimulatedGenerator:
         job, profile = state.job, self.profile
         speed, overhead_seconds = profile.prefill_tokens_per_second, 1 / profile.decode_tokens_per_second
         start = job.prefill_position
-        end = min(start + profile.prefill_chunk_tokens, max(start + 1, job.prefill_end))
+        end = min(start + profile.prefill_chunk_tokens, job.context_token_count)
         if job.max_chunk_seconds and self._decoding:
             seconds = max(job.max_chunk_seconds - overhead_seconds, job.max_chunk_seconds / 2)
             end = min(end, start + count_prefill_tokens(start, seconds * speed))
@@ -231,7 +231,7 @@ class SimulatedGenerator:
         job = state.job
         self._chunk_job = None
         job.prefill_position = min(job.prefill_position + self._chunk_token_count, job.context_token_count)
-        if job.prefill_position >= job.prefill_end:
+        if job.prefill_position == job.context_token_count:
             self._prefilling.remove(state)
             if job.decodes:
                 self._decoding.append(state)

@@ -37,7 +37,6 @@ _RECENT_JOB_COUNT = 200
 """The typical prompt and the workers' shares are averages over about this many jobs."""
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
-_MAX_DELAYED_SHARE = 0.04
 _RESERVED_SHARE_PER_WALLET = 0.002
 
 
@@ -63,7 +62,6 @@ class WorkerPool:
         self._first_prefills: dict[Job, WorkerState] = {}
         self._typical_prefill_work = self.snapshot.typical_prefill_work
         self._idle_slot_count = self._standby_slot_count = self._standby_start_count = 0
-        self._delay_budget = 0.0
         self._lends_ordinary_slots = False
         """To warm standbys."""
         self._exported_shares: dict[ProcessId, float] = {}
@@ -133,9 +131,7 @@ class WorkerPool:
 
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
         worker.history.record_job(is_standby=request.priority is Priority.STANDBY)
-        if request.priority is Priority.STANDBY:
-            self._standby_start_count -= 1
-            self._delay_budget -= worker.stream_count
+        self._standby_start_count -= request.priority is Priority.STANDBY
         self.affinity.record_turn(request, worker.worker_id, self.slot_count)
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
@@ -202,11 +198,10 @@ class WorkerPool:
     def list_standby_workers(self, token_count: int) -> list[WorkerState]:
         """Return the workers that have a slot for which a context of `token_count` qualifies."""
         thresholds = self._compute_standby_thresholds()
-        workers = self.workers if self._delay_budget > 0 else [w for w in self.workers if not w.stream_count]
         if token_count >= thresholds.ordinary_slot:
-            return [worker for worker in workers if worker.idle_slot_count + worker.has_free_standby_slot > 0]
+            return [worker for worker in self.workers if worker.idle_slot_count + worker.has_free_standby_slot > 0]
         if token_count >= thresholds.standby_slot:
-            return [worker for worker in workers if worker.has_free_standby_slot and worker.idle_slot_count >= 0]
+            return [worker for worker in self.workers if worker.has_free_standby_slot and worker.idle_slot_count >= 0]
         return []
 
     def count_min_standby_tokens(self) -> int:
@@ -268,10 +263,6 @@ class WorkerPool:
             shares = compute_exported_shares(load, neighbor_loads.values())
             self._exported_shares = dict(zip(neighbor_loads, shares, strict=True))
         if self._lends_ordinary_slots or (self._standby_slot_count and mode != "never"):
-            delayed_count = sum(
-                w.stream_count for w in self.workers if w.standby_count and w.sum_unready_standby_work()
-            )
-            self._delay_budget = _MAX_DELAYED_SHARE * self.used_slot_count - delayed_count
             prefilling_count = sum(job.is_standby for worker in self.workers for job in worker.prefilling_jobs)
             self._standby_start_count = count_standby_starts(
                 load.worker_count, prefilling_count, self.compute_burst_factor(now)

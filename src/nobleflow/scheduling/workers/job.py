@@ -20,7 +20,6 @@ class Job:
     prompt_token_count: int = 0
     prefix_token_count: int = 0
     prefill_position: int = 0
-    deferred_token_count: int = 0
     is_prepared: bool = False
     is_accepted: bool = False
     holds_slot: bool = True

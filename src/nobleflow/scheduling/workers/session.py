@@ -43,7 +43,6 @@ INITIAL_HOLD_PERIOD_SECONDS = 30.0
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
 _HANDOFF_CHUNK_FACTOR = 1.25
-_DEFERRED_SECONDS = 0.3
 
 
 class ProtocolError(Exception):
@@ -142,9 +141,7 @@ class WorkerSession:
         job.is_accepted = True
         job.progress_at = now
         job.prompt_token_count = accepted.prompt_token_count
-        job.context_token_count = max(
-            1, accepted.prompt_token_count + job.prefix_token_count - job.deferred_token_count
-        )
+        job.context_token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
         # Cached tokens are no sample of the worker's speed. The report of the last token ends the prefill.
         job.prefill_position = min(accepted.cached_token_count, job.context_token_count - 1)
         if worker.prefilling_jobs[0] is job:
@@ -216,12 +213,6 @@ class WorkerSession:
         self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
         if not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
-        if job.is_standby:
-            estimates = self.worker.estimates
-            count = (_DEFERRED_SECONDS - estimates.round_trip_seconds) / estimates.predict_token_seconds(
-                job.context_token_count
-            )
-            job.deferred_token_count = max(0, min(int(count), job.context_token_count // 2))
         request = msgspec.Raw(command.generation_request)
         scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
         self.connection.send_frame(
@@ -233,7 +224,6 @@ class WorkerSession:
                 job.max_chunk_seconds,
                 job.is_standby,
                 cache_scope=scope,
-                deferred_token_count=job.deferred_token_count,
             )
         )
         self.worker.detector.expect_reply(now)
@@ -248,8 +238,6 @@ class WorkerSession:
             if job.is_accepted:
                 self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
             self._extend_prefix(job, token_count, now)
-            if command.decodes:
-                self._end_deferral(job, now)
             job.decodes = command.decodes
             self.jobs.set_urgent(job, is_urgent=not job.is_standby and not job.has_early_tokens)
             self.jobs.send_report(job, now)
@@ -261,7 +249,6 @@ class WorkerSession:
         start_offset = command.prefix_offset + len(command.prefix_token_ids)
         if not job.epoch:
             self._extend_prefix(job, start_offset, now)
-            self._end_deferral(job, now)
             self.jobs.set_urgent(job, is_urgent=start_offset > 0 and not job.has_early_tokens)
         token_ids, finish_code = self._find_held_tokens(job, command)
         job.early_token_ids = []
@@ -308,13 +295,6 @@ class WorkerSession:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
         self.worker.row.needs_review = True
         self.pool.update_free_slots(self.worker)
-
-    def _end_deferral(self, job: Job, now: float) -> None:
-        if job.deferred_token_count and not job.is_prefilling:
-            self.jobs.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
-            job.progress_at = now
-        job.context_token_count += job.deferred_token_count
-        job.deferred_token_count = 0
 
     def _extend_prefix(self, job: Job, token_count: int, now: float) -> None:
         """The worker prefills the added tokens, and discards its early ones."""
