@@ -47,9 +47,7 @@ class ChangeInjector(FaultInjector):
         elif step.kind == "broken_disk":  # Every read and write fails until the machine is restarted.
             node.discard_unsynced_writes()
             await asyncio.sleep(step.duration_seconds)
-            await node.kill()
-            await node.unmount_disk()
-            await node.mount_disk()
+            await node.remount_disk()
             await node.start()
         else:
             set_fault = node.set_disk_full if step.kind == "full_disk" else node.set_writes_failing

@@ -154,6 +154,11 @@ class Node:
             await asyncio.sleep(0.02)
         await self.process.wait()
 
+    async def remount_disk(self) -> None:
+        await self.kill()
+        await self.unmount_disk()
+        await self.mount_disk()
+
     async def replace_disk(self) -> None:
         await self.kill()
         await self.unmount_disk()

@@ -205,6 +205,63 @@ commit before them, with real processes. The first two inputs were temporary sce
 | The order of handshakes is read in two batches, and the lending generator's reference shares its token source | Slightly looser. Neither checks a promise. |
 | Slower workers in the test of held-back tokens (83f4764) | Yes, by reading. It expects a detection, and the hold, the checker and the assertions are the same. |
 
+## Changes during faults, for release 0.3.0
+
+Every defect that outside tests found in 0.2.0 needed a change or a gray failure. So `local --changes` adds one to each episode:
+wall clocks step, restarted routers get another version of a model, disks fill, hang or fail, and routers are removed and
+replaced. The load gained TLS, reused connections, non-streaming Responses and deletions. `doctor` detects 40 of 40 mutations.
+The checker wrote none of the product, and read this release's source before it wrote the directed scenarios.
+
+| Fault | Mechanism | Why this one |
+|---|---|---|
+| Writes fail | `chattr +i` on the node's own ext4 | It affects open descriptors, can be undone, and spares the log. |
+| Every read and write fails | The shutdown ioctl, with the process still running | It is the power loss without the kill. |
+| A wall clock steps | libfaketime with an offset file | Time namespaces cannot shift the wall clock. |
+| A member is replaced | `nobleflow drain`, and then a new id and disk at the same address | It follows the runbook, and the load's URLs stay valid. |
+
+| | Found by | What happened | Afterwards |
+|---|---|---|---|
+| 25 | Reading | A router missed a deletion, and returned after the others had expired the segment. It served the deleted answer for the rest of its own retention. | Fixed in 3779663 |
+| 26 | Reading | A connection that waits for the server could not be evicted. Pipelined `/readyz` requests without a credential filled the table, and 16 of 20 paying requests were reset. Invented receipts did the same to 7 of 20. | Fixed: 20 of 20 are served. |
+| 27 | An old scenario | Workers that write only control tokens outvoted an idle correct one. Up to 6 of 9 answers ended blank as `stop`, and a liar was paid. It came with the rule that a prompt cannot quarantine correct workers. | Fixed |
+| 28 | A partition under 80 requests/s | A `background` request whose receipt was never sent kept its reservation for 5 minutes. | Fixed in 34d55d3 |
+| 29 | Slow drains in random runs | One worker that ignored `move` made a drain take 30 s and exit with 1. | Fixed in 57eefeb |
+| 30 | Seeds 9102 and 9105 | `drain` of a dead router exited with 0 without waiting, because another was unready at that instant. After the next restart, segments waited for the removed router for ever. | Fixed: it waits, or fails. |
+| 31 | Seed 9102 | A graceful stop did not wait for a segment without a leader. If the third member never returned, neither did the segment. | Fixed |
+| 32 | Reading | One wallet left 450 KB prompts behind at no charge. In 25 s, unread streams took 611 MB of each router's memory, and cancelled Responses 364 MB of its disk. | Fixed in 4aba7df: 160 and 101 MB |
+| 33 | Seed 9108 | While one of three routers was down, a *retired* router became the third member of new segments. One more restart stranded them. | Fixed in 79feee3 |
+| 34 | Reading | `previous_response_id` made a 150-byte body hold a 450 KB prompt outside every limit: 418 MB for 1,000 connections. | Fixed in ca918a5 |
+| 35 | Review of changed tests | The test of finding 27 had its answers halved. With the original length, the liars still ended one answer while the correct worker was busy, and one was paid. | Fixed in 75f5766. The length is restored, and the third answer may be interrupted after 10 s without a free correct worker. |
+| 36 | Seed 9226 | One member lagged and one lost its disk. The third's reads failed for 14 s, so it took its intact items for corrupt, and the others recovered from its snapshot without them. After its reboot it dropped the only copy of about 30 settled answers. | Open |
+
+Random faults alone passed again. With changes, three of the first five complete runs stranded streams, always through the removal of a router.
+Finding 36 came only after more than 15 further runs had passed. It is the only one that lost tokens, and none repeated or misattributed one.
+
+| Tried without a finding | Result |
+|---|---|
+| Reused TLS connections beside resets, corrupt records, pipelining and a renewal of all certificates | 1,341 of 1,341 answers belonged to their prompts. |
+| Clocks of a router and the ledger that are wrong by -50 to +90 years, with and without restarts | 16 keys, each served and charged once |
+| Faults and changes for 240 s with a retention of 25 s, twice | No read got 410 early. Afterwards all 896 sampled reads got 410, and each disk held only a catalog and an empty log. |
+| The upgrade checklist from 0.2.0: TLS, three PostgreSQL nodes, three routers of two processes, workers of 0.2.0 | 40 open streams kept their workers and stalled for 2.5 to 3.4 s. Keys, conversations and the charge were exact. Until the routers are upgraded, a second change of a wallet's limit gets 409. |
+| The runbook's rotations, with and without `--leaked`; 19 uses of the Python transport; damaged kernel caches | As documented |
+| llama-server with SmolLM2-135M: late, restarted, with `--special`, a larger and a smaller context, and control tokens in the prompt | As documented, with no quarantine |
+| The web page in Chromium: two tabs, a deposit, a revoked key, a failover at 320 pixels, no workers | As documented |
+| 1,500 looping TLS handshakes from one address | Others were served. Users behind the *same* address lost 4 of 20 connections. |
+
+### Review of changed tests
+
+| Change | As strict as before? |
+|---|---|
+| The simulator's exemptions for a delivered free answer and an unpaid replacement are gone. | Stricter |
+| A killed router's whole answer may be charged without arriving. | Looser by one commit's duration, which the test bounds. The opposite outcome is now forbidden. |
+| Member changes have other rules, tests and weakenings of the model. | Yes. A new test loses each member at each of 14 steps, and the model now checks progress. |
+| A running member no longer counts damage in its log. | Looser, by design: a snapshot replaces the log within 20 s. The tests still require the repair. |
+| A leader whose disk fails may hand its segment on. | Yes. Exactly one takeover is expected. |
+| Wallets' shares are compared after 24 s instead of 12. | Stricter in the ratio and with three seeds, but looser about the start |
+| The checker infers `done` from the payee instead of the amount. | Yes |
+| A write takes 1.6 s instead of 1 in the test of search time. | Yes. It keeps the test's own precondition true. |
+| Two mutants are gone. | Yes. One had always survived, and the other is now the correct behavior. |
+
 ## What failed in the check itself
 
 - The first explanation of finding 2 was real, but was not the one that the runs had hit. Only repeating seed 20 showed that.
@@ -217,3 +274,6 @@ commit before them, with real processes. The first two inputs were temporary sce
 - Two new scenarios failed by their own fault: one asked a killed router for a wallet, and one expected a slot that
   fairness had begun to leave free.
 - Python 3.11's `wait_for` loses a cancellation that coincides with its result, so two floods never stopped.
+- libfaketime's default workaround for monotonic waits makes a Python thread spin while it waits for the GIL. Idle routers
+  used 40% of a core, and three runs had hundreds of keepalive gaps. `FAKETIME_FORCE_MONOTONIC_FIX=0` ended both.
+- A flood that shared a process with the audit's workers starved them, and looked like a stall of the router.

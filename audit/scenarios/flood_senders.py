@@ -5,6 +5,7 @@ import base64
 import contextlib
 import hashlib
 import itertools
+import json
 import struct
 import sys
 from dataclasses import dataclass
@@ -77,6 +78,16 @@ class Sender:
     async def send_unfunded_requests(self) -> None:
         body = '{"model": "audit-main", "max_tokens": 9, "prompt_token_ids": [' + "1," * 7000 + "1]}"
         await self.exchange_bytes(self.build_request("POST /v1/streams", body, has_key=True) * 9, response_count=9)
+
+    async def send_conversation_references(self) -> None:
+        body = {
+            "model": "nobleflow-sim",
+            "input": "x",
+            "max_output_tokens": 99,
+            "previous_response_id": self.real_receipt,
+        }
+        request = self.build_request("POST /v1/responses", json.dumps(body), has_key=True)
+        await self.exchange_bytes(request * 50, response_count=50)
 
     async def exchange_frames(self, frames: list[bytes], repeat_count: int) -> None:
         jobs = [[self.invent_receipt(), handle, 1, 0, 8000, False] for handle in range(256)]

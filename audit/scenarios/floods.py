@@ -11,20 +11,24 @@ from audit.scenarios.testbed import build_body, describe_outcome, measure_longes
 from audit.worker import STEP_SECONDS
 
 FLOOD_SECONDS = 10
-MAX_ADDED_STALL_SECONDS = 0.5
+MAX_STALL_SECONDS = STEP_SECONDS + 0.5
+
+
+async def start_sender(testbed: ClusterTestbed, name: str, *arguments: str) -> asyncio.subprocess.Process:
+    """It sends to the first router. `arguments` are the other fields of `Sender`."""
+    command = [sys.executable, "-m", "audit.scenarios.flood_senders", name, testbed.routers[0].host]
+    return await testbed.start_process("sender", *command, *arguments)
 
 
 async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
     """The sender has the other users' source address, as behind a load balancer, and a wallet without credits."""
     api_key = await testbed.start_service(3, "--max-connections", 800, "--max-worker-connections", 800)
-    router = testbed.routers[0]
-    url = testbed.get_url(router)
+    url = testbed.api.router_urls[0]
     streams = [testbed.open_stream(api_key, build_body(3000, model=MAIN_MODEL), router_url=url) for _ in range(6)]
     empty_key, (_, credential) = await testbed.create_wallet("empty", 0), await testbed.enroll_worker()
     await asyncio.sleep(2)
     start_time = time.time()
-    arguments = [sender_name, router.host, empty_key, credential, streams[0][0].receipt]
-    sender = await testbed.start_process("sender", sys.executable, "-m", "audit.scenarios.flood_senders", *arguments)
+    sender = await start_sender(testbed, sender_name, empty_key, credential, streams[0][0].receipt)
     await asyncio.sleep(2)
     requests = []
     while time.time() < start_time + FLOOD_SECONDS:
@@ -42,5 +46,5 @@ async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
     await asyncio.wait([task for _, task in streams])
     errors = [reading.error for reading, _ in streams if reading.error]
     stall_seconds = max(measure_longest_stall(reading, start_time=start_time) for reading, _ in streams)
-    is_right = stall_seconds < MAX_ADDED_STALL_SECONDS + STEP_SECONDS and not errors
+    is_right = stall_seconds < MAX_STALL_SECONDS and not errors
     testbed.expect("open streams continue", is_right, stall_seconds=stall_seconds, errors=errors)

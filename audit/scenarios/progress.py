@@ -200,3 +200,21 @@ async def check_graceful_restart_without_quorum(testbed: ClusterTestbed) -> None
     await asyncio.sleep(MAX_STALL_SECONDS + 5)
     stall_seconds = stream.measure_longest_stall(start_time)
     testbed.expect("the stream advances", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+
+
+async def check_removed_router_joins_no_segment(testbed: ClusterTestbed) -> None:
+    """While one of three routers restarts, it must be the third member of new segments, and not a removed one."""
+    api_key = await testbed.start_service(5)
+    for node in testbed.routers[3:]:
+        await testbed.cluster.run_admin_command("drain", node.node_id, "--force")
+    for node in testbed.routers[:3]:
+        await node.kill()
+        testbed.exclude_routers(node, *testbed.routers[3:])
+        await asyncio.sleep(2)
+        body = build_body(900, model=MAIN_MODEL)
+        for url in testbed.api.router_urls:
+            reading = await testbed.read_new_stream(api_key, body, router_url=url, close_after_tokens=1)
+            member_ids = [member.node_id for member in await testbed.list_members(reading.receipt)]
+            testbed.expect(f"{node.node_id} is a member", node.node_id in member_ids, member_ids=member_ids)
+        await node.start()
+        await testbed.cluster.wait_for_recovery([node], 30)
