@@ -18,16 +18,27 @@ SECTION_STARTS = {
     "retention_seconds": "Journal and streams",
     "predictive_handoff": "Scheduling",
 }
+LISTED_SCHEDULING_SETTINGS = {
+    "warm_standbys",
+    "usual_loss_share_per_minute",
+    "headroom_share",
+    "fence_delay_seconds",
+    "max_token_hold_seconds",
+}
+TUNING_NOTE = "`nobleflow config sample` also describes the settings that tune the scheduler."
 
 
 def build_manual() -> str:
     introduction, _ = MANUAL_FILE.read_text().split(f"\n## {SECTION_STARTS['data_dir']}\n")
     lines = [introduction.rstrip()]
+    section = ""
     for setting in list_settings():
         if setting.name in SECTION_STARTS:
-            lines += ["", f"## {SECTION_STARTS[setting.name]}", "", "| Setting | Default | Meaning |", "|---|---|---|"]
-        lines.append(f"| `{setting.name}` | {format_default(setting)} | {setting.description} |")
-    return "\n".join(lines) + "\n"
+            section = SECTION_STARTS[setting.name]
+            lines += ["", f"## {section}", "", "| Setting | Default | Meaning |", "|---|---|---|"]
+        if section != "Scheduling" or setting.name in LISTED_SCHEDULING_SETTINGS:
+            lines.append(f"| `{setting.name}` | {format_default(setting)} | {setting.description} |")
+    return "\n".join([*lines, "", TUNING_NOTE, ""])
 
 
 def format_default(setting: Setting) -> str:
