@@ -20,6 +20,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and why that is not yet half of the CPU time |
+| [Tick](tick.md) | A long tick that delays no handoff, and the hold as a reserve |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
 | [Reconnect storms](reconnect-storms.md) | Admitting TLS handshakes, and the order of recovery after a restart of all routers |

@@ -137,3 +137,50 @@ The TLS run at scale 0.45 had no dropped packet, and no silence.
   token at half of the peak overstates what the peak needs, perhaps with TLS too, which was not run above 0.55.
 - **Next,** by the profile: handle a link reset only for the streams that involve that process; read workers' TLS sockets
   without picows, since TLS doubles that row; send fewer peer frames in a storm; and limit the rate of a restarted router's catch-up.
+
+## The peak with the connection table
+
+All runs are `game-release-with-router-crash` at scale 1, with TLS, PostgreSQL and Python 3.14, on 8-core machines that each
+ran one router and its share of the load. The exploratory ones ended early and had no slow readers, to shorten the drain.
+
+### The starting point
+
+Release 0.2.0 was measured from outside on 32 such machines with four processes each. As eight independent clusters the
+peak was valid, with a storm p99 of 0.905 s. As one cluster it used 13 to 15% more CPU and twice the packets before any
+fault. With a router killed it was invalid, at 1.08 s, with 496 violations and three crashed processes that the report
+did not mention. A process saturated near 34,000 tokens/s, and at the density of 64 cores 7 to 9% of the requests were refused.
+
+### A collapse
+
+The first run (ca52445, 24 routers of four processes, a tick of 60 ms and no hold) carried the storm with its router cores 90%
+busy. Then one router was killed, at 130 s, and the cluster never recovered, although the requests stopped at 170 s.
+
+| Time, s | 126 | 134 | 150 | 160 | 220 | 280 |
+|---|---|---|---|---|---|---|
+| Million tokens/s | 2.4 | 2.3 | 1.9 | 1.0 | 0.2 | 0.1 |
+| Packets/s of the median machine | 16,000 | 25,000 | 45,000 | 36,000, and 13,000 dropped | 53,000 | |
+
+A machine's network carries about 50,000 packets/s. The killed router's ring neighbor reached that within 4 s. The logs
+then show 170,000 ended leaderships, 183,000 verdicts that peers were dead and 18,000 quarantines of honest workers. Every
+timeout that expired caused work that made the next one expire. No small run and no simulated one had shown this, because the
+simulator's routers had unlimited CPU and network.
+
+Four changes followed, and were run together: [timeouts that follow the congestion](overload.md), [a bound on the frames
+after a kill and more successors](cells.md), rebalancing that returns the latest arrivals first, and
+[a hold for workers that join a busy process](tick.md). The next run also spread the same 96 processes over 32 machines. So the
+machines do not show each change's own gain; the simulator's figures for that are in those entries. The killed router's
+machine then sent at most 43,000 packets/s and dropped none, and the median machine sent 7,000.
+
+### Exploratory runs
+
+| Commit | Routers × processes | Load process late | Violations | Refused | Storm p99, s | Killed router's streams, p99, s | Added latency p99, ms | µs per token | Largest process, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 251c2ab with the frame pacer, until 180 s | 32 × 3 | 1.6%, by a looser measure | 0 | 0 | 0.91 | 1.75 | 185 | 30.8 | 418 |
+| c306333, until 170 s | 16 × 4 | 38% | 43 | 1.5% | 1.68 | 5.04 | 739 | 23.7 | 361 |
+
+- **For half an hour the load generator measured its lag more leniently** than that of 0.2.0. We restored the old measure, because
+  "valid" must keep its meaning. The first row was taken in that time.
+- **The first row's memory** was 0.5 MiB of TLS buffers for each end of 190 peer links. Those buffers now hold two records.
+- **On 64 cores the cluster degrades and does not collapse.** Its router cores were 87% busy before the storm, 95% in it and 99%
+  after the kill. 27 violations were silences, all but one on the slowest router, and 16 were reservations that stayed open.
+- **The hosts are slower when all are busy.** The same code costs 22 to 26 µs per token on four of these machines, and less on one large quiet machine.

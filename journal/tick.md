@@ -28,7 +28,7 @@ At 70 ms it also added 40 to 75 ms to the median stall. And in large clusters th
 | Each step of a handoff waited for a tick: the close, the acceptance, `ASSIGN`, the first token. | By reading | Closes, and the connections of workers that are about to continue a stream, are read at once. A later epoch's `ASSIGN` and any run that arrives between ticks are proposed at once, at most four times per tick. |
 | Handshakes and requests ran 5 ms before the tick, and delayed it. | By calculation: four requests of 2.5 ms per tick on average, and ten in the worst 1% | They and the periodic stream checks run halfway between two ticks. |
 
-These five were not timed one by one. `tests/simulation/test_batching.py` requires that a relayed token waits for one
+Only the first was timed by itself, [below](#two-later-comparisons). `tests/simulation/test_batching.py` requires that a relayed token waits for one
 tick with skewed clocks.
 
 A wrong guess: that detection is late by the tick's rounding. A stall begins when the last token is *delivered*, which is
@@ -57,6 +57,18 @@ the settings do. One run each, none with a violation.
 
 So the default is 60 ms without a hold, and the hold is the reserve. It grows from 0 to 100 ms as a process's CPU goes from
 70 to 85%. A worker that joins a busy process gets the whole hold for 30 s, because many join when a router fails.
+
+## Two later comparisons
+
+Commit c306333, on clusters of four machines with three processes each, at the same load per process. Each cluster ran
+the default and one variant, in opposite orders. All eight runs were valid.
+
+| Variant | Server µs per token: default, variant | Added latency p99, ms: default, variant |
+|---|---|---|
+| The proposal does not wait, and relayed runs get one of their own | 24.9, 26.3; 25.6, 26.9 | 110, 118; 101, 112 |
+| The hold grows from 80 to 90% CPU instead of from 70 to 85% | 22.0, 25.4; 24.2, 24.4 | 97, 105; 107, 133 |
+
+Waiting for the peers saves 5% and, against our guess, lowers the p99 too. A later hold gained nothing.
 
 ## Not built
 
