@@ -56,6 +56,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Client write path](client-write-path.md) | The cost of writing server-sent events |
 | [HTTP server](http-server.md) | One protocol on llhttp, requests read in batches, and what TLS costs |
 | [Connection table](connection-table.md) | Compiled loops on the sockets and OpenSSL's records, and what a write costs |
+| [Runtime](runtime.md) | Python 3.14 and OpenSSL 3.6, and the CPU per token against 0.2.0 |
 | [Work accounting](work-accounting.md) | Charging time and connections to a source or a credential, instead of a limit for each input |
 | [Half-closed clients](half-closed-clients.md) | Telling a half-close from a disconnect |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
