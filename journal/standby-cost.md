@@ -52,6 +52,7 @@ Commit 4e9fefc has both.
 | `standby-slots`; mean duration | 0.76 s; 19.9 s | **0.87 s**; 18.4 s |
 
 `standby-slots` got worse. After that run, extra standby slots were exempted from the cost of delaying streams.
+With that, two further runs gave 0.76 and 0.81 s over about 2,070 streams each, and a mean duration of 19.9 s.
 
 The new costs first raised `third-lost` to 4.0 s, probably because the free slots were now on the slowest workers. Preempting sooner did not help.
 A handoff in a busy pool now declines a worker that is over twice as slow as the median, for its first 0.5 s.

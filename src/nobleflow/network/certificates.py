@@ -76,7 +76,8 @@ async def fetch_expiry_time(address: str, context: ssl.SSLContext) -> float | No
             _, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
     except ssl.SSLCertVerificationError:
         return 0.0
-    except OSError:
+    except OSError as error:
+        error.__traceback__ = None  # aiofastnet's frames refer to the error, which would be a cycle.
         return None
     with contextlib.closing(writer):
         return float(ssl.cert_time_to_seconds(writer.get_extra_info("peercert")["notAfter"]))

@@ -119,7 +119,7 @@ def sample_messages() -> list[bytes]:
     old_disk = second.disk.copy()
     first.restart(MemoryDisk())
     cluster.advance_time(1)
-    first.journal._locator.broadcast_query(segment_id)
+    first.journal._locator.advance_sweep(segment_id)
     leader.journal.transfer_leadership(segment_id)
     cluster.settle()
     cluster.wait_for_leader(segment_id).journal.close_segment(segment_id)
