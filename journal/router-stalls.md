@@ -25,6 +25,14 @@ held only until the ledger says so. Two rules protect an overloaded cluster: the
 wins and ends the hedging. It may be refused only because the first attempt holds the last slot or the whole balance.
 Each router but the last gets 1.2 s to answer a hedge. The gain in a zone's loss has not been measured.
 
+**One attempt's refusal is not the outcome.** An overloaded run left 16 reservations open: the first attempt got 429, and another
+router accepted a hedge that the client had closed. We first blamed the refusal for that close, but the benchmark's client already
+kept a hedge in flight; by its code, the hedge's own timeout had closed it. So there are two rules. After a refusal, a hedge
+in flight gets its whole response timeout instead of 1.2 s. And if a hedge timed out or failed, a refused request is repeated once
+on the same router, where its key attaches it to any stream that the hedge started. Attempts for a whole answer have no response timeout, so
+there the other attempt gets one more hedge interval, at least 10 s. A hedge that is accepted only after the repeat's refusal still
+holds its reservation for the resume window. The rules have unit tests; their effect on that run was not measured.
+
 **Only hedges that do not win are budgeted.** The usual budget, a tenth of all requests, does not fit: a client keeps all
 its streams on one router, so a pause needs a hedge for each of them at once. A hedge that wins replaces a reconnection
 that would have come anyway. One that loses costs 1 of a budget of 10, which each operation refills by 0.1, and which can go

@@ -254,8 +254,9 @@ class Attempt {
       const message = `status=${status} with body=${body.slice(0, 400)}`;
       if (isRetryable) throw new TypeError(message);
       const result = new Response(body || null, response);
-      // A first attempt without a timeout may never answer, so the refusal of its hedge counts.
-      if (isResuming || (status >= 400 && timeoutMs !== null)) throw Object.assign(new RefusalError(message), { status, response: result });
+      // The final 5xx of a whole answer is the stream's result, which every attempt would get.
+      const isRefusal = status >= 400 && (status < 500 || timeoutMs !== null);
+      if (isResuming || isRefusal) throw Object.assign(new RefusalError(message), { status, response: result });
       return result;
     }
     yield response;
@@ -279,7 +280,7 @@ class Attempt {
   }
 }
 
-/** A router refused the request with `response`. That is final, unless the attempt was a hedge. */
+/** A router refused the request with `response`. That is final, unless another attempt is accepted. */
 class RefusalError extends TypeError {}
 
 function isEventStream({ status, headers }) {

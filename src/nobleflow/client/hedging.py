@@ -1,6 +1,7 @@
 """Reads from one router, and from a second one while the first is silent or drains. See journal/router-stalls.md."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -35,10 +36,19 @@ class _Read(Generic[ValueT]):
         error = self.task.exception() if self.task.done() and not self.task.cancelled() else None
         return isinstance(error, ApiError) and error.status < 500
 
+    async def wait_for_refusal(self) -> bool:
+        """Wait until the read ends, and return whether it was refused."""
+        with contextlib.suppress(ApiError):
+            await self.task
+        return self.is_refused
+
     async def discard(self) -> None:
         self.task.cancel()
         await asyncio.wait([self.task])
         await self.attempt.aclose()
+
+
+_HedgeSender = Callable[[_Read[ValueT]], Awaitable[None]]
 
 
 class HedgedReader(Generic[ValueT]):
@@ -51,6 +61,8 @@ class HedgedReader(Generic[ValueT]):
         self._create_attempt = create_attempt
         self._current: _Read[ValueT] | None = None
         self._second: _Read[ValueT] | None = None
+        self._has_unanswered_hedge = False
+        """A hedge of the current read timed out or failed, so its router may have accepted the request."""
 
     def start_move(self) -> None:
         """Open a second attempt now. Reads continue on the first until that one answers, so it may repeat values."""
@@ -59,23 +71,30 @@ class HedgedReader(Generic[ValueT]):
 
     async def read(self, hedge_after_seconds: float | None) -> ValueT:
         """Return the first value that arrives. After `hedge_after_seconds`, try the other routers, one at a time."""
-        return await self._read(partial(self._send_hedges, hedge_after_seconds))
+        return await self._read(partial(self._send_hedges, hedge_after_seconds), partial(self._send_hedges, None))
 
     async def read_without_keepalives(self, interval_seconds: float) -> ValueT:
         """Silence proves nothing here, so the first attempt stays open while a second visits the others in turn."""
-        return await self._read(partial(self._rotate_hedges, interval_seconds))
+        rotate_hedges = partial(self._rotate_hedges, interval_seconds)
+        return await self._read(rotate_hedges, rotate_hedges)
 
     async def aclose(self) -> None:
         reads, self._current, self._second = (self._current, self._second), None, None
         await asyncio.gather(*(read.discard() for read in reads if read))
 
-    async def _read(self, send_hedges: Callable[[_Read[ValueT]], Awaitable[None]]) -> ValueT:
+    async def _read(self, send_hedges: _HedgeSender[ValueT], send_hedges_of_repeat: _HedgeSender[ValueT]) -> ValueT:
         url = self._failover.router_url
         self._current = _Read(self._current.attempt if self._current else self._create_attempt(url), url)
         self._failover.start_wait()
+        self._has_unanswered_hedge = False
         try:
             if not await self._race_attempts(None):
                 await send_hedges(self._current)
+            if self._has_unanswered_hedge and await self._current.wait_for_refusal():
+                # If that hedge was accepted, the idempotency key attaches this repeat to its stream.
+                await self._current.discard()
+                self._current = _Read(self._create_attempt(url), url)
+                await send_hedges_of_repeat(self._current)
             return await self._current.task
         except BaseException:
             await self.aclose()
@@ -100,14 +119,20 @@ class HedgedReader(Generic[ValueT]):
             for url in self._failover.list_hedge_urls():
                 if read.task.done():
                     return
-                self._second = _Read(self._create_attempt(url), url)
-                if await self._race_attempts(interval_seconds):
+                hedge = self._second = _Read(self._create_attempt(url), url)
+                # These attempts have no response timeout, so the interval also bounds the wait after a refusal.
+                if await self._race_attempts(interval_seconds, timeout_after_refusal_seconds=interval_seconds):
                     return
                 await self._discard_second()
+                if hedge.is_refused and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
+                    self._failover.router_url = url
+                    await hedge.task  # Raises the refusal.
             # An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
             interval_seconds *= 2
 
-    async def _race_attempts(self, timeout_seconds: float | None) -> bool:
+    async def _race_attempts(
+        self, timeout_seconds: float | None, *, timeout_after_refusal_seconds: float | None = None
+    ) -> bool:
         """Return whether a second attempt has answered before the first, and replaced it. One that fails is closed."""
         first, second = self._current, self._second
         if first is None or second is None:
@@ -116,11 +141,14 @@ class HedgedReader(Generic[ValueT]):
         if _has_succeeded(first.task):
             return False
         if first.task.done():
+            timeout_seconds = timeout_after_refusal_seconds if first.is_refused else timeout_seconds
             await asyncio.wait([second.task], timeout=timeout_seconds)
         if has_won := _has_succeeded(second.task):
             self._current, self._second = second, first
             self._failover.router_url = second.router_url
             self.switch_count += 1
+        elif not second.is_refused:
+            self._has_unanswered_hedge = True
         await self._discard_second()
         return has_won
 

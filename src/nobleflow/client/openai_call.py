@@ -24,7 +24,7 @@ _DATA_PATTERN = re.compile(rb"^data: (.*)", re.MULTILINE)
 
 
 class RefusedRequestError(ApiError):
-    """The caller's response, unless the attempt was a hedge."""
+    """The caller's response, unless another attempt is accepted."""
 
     def __init__(self, response: httpx2.Response) -> None:
         super().__init__(response.status_code, "http_error", response.text)
@@ -120,7 +120,7 @@ class OpenAiCall:
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
             error_type = httpx2.RemoteProtocolError if is_retryable or status == 429 else _RefusedResumptionError
             raise error_type(f"{status=} with body={response.content[:400]!r}")
-        if response.is_error and not self.awaits_whole_answer:
+        if response.is_client_error or (response.is_error and not self.awaits_whole_answer):
             raise RefusedRequestError(response)
         # The connection reads this value again when the body starts.
         attempt.extensions["timeout"]["read"] = self._pool.idle_timeout_seconds

@@ -10,7 +10,7 @@ import openai
 import pytest
 
 from nobleflow.client import AsyncClient
-from nobleflow.client.failover import MAX_HEDGE_BUDGET
+from nobleflow.client.failover import HEDGE_TIMEOUT_SECONDS, MAX_HEDGE_BUDGET
 from nobleflow.client.openai import create_async_http_client, create_http_client
 from nobleflow.protocol.errors import RequestError
 from nobleflow.streams.interface import StreamSink
@@ -272,3 +272,37 @@ async def test_refused_hedge_neither_replaces_a_new_request_nor_is_repeated(
         acceptance = defer_acceptance(gateway, lambda: full_service.create_stream.called)
         await asyncio.gather(start_reading([routers[0], full_router, other_full_router], 0.5), acceptance)
     assert (gateway.create_stream.call_count, full_service.create_stream.call_count) == (1, 1)
+
+
+@pytest.mark.parametrize("has_hedge_timed_out", [False, True])
+async def test_refusal_of_a_new_request_is_not_final_if_its_hedge_is_accepted(
+    gateway: FakeStreamService, start_reading: Callable, has_hedge_timed_out: bool
+) -> None:
+    # The native clients would retry `overloaded` anyway.
+    refusal = RequestError("insufficient_balance", "the balance is reserved")
+    async with serve_api() as first_router, serve_api() as second_router, serve_api() as last_router:
+        first_request = first_router.stream_service.create_stream = Mock()
+        hedge = second_router.stream_service.create_stream = Mock()
+        last_router.stream_service.refusal = refusal
+
+        def share_streams(router: Api) -> None:
+            router.stream_service.create_stream, router.stream_service.streams = gateway.create_stream, gateway.streams
+
+        async def answer_requests() -> None:
+            await wait_until(lambda: first_request.called and hedge.called)
+            if has_hedge_timed_out:
+                gateway.create_stream(hedge.call_args.args[0], Mock()).close()
+                await wait_until(lambda: hedge.return_value.close.called)
+                # The refusal of the last router ends the hedging first.
+                await asyncio.sleep(0.3)
+                share_streams(first_router)
+                first_request.call_args.args[1].fail(refusal)
+            else:
+                first_request.call_args.args[1].fail(refusal)
+                await asyncio.sleep(1.5 * HEDGE_TIMEOUT_SECONDS)
+                assert not hedge.return_value.close.called
+                share_streams(second_router)
+                gateway.create_stream(*hedge.call_args.args)
+
+        await asyncio.gather(start_reading([first_router, second_router, last_router], 0.5), answer_requests())
+    assert len(gateway.streams) == 1

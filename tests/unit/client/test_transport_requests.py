@@ -82,3 +82,41 @@ async def test_whole_answer_keeps_its_first_connection_while_other_routers_are_s
         gateway.streams[0].append_tokens("a")
         gateway.streams[0].finish()
         assert await results == ["a"]
+
+
+@with_both_languages
+@pytest.mark.parametrize("refused_index", [0, 1])
+async def test_whole_answer_waits_for_the_attempt_that_is_not_refused(language: str, refused_index: int) -> None:
+    async with serve_api() as first_router, serve_api() as second_router:
+        services = [first_router.stream_service, second_router.stream_service]
+        for service in services:
+            service.create_stream = Mock()
+        urls = [first_router.url, second_router.url]
+        results = asyncio.create_task(run_calls(language, urls, API_KEY, MODEL.name, Call(max_retries=0)))
+        await asyncio.sleep(transport.WHOLE_ANSWER_HEDGE_SECONDS)
+        await wait_until(lambda: all(service.create_stream.called for service in services))
+        services.pop(refused_index).create_stream.call_args.args[1].fail(RequestError("overloaded", "no free slot"))
+        await asyncio.sleep(0.5)
+        [service] = services
+        arguments = service.create_stream.call_args.args
+        del service.create_stream
+        service.set_answer("a")
+        service.create_stream(*arguments)
+        assert await results == ["a"]
+
+
+@with_both_languages
+async def test_refusal_after_an_unanswered_hedge_is_repeated_once(language: str) -> None:
+    async with serve_api() as full_router, serve_api() as failing_router:
+        refusal = RequestError("overloaded", "no free slot")
+        create_stream = full_router.stream_service.create_stream = Mock()
+        hedge = failing_router.stream_service.create_stream = Mock()
+        urls, call = [full_router.url, failing_router.url], Call(stream=True, max_retries=0)
+        results = asyncio.create_task(run_calls(language, urls, API_KEY, MODEL.name, call))
+        await wait_until(lambda: create_stream.called and hedge.called)
+        hedge.call_args.args[1].fail(RequestError("unavailable", "no quorum"))
+        create_stream.side_effect = lambda _, sink: sink.fail(refusal) or Mock()
+        create_stream.call_args.args[1].fail(refusal)
+        assert await results == ["RateLimitError"]
+    keys = [call.args[0].idempotency_key for call in create_stream.call_args_list]
+    assert keys == [hedge.call_args.args[0].idempotency_key] * 2

@@ -321,6 +321,8 @@ export class HedgedReader {
   #createAttempt;
   #current = null;
   #second = null;
+  // A hedge of the current read timed out or failed, so its router may have accepted the request.
+  #hasUnansweredHedge = false;
 
   constructor(failover, createAttempt) {
     this.#failover = failover;
@@ -340,7 +342,8 @@ export class HedgedReader {
 
   /** Silence proves nothing here, so the first attempt stays open while a second visits the others in turn. */
   readWithoutKeepalives(intervalMs) {
-    return this.#read((read) => this.#rotateHedges(read, intervalMs));
+    const rotateHedges = (read) => this.#rotateHedges(read, intervalMs);
+    return this.#read(rotateHedges, rotateHedges);
   }
 
   abort(reason) {
@@ -348,12 +351,19 @@ export class HedgedReader {
     this.#current = this.#second = null;
   }
 
-  async #read(sendHedges) {
+  async #read(sendHedges, sendHedgesOfRepeat) {
     const { routerUrl } = this.#failover;
     let read = (this.#current = startRead(this.#current?.attempt ?? this.#createAttempt(routerUrl), routerUrl));
     this.#failover.startWait();
+    this.#hasUnansweredHedge = false;
     try {
       read = (await this.#raceAttempts(read, null)) ?? (await sendHedges(read)) ?? read;
+      await read.settlement;
+      if (read.isRefused && this.#hasUnansweredHedge && this.#current === read) {
+        // If that hedge was accepted, the idempotency key attaches this repeat to its stream.
+        read = this.#current = startRead(this.#createAttempt(routerUrl), routerUrl);
+        read = (await sendHedgesOfRepeat?.(read)) ?? read;
+      }
       return await read.result;
     } catch (error) {
       this.abort();
@@ -373,7 +383,7 @@ export class HedgedReader {
       pool.hedgeBudget -= 1;
       this.#discardSecond();
       // That router works, and has answered what any other would.
-      if (hedge.error?.status < 500) break;
+      if (hedge.isRefused) break;
       this.#failover.hedgedUrls.add(routerUrl);
     }
     return null;
@@ -387,25 +397,32 @@ export class HedgedReader {
       for (const routerUrl of this.#failover.listHedgeUrls()) {
         if (read.state !== "pending") return null;
         const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
-        if (await this.#raceAttempts(read, intervalMs)) return hedge;
+        // These attempts have no response timeout, so the interval also bounds the wait after a refusal.
+        if (await this.#raceAttempts(read, intervalMs, intervalMs)) return hedge;
         this.#discardSecond();
+        if (hedge.isRefused && !(await waitForAnyRead([read], intervalMs))) {
+          this.#failover.routerUrl = routerUrl;
+          throw hedge.error;
+        }
       }
     }
     return null;
   }
 
   /** Returns a second attempt's read if it has succeeded before `first`, and replaced it. One that fails is aborted. */
-  async #raceAttempts(first, timeoutMs) {
+  async #raceAttempts(first, timeoutMs, timeoutAfterRefusalMs = null) {
     const second = this.#second;
     if (!second) return null;
     await waitForAnyRead([first, second], timeoutMs);
     if (first.state === "succeeded" && second.state === "pending") return null;
-    if (first.state === "failed") await waitForAnyRead([second], timeoutMs);
+    if (first.state === "failed") await waitForAnyRead([second], first.isRefused ? timeoutAfterRefusalMs : timeoutMs);
     const hasWon = second.state === "succeeded" && this.#second === second;
     if (hasWon) {
       [this.#current, this.#second] = [second, first];
       this.#failover.routerUrl = second.routerUrl;
       this.switchCount += 1;
+    } else if (!second.isRefused) {
+      this.#hasUnansweredHedge = true;
     }
     this.#discardSecond();
     return hasWon ? second : null;
@@ -430,7 +447,7 @@ function startRead(attempt, routerUrl) {
   const read = { attempt, routerUrl, state: "pending", result: attempt.read() };
   read.settlement = read.result.then(
     () => (read.state = "succeeded"),
-    (error) => Object.assign(read, { state: "failed", error }),
+    (error) => Object.assign(read, { state: "failed", error, isRefused: error?.status < 500 }),
   );
   return read;
 }

@@ -51,6 +51,8 @@ class Reader(ResponseListener):
         self._failover: Failover | None = None
         self._hedge_plan: Iterator[tuple[str, float | None]] = iter(())
         self._hedged_silence_start = 0.0
+        self._has_unanswered_hedge = False
+        """A hedge timed out or failed, so its router may have accepted the request."""
         rtt_seconds = client.plan.rtt_seconds
         self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
         """From an event at the socket to the arrival of a request on a new connection."""
@@ -68,7 +70,8 @@ class Reader(ResponseListener):
     def handle_success(self, response: Response) -> None:
         if response is self._hedge:
             assert self._response is not None
-            has_recovered = self._response.silent_since - self._context.start_time > response.record.sent_at
+            last_read_time = self._response.silent_since - self._context.start_time
+            has_recovered = self._response.record.status == 200 and last_read_time > response.record.sent_at
             (response if has_recovered and not self._is_moving else self._response).finish("superseded")
         elif self._hedge is not None:
             self._hedge.finish("superseded")
@@ -121,6 +124,9 @@ class Reader(ResponseListener):
             self._context.counts["retries"] += 1
             self._retry_request(response.suggested_urls)
             self._failure_count += 1
+        elif has_failed and self._receipt is None and self._has_unanswered_hedge:
+            self._context.counts["retries"] += 1
+            self._timer = self._context.timers.call_later(self._reaction_seconds, self._repeat_refused_request)
         else:
             client.remove_reader(self)
 
@@ -171,6 +177,13 @@ class Reader(ResponseListener):
         self._response = self._open_response(self._router, self._next_offset)
         self._schedule_hedge(self._response.silent_since)
 
+    def _repeat_refused_request(self) -> None:
+        """If a hedge was accepted, the idempotency key attaches this repeat to its stream. The repeat is not hedged."""
+        self._has_unanswered_hedge = False
+        self._send_request()
+        assert self._response is not None
+        self._hedged_silence_start, self._hedge_plan = self._response.silent_since, iter(())
+
     def _open_response(self, router: RouterEntry, next_offset: int) -> Response:
         client = self._client
         request = client.create_request
@@ -211,6 +224,7 @@ class Reader(ResponseListener):
 
     def _handle_lost_hedge(self, hedge: Response) -> None:
         is_refused = not is_retryable(hedge.record.status)
+        self._has_unanswered_hedge |= not is_refused
         if not self._is_moving and not self._get_failover().record_lost_hedge(hedge.router.url, is_refused=is_refused):
             self._hedge_plan = iter(())
         # The timer of an abandoned hedge has already run for the reaction time.
