@@ -69,6 +69,19 @@ Preallocation was [later removed](compaction.md#decisions), and so were the catc
 - **Files stay open.** The first version opened a file for each read. Running out of descriptors would then either stop
   the process or look like corruption, on several members at once.
 
+## A read error is not corruption
+Reads used to return no bytes after an I/O error, so the checksum failed and the item counted as lost. The audit scenario
+`progress.only_copy_is_briefly_unreadable` turned that into a real loss: one member lagged, one returned with an empty
+disk, and the third had `EIO` for 14 s. Its snapshot manifest listed intact items as missing, the followers recovered
+without them, and it then dropped the only copy.
+
+A failed read now has its own result. The item stays present, so followers wait for it, and each request and scrubber pass
+reads it again. Ignoring the error would have been simpler, but a bad sector would then never be repaired, so the item is
+also fetched until a read or a peer supplies it. `pread` returns a short result if only a later page fails, so it is
+repeated until the end of the file. The startup scan had the same defect, and deleted a snapshot or an archive after one
+failed read. It now refuses to start, as it does for an unreadable vocabulary. The cost is availability: a transfer waits
+for as long as the only copy is unreadable, and a bad sector that the startup scan reads needs an operator.
+
 ## Cost
 At peak, by thread CPU time in one run on the busy machine: 6.1% of a core in the journal's calls (3.7 receiving and
 decoding, 1.4 `flush`, 0.7 completions, 0.3 timers) and 4.2% in the writer threads, together 2.8 µs per token. Sockets

@@ -25,6 +25,8 @@ class MemoryDisk:
         """While this is 0, every write fails."""
         self.is_failing = False
         """While set, every write fails although there is space."""
+        self.is_unreadable: Callable[[ReadFile], bool] = lambda _: False
+        """Selects the reads that fail with an I/O error."""
         self.is_hung = False
         """While set, no new batch starts. `resume_writes` ends that."""
         self.waiting_submissions: list[Callable[[], None]] = []
@@ -103,7 +105,8 @@ class MemoryStorage:
                 return StorageCompletion(queue, "[Errno 5] Input/output error")
             self.disk.run_operation(operation)
             if isinstance(operation, ReadFile):
-                contents.append(self.disk.read_file(operation.name, operation.offset, operation.size_bytes))
+                content = self.disk.read_file(operation.name, operation.offset, operation.size_bytes)
+                contents.append(None if self.disk.is_unreadable(operation) else content)
         return StorageCompletion(queue, contents=tuple(contents))
 
     def crash(self, random: Random) -> None:

@@ -109,6 +109,29 @@ def test_item_without_an_intact_copy_does_not_block_a_transfer(cluster: JournalC
     assert node.read_archive(segment_id) == [None, *PAYLOADS[1:]]
 
 
+def test_transfer_waits_for_the_only_copy_while_its_reads_fail(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster, PAYLOADS[:1])
+    source, erased, lagging = cluster.nodes
+    cluster.isolate(lagging)
+    for payload in PAYLOADS[1:]:
+        cluster.commit_entry(segment_id, payload)
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    source.disk.is_unreadable = lambda _: True
+    source.restart()  # Its log now starts at its snapshot, so both followers need a transfer.
+    erased.restart(MemoryDisk())
+    assert source.read_item(segment_id, 1) is None
+    cluster.heal()
+    cluster.advance_time(14)
+    assert erased.journal.get_phase(segment_id) == "recovering"
+    statistics = source.journal.get_statistics()
+    assert statistics.storage_error_count > 0 and statistics.corruption_count == 0
+
+    source.disk.is_unreadable = lambda _: False
+    cluster.run_until(lambda: list_phases(cluster, segment_id) == ["active"] * 3)
+    assert all(node.read_archive(segment_id) == PAYLOADS for node in cluster.nodes)
+    assert source.journal.get_statistics().missing_item_count == 0
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_snapshots_cannot_undo_a_forced_close(restarts: bool) -> None:
     cluster = JournalCluster()

@@ -116,6 +116,32 @@ def test_item_without_an_intact_copy_is_reported_and_does_not_block_readiness(cl
     assert all(node.read_archive(segment_id) == [None, *PAYLOADS[1:]] for node in cluster.nodes)
 
 
+def test_items_survive_read_errors_on_all_members(cluster: JournalCluster) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster))
+    for node in cluster.nodes:
+        node.disk.is_unreadable = lambda _: True
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+    for node in cluster.nodes:
+        assert node.journal.get_statistics().missing_item_count == len(PAYLOADS)
+        node.disk.is_unreadable = lambda _: False
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+
+    assert [node.journal.get_statistics().missing_item_count for node in cluster.nodes] == [0, 0, 0]
+    assert all(node.read_archive(segment_id) == PAYLOADS for node in cluster.nodes)
+
+
+def test_items_on_permanently_unreadable_sectors_are_repaired(cluster: JournalCluster) -> None:
+    segment_id = close_segment(cluster, fill_segment(cluster))
+    cluster.advance_time(3)
+    node = cluster.nodes[0]
+    size_bytes = len(get_archive_file(node))
+    node.disk.is_unreadable = lambda read: read.offset < size_bytes
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+
+    cluster.isolate(node)
+    assert node.read_archive(segment_id) == PAYLOADS
+
+
 def test_items_without_an_intact_copy_do_not_starve_later_ones(cluster: JournalCluster) -> None:
     payloads = [b"<%d>" % index for index in range(600)]
     segment_id = close_segment(cluster, fill_segment(cluster, payloads))

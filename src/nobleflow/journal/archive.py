@@ -59,6 +59,8 @@ class Archive:
         self.index = bytearray()
         self.missing_indexes: dict[int, None] = {}
         """The items to fetch from a peer."""
+        self._read_error_indexes: set[int] = set()
+        """The missing items whose last read failed. They may be intact, so this member still holds and reads them."""
         self.erased_indexes: set[int] = set()
         self._obsolete_ranges: list[ItemRange] = []
         """To be overwritten with zeros."""
@@ -75,8 +77,11 @@ class Archive:
         return 0 <= item_index < self.get_item_count() and self._get_slot(item_index)[0] != 0
 
     def is_readable(self, item_index: int) -> bool:
-        is_unavailable = item_index in self.missing_indexes or item_index in self.erased_indexes
-        return self.has_item(item_index) and not is_unavailable
+        return self.has_item(item_index) and not self.is_lost(item_index) and item_index not in self.erased_indexes
+
+    def is_lost(self, item_index: int) -> bool:
+        """Return whether only a peer can supply the item."""
+        return item_index in self.missing_indexes and item_index not in self._read_error_indexes
 
     def list_item_indexes(self, span: range = range(1, 1 << 63)) -> list[int]:
         """Return the items whose offsets are in `span`: by default, all that exist."""
@@ -104,12 +109,13 @@ class Archive:
         self.erased_indexes |= new_indexes
         self._obsolete_ranges += self.list_ranges(new_indexes, max_gap_bytes=0)
         for item_index in new_indexes:
-            self.missing_indexes.pop(item_index, None)
+            self._cancel_fetch(item_index)
 
     def discard_items(self) -> None:
         self._obsolete_ranges += self.list_ranges(self.list_item_indexes(), max_gap_bytes=0)
         self.index.clear()
         self.missing_indexes.clear()
+        self._read_error_indexes.clear()
 
     def list_ranges(self, item_indexes: Iterable[int], max_gap_bytes: int = _MAX_READ_GAP_BYTES) -> list[ItemRange]:
         """Group items into short ranges, each of which lies either in the file or in the buffer."""
@@ -134,15 +140,24 @@ class Archive:
         start = item_range.offset - self.written_bytes
         return bytes(self.buffer[start : start + item_range.size_bytes]) if start >= 0 else None
 
-    def verify_range(self, item_range: ItemRange, content: bytes) -> Iterator[tuple[int, bytes | None]]:
-        """Yield the readable items that have not moved since the read. A corrupt one is None, and becomes missing."""
+    def verify_range(self, item_range: ItemRange, content: bytes | None) -> Iterator[tuple[int, bytes | None]]:
+        """Yield the readable items that have not moved since the read. A corrupt one is None, and becomes lost.
+
+        `content` is None after an I/O error. The items are then fetched too, because the error may be permanent.
+        """
         item_count = self.get_item_count()
         for read_offset, item_index in item_range.items:
-            if item_index >= item_count or item_index in self.missing_indexes:
+            if item_index >= item_count or self.is_lost(item_index):
                 continue
             offset, size_bytes, checksum = self._get_slot(item_index)
             if offset != read_offset:
                 continue
+            if content is None:
+                if item_index not in self.erased_indexes:
+                    self.missing_indexes[item_index] = None
+                    self._read_error_indexes.add(item_index)
+                continue
+            self._cancel_fetch(item_index)
             data = content[offset - item_range.offset : offset - item_range.offset + size_bytes]
             if item_index in self.erased_indexes:
                 if data.strip(b"\0"):  # The process stopped between the catalog's write and the zeros.
@@ -193,7 +208,11 @@ class Archive:
         if previous_bytes:
             self._obsolete_ranges.append(ItemRange(previous_offset, previous_bytes, []))
         _SLOT.pack_into(self.index, item_index * _SLOT.size, *slot)
+        self._cancel_fetch(item_index)
+
+    def _cancel_fetch(self, item_index: int) -> None:
         self.missing_indexes.pop(item_index, None)
+        self._read_error_indexes.discard(item_index)
 
     def _append_data(self, data: bytes) -> int:
         if not self.written_bytes and not self.buffer:

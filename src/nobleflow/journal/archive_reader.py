@@ -52,7 +52,7 @@ class ArchiveReader:
         else:
             callback(read.items)
 
-    def finish_reads(self, contents: Iterable[bytes]) -> None:
+    def finish_reads(self, contents: Iterable[bytes | None]) -> None:
         reads, self._submitted_reads = self._submitted_reads, []
         self._start_reads()
         remaining_contents = iter(contents)

@@ -109,7 +109,7 @@ class ArchiveStore:
         self.damaged_segment_ids[segment_id] = set()
         self._check_fetch(segment_id)
 
-    def verify_range(self, archive: Archive, item_range: ItemRange, content: bytes) -> dict[int, bytes]:
+    def verify_range(self, archive: Archive, item_range: ItemRange, content: bytes | None) -> dict[int, bytes]:
         """Return the intact items of a read, and start the repair of the others."""
         items = {}
         if self.archives.get(archive.segment_id) is archive:
@@ -119,6 +119,9 @@ class ArchiveStore:
                     self.damaged_segment_ids[archive.segment_id] = set()
                 else:
                     items[item_index] = data
+            if archive.missing_indexes:
+                self.damaged_segment_ids.setdefault(archive.segment_id, set())
+            self._check_fetch(archive.segment_id)
         return items
 
     def get_erasures(self, segment_id: SegmentId) -> Erasures:

@@ -36,7 +36,7 @@ class FileStorage:
     """Every file stays open, with O_DSYNC.
 
     A log write is therefore one system call, which matters because a writer thread competes for the GIL after each
-    one, and a read cannot fail for lack of file descriptors, which would look like corruption.
+    one, and a read cannot fail for lack of file descriptors.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -95,10 +95,19 @@ class FileStorage:
         return {name: os.fstat(fd).st_size for name, fd in self._file_descriptors.items()}
 
     def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
+        content = b""
         try:
-            return os.pread(self._file_descriptors[name], size_bytes, offset)
-        except (KeyError, OSError):
+            # A short result is not the end of the file if the next page is unreadable. Only the next call tells.
+            while len(content) < size_bytes and (
+                chunk := os.pread(self._file_descriptors[name], size_bytes - len(content), offset + len(content))
+            ):
+                content += chunk
+        except KeyError:
             return b""
+        except OSError as error:
+            error.filename = name
+            raise
+        return content
 
     def get_free_bytes(self) -> int:
         return self._free_bytes
@@ -118,13 +127,27 @@ class FileStorage:
         return status.f_bavail * status.f_frsize
 
     def _run_batch(self, queue: StorageQueue, operations: list[StorageOperation]) -> StorageCompletion:
+        contents = []
         try:
-            contents = tuple(content for content in map(self._run_operation, operations) if content is not None)
+            for operation in operations:
+                if isinstance(operation, ReadFile):
+                    contents.append(self._run_read(operation))
+                else:
+                    self._run_write(operation)
         except OSError as error:
             return StorageCompletion(queue, str(error))
-        return StorageCompletion(queue, contents=contents)
+        return StorageCompletion(queue, contents=tuple(contents))
 
-    def _run_operation(self, operation: StorageOperation) -> bytes | None:
+    def _run_read(self, read: ReadFile) -> bytes | None:
+        if read.bypasses_cache:
+            self._drop_cached_pages(read.name, read.offset, read.size_bytes)
+        try:
+            # If another queue deletes the file meanwhile, the journal ignores the result.
+            return self.read_file(read.name, read.offset, read.size_bytes)
+        except OSError:
+            return None
+
+    def _run_write(self, operation: WriteFile | ReplaceFile | DeleteFile | TruncateFile) -> None:
         match operation:
             case WriteFile(name, offset, data):
                 self._write_file(name, offset, data)
@@ -134,12 +157,6 @@ class FileStorage:
                 self._delete_file(name)
             case TruncateFile(name, size_bytes):
                 os.ftruncate(self._open_file(name), size_bytes)
-            case ReadFile(name, offset, size_bytes, bypasses_cache):
-                if bypasses_cache:
-                    self._drop_cached_pages(name, offset, size_bytes)
-                # If another queue deletes the file meanwhile, the journal ignores the result.
-                return self.read_file(name, offset, size_bytes)
-        return None
 
     def _drop_cached_pages(self, name: str, offset: int, size_bytes: int) -> None:
         # The kernel keeps the folios that lie only partly in the range.

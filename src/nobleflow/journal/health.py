@@ -93,6 +93,9 @@ class MonitoredStorage:
 
     def record_completion(self, completion: StorageCompletion) -> None:
         del self._submit_times[completion.queue]
+        if None in completion.contents:
+            self.error_count += 1
+            logger.warning("journal read failed", extra={"queue": completion.queue})
         if completion.error is None:
             self._retry_times.pop(completion.queue, None)
             return

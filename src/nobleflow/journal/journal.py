@@ -53,7 +53,7 @@ class Journal:
         request_flush: Callable[[], None],
         list_alive_peers: Callable[[Iterable[ProcessId]], Sequence[ProcessId]],
     ) -> None:
-        """Scan the disk. No callback runs yet. Raises FormatVersionError for files of another release.
+        """Scan the disk. No callback runs yet. Raises OSError, or FormatVersionError for files of another release.
 
         `list_alive_peers` returns first those that are nearest to the given processes.
         """

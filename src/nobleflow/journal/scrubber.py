@@ -16,7 +16,7 @@ MIN_STEP_SECONDS = 0.05
 """Bounds the rate of disk operations, and of small items."""
 PASS_INTERVAL_SECONDS = 60.0
 
-_Step = tuple[ReadFile, Callable[[bytes], None]]
+_Step = tuple[ReadFile, Callable[[bytes | None], None]]
 
 
 class Scrubber:
@@ -27,7 +27,7 @@ class Scrubber:
         self._context = context
         self._store = store
         self._steps: Iterator[_Step] | None = self._list_steps()
-        self._verify_content: Callable[[bytes], None] = lambda _: None
+        self._verify_content: Callable[[bytes | None], None] = lambda _: None
         self._step_time = 0.0
 
     def start_step(self) -> None:
@@ -47,7 +47,7 @@ class Scrubber:
         if self.has_verified_archives:
             self._step_time = now + max(read.size_bytes / BYTES_PER_SECOND, MIN_STEP_SECONDS)
 
-    def finish_step(self, content: bytes) -> None:
+    def finish_step(self, content: bytes | None) -> None:
         self._verify_content(content)
         self.start_step()
 
@@ -69,11 +69,15 @@ class Scrubber:
         if location and location.offset + location.size_bytes <= archive.written_bytes:
             yield build_read(location.offset, location.size_bytes), partial(self._verify_index, archive, location)
 
-    def _verify_items(self, archive: Archive, item_range: ItemRange, content: bytes) -> None:
+    def _verify_items(self, archive: Archive, item_range: ItemRange, content: bytes | None) -> None:
         items = self._store.verify_range(archive, item_range, content)
         self._context.observer.inspect_items(archive.segment_id, items.values())
 
-    def _verify_index(self, archive: Archive, location: IndexLocation, content: bytes) -> None:
-        if self._store.archives.get(archive.segment_id) is archive and not location.matches_index(content):
+    def _verify_index(self, archive: Archive, location: IndexLocation, content: bytes | None) -> None:
+        if self._store.archives.get(archive.segment_id) is not archive:
+            return
+        if content is not None:
+            if location.matches_index(content):
+                return
             self._context.storage.record_corruption(archive.name, location.offset)
-            self._store.rewrite_index(archive.segment_id)
+        self._store.rewrite_index(archive.segment_id)

@@ -79,7 +79,7 @@ class SnapshotSender:
             replica.log.build_prefix(replica.applied_index),
             len(parts),
             build_bitmap(archive.list_item_indexes()),
-            build_bitmap(archive.missing_indexes),
+            build_bitmap([index for index in archive.missing_indexes if archive.is_lost(index)]),
             self._store.get_erasures(replica.segment_id),
         )
         return _Upload(self._context.random.getrandbits(61) + 1, manifest, parts)

@@ -41,7 +41,7 @@ class TruncateFile:
 
 @dataclass(frozen=True, slots=True)
 class ReadFile:
-    """It never fails: the result is short or empty if the file is short, missing or unreadable."""
+    """The result is short if the file is short or missing. After an I/O error it is None, and the batch continues."""
 
     name: str
     offset: int
@@ -56,7 +56,7 @@ StorageOperation = WriteFile | ReplaceFile | DeleteFile | TruncateFile | ReadFil
 class StorageCompletion:
     queue: StorageQueue
     error: str | None = None
-    contents: tuple[bytes, ...] = ()
+    contents: tuple[bytes | None, ...] = ()
     """The result of each `ReadFile`."""
 
 
@@ -65,7 +65,7 @@ class Storage(Protocol):
         """Return the size of each file by name. Called at startup, when everything readable is also durable."""
 
     def read_file(self, name: str, offset: int, size_bytes: int) -> bytes:
-        """Run a `ReadFile` and wait for it. Called only at startup."""
+        """Run a `ReadFile` and wait for it. An I/O error raises OSError. Called only at startup."""
 
     def get_free_bytes(self) -> int:
         """Return a recent measurement, without waiting for the disk."""

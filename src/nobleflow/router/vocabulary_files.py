@@ -1,6 +1,5 @@
 """Loads the models' vocabularies, and keeps a copy of each in the data directory for the streams that outlive it."""
 
-import contextlib
 import logging
 import threading
 from collections.abc import Iterable
@@ -37,10 +36,15 @@ class VocabularyFiles:
         self._directory = directory
         self._writer: threading.Thread | None = None
         for path in directory.glob("*"):
-            with contextlib.suppress(OSError, ValueError):
+            try:
                 vocabulary = msgspec.msgpack.decode(path.read_bytes(), type=Vocabulary)
                 if vocabulary.digest.hex() == path.name:
                     self.saved[vocabulary.digest] = vocabulary
+            except (FileNotFoundError, ValueError):
+                continue
+            except OSError as error:  # The file may be intact, and the only copy.
+                error.filename = str(path)
+                raise
         for vocabulary in self.by_model.values():
             if vocabulary.digest not in self.saved:
                 self._write_file(vocabulary)

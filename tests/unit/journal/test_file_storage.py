@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import stat
 import time
 from collections.abc import AsyncIterator
@@ -16,7 +18,7 @@ from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.records import RECORD_HEADER_BYTES, FormatVersionError, encode_file_header
-from nobleflow.journal.storage import DeleteFile, StorageCompletion, WriteFile
+from nobleflow.journal.storage import DeleteFile, ReadFile, StorageCompletion, WriteFile
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from tests.support import wait_until
 
@@ -210,6 +212,26 @@ def test_directory_is_locked_until_it_is_closed(tmp_path: Path) -> None:
 
     storage.close()
     FileStorage(tmp_path).close()
+
+
+@pytest.mark.parametrize("readable_bytes", [0, 2])
+async def test_read_error_is_not_reported_as_a_short_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, readable_bytes: int
+) -> None:
+    def read_until_bad_sector(fd: int, size_bytes: int, offset: int) -> bytes:
+        if offset >= readable_bytes:
+            raise OSError(errno.EIO, "Input/output error")
+        return b"data"[offset : min(offset + size_bytes, readable_bytes)]
+
+    (tmp_path / "file").write_bytes(b"data")
+    monkeypatch.setattr(os, "pread", read_until_bad_sector)
+    completions: asyncio.Queue[StorageCompletion] = asyncio.Queue()
+    with contextlib.closing(FileStorage(tmp_path)) as storage:
+        with pytest.raises(OSError, match="Input/output error: 'file'"):
+            storage.read_file("file", 0, 4)
+        storage.start(asyncio.get_running_loop(), completions.put_nowait)
+        storage.submit_operations("read", [ReadFile("file", 0, 4), ReadFile("missing", 0, 4)])
+        assert await completions.get() == StorageCompletion("read", contents=(None, b""))
 
 
 async def test_failed_operation_ends_its_batch_and_the_writer_continues(tmp_path: Path) -> None:
