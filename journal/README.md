@@ -5,12 +5,14 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 
 | Streams and routers | |
 |---|---|
-| [Segments and receipts](segments-and-receipts.md) | Short-lived logs instead of snapshots and reconfiguration, and receipts instead of a directory |
-| [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's edge, leader and home |
+| [Segments and receipts](segments-and-receipts.md) | Short-lived logs for streams, and receipts instead of a directory |
+| [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's roles, and one owner for its state |
 | [Admission](admission.md) | A slot before the reservation, fair shares between wallets, and streams without a reader |
+| [Slot acquisition](slot-acquisition.md) | One state machine that finds a slot for every purpose |
 | [Undelivered answers](billing-undelivered-answers.md) | Charging nothing to a caller that got neither text nor a receipt |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
+| [The cost of standbys](standby-cost.md) | What standbys cost other streams |
 | [The storm's tail](storm-tail.md) | Load sharing between pools, the loss alarm, bursts and long contexts |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
@@ -19,15 +21,16 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
-| [Data plane](data-plane.md) | A whole tick's tokens at once, and why that is not yet half of the CPU time |
+| [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |
 | [Tick](tick.md) | A long tick that delays no handoff, and the hold as a reserve |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
-| [Reconnect storms](reconnect-storms.md) | Admitting TLS handshakes, and the order of recovery after a restart of all routers |
+| [Reconnect storms](reconnect-storms.md) | The order of recovery after a restart of all routers |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
 | [Kernel cache](kernel-cache.md) | Starting with the right machine code from any state of the cache |
 | [Memory](memory.md) | Reference cycles, streams that never ended, and what may block the event loop |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
+| [Cells](cells.md) | A process's cost in a large cluster: overlapping neighbors against disjoint cells |
 
 | Replicated journal | |
 |---|---|
@@ -72,7 +75,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | Verification | |
 |---|---|
 | [First working version](first-working-version.md) | The baseline commit and its test results |
-| [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the peak on 16 to 56 machines |
+| [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the runs of the peak on many machines |
 | [The journal at scale](journal-at-scale.md) | Quiet segments, lookups, the rate of a catch-up, and who takes over |
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
