@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import signal
 import socket
 import subprocess
@@ -365,7 +366,12 @@ async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, 
 
 
 @pytest.mark.parametrize("database", ["sqlite"], indirect=True)
-async def test_no_answer_reveals_a_sharded_batch_that_no_standby_has(private_database, start_service, allocate_port):
+async def test_no_answer_reveals_a_sharded_batch_that_no_standby_has(
+    private_database, start_service, allocate_port, monkeypatch
+):
+    # A heartbeat commits too. If its wait is cancelled, the service refuses the batch that is queued behind it, and
+    # the client repeats that batch only after a replicated probe, which this test prevents.
+    monkeypatch.setattr("nobleflow.ledger.client.HEARTBEAT_INTERVAL_SECONDS", math.inf)
     port, wallet_ids = allocate_port(), [f"wallet-{index}" for index in range(20)]
     start_service(port, private_database.dsn)
     async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
