@@ -33,6 +33,10 @@ rejection for overload.
 The tick stays at 60 ms. On one machine 70 ms just meets the latency limit, but between machines 60 ms already gave 97 to 110 ms.
 Starting the workers' hold at a utilization of 0.8 instead of 0.7 gave 105 and 133 ms there, against 97 and 107.
 
+`benchmarks.peers.cpu_per_token` ran commit 94b177f on Python 3.14 and Dynamo in turn, while floods ran on the machine's other
+cores. With one token per event, Nobleflow took 40.0, 42.3 and 41.8 µs per token, of which 7.0 to 7.4 in the ledger, and
+Dynamo 71.6, 71.3 and 68.3. That is no gain over the earlier series, which had 34 to 44 against 74 to 76.
+
 ## Where the time goes
 Samples of a router's CPU time by Python frame, on Python 3.11 and a busy host, one run each:
 

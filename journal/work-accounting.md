@@ -39,6 +39,26 @@ Three limits remain or are new. A query has at most 255 parts, because the first
 advance, and other users of its address wait for it. Large bodies keep their own budget, because one decoding cannot be
 split. Extra readers of a stream are limited, because their cost is in writes, which are not measured by cause.
 
+## Result
+`python -m benchmarks.floods`: 7 s of one flood at one of three routers, which carry 240 streams. Commits a2b7f68 and 94b177f
+ran alternately, three times, with each cluster and its load on four cores. Without a flood the longest stall was 0.08 to 0.15 s.
+Half of the 40 new requests come from the flood's own address.
+
+| Flood | Longest stall, s, before | After | Requests accepted, before | After |
+|---|---|---|---|---|
+| `long-queries` | 1.32, 1.31, 1.31 | 0.12, 0.10, 0.09 | 0, 0, 0 | All |
+| The same with TLS | 1.58, 1.52, 2.48 | 0.10, 0.16, 0.17 | 10, 4, 6 | All |
+| `idle-clients` | 0.13, 0.13, 0.14 | 0.13, 0.09, 0.14 | 0, 0, 0 | All |
+| `reports` | 1.05, 0.49, 0.51 | 0.14, 0.08, 0.10 | 15, 40, 19 | All |
+
+The last row includes a fix of quadratic work in the scheduler. The read queue alone, without the limit on a query's parts,
+kept `long-queries` at 0.3 s in three runs on a busy host and 1.6 s in a fourth, but accepted only 3 to 19 of 20 requests from
+the flood's address.
+
+**Not solved:** handshakes from one address cannot be told apart. In the TLS flood, a new connection from that address waited
+for 1.4 to 1.9 s at the median, and one from another for 0.12 s. A larger flood would reach the queue's timeout, so a load
+balancer must limit each client's new connections.
+
 ## What failed
 - **Batches as long as the other work.** Each port took the other port's batch for other work, so both grew to their limit.
   In a storm of retries on many machines, routers spent most of their time in handshakes while their peers timed out. The
