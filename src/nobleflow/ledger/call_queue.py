@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Callable
+from itertools import chain
 from typing import Any
 
 from msgspec import Raw
@@ -14,9 +15,12 @@ MAX_BYTES_IN_FLIGHT = 256 * 1024
 
 
 class Call:
-    __slots__ = ("callback", "is_cancelled", "lane", "payload")
+    __slots__ = ("callback", "is_cancelled", "lane", "payload", "submitted_at")
 
-    def __init__(self, lane: "Lane", payload: bytes, callback: Callable[[Any], None]) -> None:
+    def __init__(
+        self, lane: "Lane", payload: bytes, callback: Callable[[Any], None], submitted_at: float = 0.0
+    ) -> None:
+        self.submitted_at = submitted_at
         self.lane = lane
         self.payload = Raw(payload)
         self.callback = callback
@@ -50,6 +54,11 @@ class CallQueue:
     def has_batches_in_flight(self) -> bool:
         """Scans do not count: a slow one says nothing about the health of the service."""
         return bool(self._batches)
+
+    def has_urgent_call_before(self, time: float) -> bool:
+        """Return whether the oldest unanswered urgent call was submitted before `time`."""
+        calls = chain(chain.from_iterable(self._batches.values()), self.urgent_calls)
+        return next((call.submitted_at < time for call in calls if call.lane is self.urgent_calls), False)
 
     def take_requests(self, *, needs_heartbeat: bool = False) -> list[LedgerRequest]:
         """Return the requests to send now: each scan alone, and one batch of the other calls."""

@@ -49,6 +49,8 @@ SILENCE_TIMEOUT_SECONDS = 0.4
 """After this long without an answer, the client asks the other services too, but keeps waiting for the first."""
 LINK_TIMEOUT_SECONDS = 6.0
 """Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
+MAX_QUEUE_SECONDS = 0.6
+"""Half of the time after which clients hedge a request, which would double the ledger's load."""
 BULK_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
@@ -89,6 +91,7 @@ class LedgerClient:
         self._futures: set[asyncio.Future[Any]] = set()
         self._active_endpoint: _Endpoint | None = None
         self._waiting_since: float | None = time.monotonic()
+        self._is_overloaded = False
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
         self._revocation_sequence = 0
@@ -127,6 +130,9 @@ class LedgerClient:
     def get_outage_seconds(self) -> float:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
         return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
+
+    def is_overloaded(self) -> bool:
+        return self._is_overloaded
 
     async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 5.0) -> ResultT:
         """Return the result, or raise LedgerError or LedgerUnavailableError. Cancelling stops the retries."""
@@ -190,6 +196,7 @@ class LedgerClient:
         if response.receipt_time:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
+        self._is_overloaded = self._queue.has_urgent_call_before(time.monotonic() - MAX_QUEUE_SECONDS)
         if self._on_revocations and response.revocation_sequence > self._revocation_sequence:
             self._list_revocations(self._on_revocations)
         if self._queue.has_unsent_calls():
@@ -210,7 +217,7 @@ class LedgerClient:
 
     def _submit(self, lane: Lane, operation: Operation[object], callback: Callable[[Any], None]) -> Call:
         try:
-            call = Call(lane, _encode_message(operation), callback)
+            call = Call(lane, _encode_message(operation), callback, time.monotonic())
         except (OverflowError, UnicodeEncodeError) as error:
             self._loop.call_soon(callback, OperationError("invalid", f"invalid operation: {error}"))
             return Call(Lane(), b"", callback)

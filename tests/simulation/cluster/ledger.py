@@ -68,6 +68,10 @@ class LedgerLink:
         self._machine = machine
         self._has_answer = False
 
+    def is_overloaded(self):
+        """The simulated ledger has no limit on its throughput."""
+        return False
+
     def get_outage_seconds(self):
         started_at = self._ledger.outage_started_at
         return 0.0 if started_at is None else self._ledger.events.now - started_at
