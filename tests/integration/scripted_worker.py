@@ -52,6 +52,8 @@ class ScriptedWorker:
         self.text = b""
         """If set, the token at each offset is that byte of it."""
         self.ignored_frame_type: type[frames.Frame] | None = None
+        self.early_token_count = 0
+        """Early tokens that follow each acceptance at once, and so precede the assignment."""
         self.refusal: frames.RefusalReason | None = None
         self.connection_numbers: Iterator[int] = itertools.count(1)
         self._credential = sign_worker_credential(cluster.secrets, self.worker_id, max_slots=2 * slot_count)
@@ -179,6 +181,10 @@ class ScriptedWorker:
                 await self.send_frame(frames.Accepted(frame.receipt, handle, self.prompt_token_count))
                 progress = frames.PrefillProgress(handle, self.prompt_token_count + len(frame.prefix_token_ids))
                 await self.send_frame(frames.Report([], self._step_count, 0.0, [progress]))
+                if self.early_token_count:
+                    run = self.build_run(frame.receipt, 0, len(frame.prefix_token_ids), self.early_token_count)
+                    run.early_prefix_token_count = len(frame.prefix_token_ids)
+                    await self.send_runs(run)
             case frames.Extend() if job := self.jobs.get(frame.receipt):
                 job.prefix_token_ids = job.prefix_token_ids[: frame.prefix_offset] + frame.prefix_token_ids
             case frames.Assign() if job := self.jobs.get(frame.receipt):

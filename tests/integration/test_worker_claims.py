@@ -86,13 +86,9 @@ async def test_replacement_that_reconnects_before_its_assignment_keeps_its_pay(p
     worker.offset_limit = 10
     stream = await probe.start_stream(30)
     replacement = await probe.add_scripted_worker(probe.cluster.routers[1])
-    replacement.ignored_frame_type = frames.Assign
+    replacement.ignored_frame_type, replacement.early_token_count = frames.Assign, 5
     await asyncio.sleep(1)
     worker.is_frozen = True
-    await replacement.wait_for_frame(frames.Extend)
-    early_run = replacement.build_run(stream.receipt, 0, 10, token_count=5)
-    early_run.early_prefix_token_count = 10
-    await replacement.send_runs(early_run)
     await wait_until(lambda: len(stream.token_ids) == 15)
 
     await replacement.send_frame(frames.Moved())
