@@ -232,9 +232,11 @@ The checker wrote none of the product, and read this release's source before it 
 | 33 | Seed 9108 | While one of three routers was down, a *retired* router became the third member of new segments. One more restart stranded them. | Fixed in 79feee3 |
 | 34 | Reading | `previous_response_id` made a 150-byte body hold a 450 KB prompt outside every limit: 418 MB for 1,000 connections. | Fixed in ca918a5 |
 | 35 | Review of changed tests | The test of finding 27 had its answers halved. With the original length, the liars still ended one answer while the correct worker was busy, and one was paid. | Fixed in 75f5766. The length is restored, and the third answer may be interrupted after 10 s without a free correct worker. |
-| 36 | Seed 9226 | One member lagged and one lost its disk. The third's reads failed for 14 s, so it took its intact items for corrupt, and the others recovered from its snapshot without them. After its reboot it dropped the only copy of about 30 settled answers. | Open |
+| 36 | Seed 9226 | One member lagged and one lost its disk. The third's reads failed for 14 s, so it took its intact items for corrupt, and the others recovered from its snapshot without them. After its reboot it dropped the only copy of about 30 settled answers. | Fixed in 893c228 |
+| 37 | Seed 9249 | One ledger node was being cloned after it had lost its disk, and a second had diverged and was not yet rewound. All three then lost power. PostgreSQL refused to recover the second ("requested timeline 5 is not a child"), so too few copies were readable and the ledger stayed down. | Open |
+| 38 | A soak of 26 minutes at c4e1958, with TLS and a fault every 20 s | Two routers that never restarted had 142 MB after 2 minutes, 150 after 15 and 155 at the end. The cause is unknown. | Open |
 
-Random faults alone passed again. With changes, three of the first five complete runs stranded streams, always through the removal of a router.
+Random faults alone passed again. With changes, three of the first six runs stranded streams, always through the removal of a router.
 Finding 36 came only after more than 15 further runs had passed. It is the only one that lost tokens, and none repeated or misattributed one.
 
 | Tried without a finding | Result |
@@ -248,10 +250,21 @@ Finding 36 came only after more than 15 further runs had passed. It is the only 
 | The web page in Chromium: two tabs, a deposit, a revoked key, a failover at 320 pixels, no workers | As documented |
 | 1,500 looping TLS handshakes from one address | Others were served. Users behind the *same* address lost 4 of 20 connections. |
 
+| Runs of 200 to 240 s with `--changes`, on 4 to 7 routers | Result |
+|---|---|
+| All 31 from b0bd412 on | 29 passed, with 160,076 streams. The others are findings 36 and 37. |
+| The four of them after the last fix, at 893c228 and 208c151: two with PostgreSQL, three with TLS | All passed, with 17,276 streams. |
+
+The machine's load average was 30 to 90, so many timing checks were inconclusive. The scenarios that `make test` leaves out
+each passed on some commit of this release, and only that of finding 36 was repeated after the last fix.
+
 ### Review of changed tests
 
 | Change | As strict as before? |
 |---|---|
+| Two partition tests wait for the takeover before they heal. | Nearly. Without the wait they passed 30 of 30 times, always after a takeover. The one failure that prompted it was not reproduced. |
+| The checker of lasting faults joins faults that follow closely, and 14 of 16 successors may be distinct. | Slightly looser. Neither checks a promise. |
+| The test of a sharded batch without a standby has no heartbeats. | Yes, by reading |
 | The simulator's exemptions for a delivered free answer and an unpaid replacement are gone. | Stricter |
 | A killed router's whole answer may be charged without arriving. | Looser by one commit's duration, which the test bounds. The opposite outcome is now forbidden. |
 | Member changes have other rules, tests and weakenings of the model. | Yes. A new test loses each member at each of 14 steps, and the model now checks progress. |

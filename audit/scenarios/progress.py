@@ -7,7 +7,7 @@ import time
 from audit.records import MAIN_MODEL
 from audit.scenarios.answers import FROM_PEERS, TO_PEERS
 from audit.scenarios.cluster_testbed import ClusterTestbed
-from audit.scenarios.testbed import build_body, is_complete
+from audit.scenarios.testbed import build_body, describe_outcome, is_complete
 
 MAX_STALL_SECONDS = 5
 
@@ -218,3 +218,26 @@ async def check_removed_router_joins_no_segment(testbed: ClusterTestbed) -> None
             testbed.expect(f"{node.node_id} is a member", node.node_id in member_ids, member_ids=member_ids)
         await node.start()
         await testbed.cluster.wait_for_recovery([node], 30)
+
+
+async def check_only_copy_is_briefly_unreadable(testbed: ClusterTestbed) -> None:
+    """One member lags and one loses its disk. The third's disk fails until its reboot, but loses nothing."""
+    api_key = await testbed.start_service(3, "--segment-duration-seconds", 15)
+    erased, lagging, failing = testbed.routers
+    testbed.exclude_routers(lagging, failing)
+    await testbed.follow_new_stream(api_key, 330)
+    await lagging.drop_packets(FROM_PEERS, TO_PEERS)
+    await asyncio.sleep(2.5)
+    readings = [await testbed.read_new_stream(api_key, build_body(10, model=MAIN_MODEL)) for _ in range(5)]
+    await asyncio.sleep(6)
+    failing.discard_unsynced_writes()
+    await erased.replace_disk()
+    await asyncio.gather(*(testbed.resume_stream(api_key, r.receipt, testbed.get_url(failing)) for r in readings))
+    await erased.start()
+    await lagging.drop_packets(None, None)
+    await asyncio.sleep(12)
+    await failing.remount_disk()
+    await failing.start()
+    await asyncio.sleep(10)
+    outcomes = [describe_outcome(await testbed.resume_stream(api_key, reading.receipt)) for reading in readings]
+    testbed.expect("the charged answers are readable", outcomes == ["length"] * 5, outcomes=outcomes)

@@ -24,9 +24,9 @@ from audit.scenarios.workers import run_with_hostile_workers
 
 MODULE_NAMES = ["workers", "admission", "billing", "takeovers", "storage", "credentials", "applications", "operations"]
 MODULE_NAMES += ["models", "answers", "clocks", "progress", "deletion", "declarations", "connections", "resources"]
-# These take over a minute, or have a limit of half a second, which needs a quiet machine.
+# These take about a minute or more, or have time limits that need a quiet machine.
 MANUAL_PATTERNS = ["floods.*", "clocks.*", "answers.refusal_is_final", "progress.each_disk_*", "progress.failing_*"]
-MANUAL_PATTERNS += ["progress.leader_dies_*", "progress.only_one_*", "progress.open_stream_*", "progress.pause_*"]
+MANUAL_PATTERNS += ["progress.leader_dies_*", "progress.only_*", "progress.open_stream_*", "progress.pause_*"]
 MANUAL_PATTERNS += ["resources.references_*"]
 SCENARIO_TIMEOUT_SECONDS = 300
 Scenario = Callable[[Testbed], Awaitable[None]]
