@@ -224,12 +224,12 @@ The checker wrote none of the product, and read this release's source before it 
 | 25 | Reading | A router missed a deletion, and returned after the others had expired the segment. It served the deleted answer for the rest of its own retention. | Fixed in 3779663 |
 | 26 | Reading | A connection that waits for the server could not be evicted. Pipelined `/readyz` requests without a credential filled the table, and 16 of 20 paying requests were reset. Invented receipts did the same to 7 of 20. | Fixed: 20 of 20 are served. |
 | 27 | An old scenario | Workers that write only control tokens outvoted an idle correct one. Up to 6 of 9 answers ended blank as `stop`, and a liar was paid. It came with the rule that a prompt cannot quarantine correct workers. | Fixed |
-| 28 | A partition under 80 requests/s | A `background` request whose receipt was never sent kept its reservation for 5 minutes. | Fixed in 34d55d3 |
+| 28 | A partition under 80 requests/s | A `background` request whose receipt was never sent kept its reservation for 5 minutes. | Fixed in 99398f9 |
 | 29 | Slow drains in random runs | One worker that ignored `move` made a drain take 30 s and exit with 1. | Fixed in 57eefeb |
 | 30 | Seeds 9102 and 9105 | `drain` of a dead router exited with 0 without waiting, because another was unready at that instant. After the next restart, segments waited for the removed router for ever. | Fixed: it waits, or fails. |
 | 31 | Seed 9102 | A graceful stop did not wait for a segment without a leader. If the third member never returned, neither did the segment. | Fixed |
 | 32 | Reading | One wallet left 450 KB prompts behind at no charge. In 25 s, unread streams took 611 MB of each router's memory, and cancelled Responses 364 MB of its disk. | Fixed in 4aba7df: 160 and 101 MB |
-| 33 | Seed 9108 | While one of three routers was down, a *retired* router became the third member of new segments. One more restart stranded them. | Fixed in 79feee3 |
+| 33 | Seed 9108 | While one of three routers was down, a *retired* router became the third member of new segments. One more restart stranded them. | Fixed in 1f6e892 |
 | 34 | Reading | `previous_response_id` made a 150-byte body hold a 450 KB prompt outside every limit: 418 MB for 1,000 connections. | Fixed in ca918a5 |
 | 35 | Review of changed tests | The test of finding 27 had its answers halved. With the original length, the liars still ended one answer while the correct worker was busy, and one was paid. | Fixed in 75f5766. The length is restored, and the third answer may be interrupted after 10 s without a free correct worker. |
 | 36 | Seed 9226 | One member lagged and one lost its disk. The third's reads failed for 14 s, so it took its intact items for corrupt, and the others recovered from its snapshot without them. After its reboot it dropped the only copy of about 30 settled answers. | Fixed in 893c228 |
