@@ -79,3 +79,44 @@ and 42.8, 39.3 and 36.7 with its defaults of three tokens per event.
 - Each Dynamo worker starts a thread per usable CPU, whatever its thread settings say. Three fleets never became ready,
   probably because 34,000 threads exceed `pid_max`. With four CPUs for each worker, they started.
 - sglang-router renames `max_tokens` to `max_completion_tokens` when it forwards a request.
+
+## The method of the CPU comparison
+
+| Method | |
+|---|---|
+| Load | 1,200 streams of 600 tokens at 40 tokens/s on four server cores, with prompts of 16 tokens. One client requests `/v1/chat/completions` from every system, and checks every token. |
+| CPU | User and system time over 15 s, in which each reader starts one request. Workers and clients run on other cores. |
+| Nobleflow | Four routers and three PostgreSQL ledger nodes, all counted. Each worker has one slot, so a frame carries one stream, as an upstream connection of the peers does. The ledger is 7 to 9 µs of the figure. |
+| Dynamo | Its frontend detokenizes with a cheap word-level tokenizer, and etcd is not counted. |
+
+## The stalls of release 0.2.0 and Dynamo, in full
+
+`benchmarks/peers/storm.toml` at scale 0.03: 900 workers and 120 requests/s. 5% of the workers drop over 30 s (storm), and
+5% within one second (burst), by close, reset, silence, hang or notice. Both systems get the same requests, fleet, network
+delays and drops, and run the same simulated generator.
+
+| Six seeds, 43,530 requests | Nobleflow, on two 8-core machines | Dynamo, on an otherwise idle 32-core machine |
+|---|---|---|
+| Valid runs | 6 | **0** |
+| Stall of storm and burst p50 / p90 / p99, s | **0.60 / 0.90 / 1.35** (1,292 streams) | 1.99 / 4.32 / 9.68 (1,134) |
+| Storm alone | 0.46 / 0.69 / 1.05 | 1.79 / 4.25 / 8.31 |
+| Burst alone | 0.62 / 0.99 / 1.43 | 2.20 / 4.35 / 9.84 |
+| Unaffected streams' stall p50 / p99, s | 0.22 / 0.27 | 0.27 / 1.56 |
+| Time to first token p99, s | 2.6 to 2.9 | 6.0 to 7.5 |
+| Interrupted; rejected; wrong prefixes or lengths | 0; 0; 0 | 3; 1; 0 |
+| Handoffs away from workers that were not dropped | 76 | 106, of which 86 in one run |
+
+**Dynamo's runs are invalid:** each worker is a Python process, and 133 to 471 of them per run exceeded the load generator's
+[limits on lateness](../docs/benchmarking.md#the-report). That lag is part of its stalls.
+
+Dynamo is built for a data center's uniform, reliable workers. Its timeout is in whole seconds, and its `least-loaded` routing does
+not know a worker's speed. It runs with a stream timeout of 2 s, the shortest that interrupted no stream in
+tuning, and the benchmark gives it what help it can:
+
+| Help | Why |
+|---|---|
+| `--migration-limit 100`, etcd leases of 2 s, a request timeout of 1 s | The defaults are no migration, 10 s and 5 s. |
+| Workers send empty outputs during prefill | Otherwise the timeout must exceed the longest prefill. |
+| A full worker refuses with an error that migrates the request | Dynamo's own limit would queue it. |
+| A worker that gives notice leaves discovery at once, and a hung one after 3 s | This stands in for health checks and an orchestrator. |
+| Network delay applies only to requests and outputs | Dynamo's connection per response costs no handshake. |

@@ -59,8 +59,37 @@ The last two rows in full, and a run at twice the peak. All are in plaintext. No
 
 ## The peak with the batched data plane
 
-[Performance](../docs/performance.md#the-peak) has the runs and their set-up: 16 routers of four processes, with the load on
-the other cores of the same machines. One earlier run is not in that table. At ab17d27, with the previous load generator,
+Sixteen routers of four processes, each pinned to four cores of its own 8-core machine, and three 4-core machines for the
+PostgreSQL ledger. The test network cannot carry the edge traffic, so **each router's clients and workers ran on its own
+machine, on the other four cores**; replication and the ledger crossed the network. One router is killed during the storm
+and restarts 15 s later with its old disk. "Long" is `game-release-with-router-crash`, and "short" is
+`storm-with-router-crash`, whose storm is 2.7 times as dense. Scale 1 is the peak. One run each.
+
+| | TLS, scale 0.45 | TLS, scale 0.55 | TLS, scale 0.55 | Plaintext, scale 0.7 | Plaintext, scale 1 |
+|---|---|---|---|---|---|
+| Workload | Long, until 190 s | Short | Long | Short | Short |
+| Commit | 38bfa28 | b2978ce | 38bfa28 | 38bfa28 | 38bfa28 |
+| Valid; share of the time that the worst load process was late | Yes; 0.5% | Yes; 0.9% | **No**; 3.6% | Yes; 1.5% | **No**; 16.6% |
+| Tokens/s | 1,046,000 | 1,255,000 | 1,297,000 | 1,596,000 | 2,269,000 |
+| Streams; interrupted | 340,225; 0 | 262,262; 0 | 787,512; 0 | 333,953; 0 | 474,970; 0 |
+| Violations | 0 | 0 | **2** | **126** | **8** |
+| Overload rejections, target 0.1% | 0.04% | 0.03% | 0.05% | 0 | 0.71% |
+| Storm stall p50 / p99, s | 0.39 / 1.14 | 0.40 / 1.07 | 0.42 / 1.40 | 0.40 / 1.25 | 0.44 / 1.97 |
+| Burst stall p99, s |  | 1.44 | 1.72 | 1.44 | 1.76 |
+| The killed router's streams, p50 / p99, s | 0.76 / 1.76 | 0.83 / 1.76 | 1.00 / 2.37 | 0.91 / 1.85 | 0.91 / 2.76 |
+| Unaffected streams' stall p99, s | 0.32 | 0.38 | 0.37 | 0.64 | 0.72 |
+| Time to first token p99, s | 3.07 | 3.08 | 3.21 | 2.94 | 3.02 |
+| Added latency p50 / p99, ms | 57 / 146 | 74 / 204 | 67 / 197 | 69 / 189 | 89 / 415 |
+| Server µs per token | 37.2 | 38.7 | 35.9 | 28.2 | 21.9 |
+| Largest router process, MB | 524 | 476 | 549 | 218 | 260 |
+
+- **No run meets all targets.** With TLS, 64 cores carry a little over half of the peak. In plaintext they carry all of it,
+  with most machines' router cores over 90% busy after the kill.
+- **An invalid run** exceeded the load generator's limit of 2%, and that lag is part of its stalls and latencies.
+- **The violations** that the reports list, 30 of 136, are all responses without a byte for 1.3 to 2.6 s, where a keepalive
+  is due every second. The probable cause is packet loss on the killed router's machine, whose clients then cross the network.
+
+One earlier run is not in that table. At ab17d27, with the previous load generator,
 `storm-with-router-crash` at scale 0.55 with TLS cost 42 µs per token in the routers, at 75 to 82% CPU. It was invalid (late
 9.5% of the time), with no violation, 0.6% overload rejections, an added latency p99 of 0.27 s and a storm p99 of 2.8 s. The
 killed router's streams stalled for 2.8 s at p50 and 4.6 s at p99. Its profile was lost. The same run at b2978ce cost 37.5 µs.
@@ -177,10 +206,53 @@ machine then sent at most 43,000 packets/s and dropped none, and the median mach
 |---|---|---|---|---|---|---|---|---|---|
 | 251c2ab with the frame pacer, until 180 s | 32 × 3 | 1.6%, by a looser measure | 0 | 0 | 0.91 | 1.75 | 185 | 30.8 | 418 |
 | c306333, until 170 s | 16 × 4 | 38% | 43 | 1.5% | 1.68 | 5.04 | 739 | 23.7 | 361 |
+| 1e79392, until 150 s | 32 × 3 | 2.7% | 0 | 0 | 0.89 | 1.12 | 171 | 28.6 | 301 |
 
 - **For half an hour the load generator measured its lag more leniently** than that of 0.2.0. We restored the old measure, because
   "valid" must keep its meaning. The first row was taken in that time.
 - **The first row's memory** was 0.5 MiB of TLS buffers for each end of 190 peer links. Those buffers now hold two records.
 - **On 64 cores the cluster degrades and does not collapse.** Its router cores were 87% busy before the storm, 95% in it and 99%
-  after the kill. 27 violations were silences, all but one on the slowest router, and 16 were reservations that stayed open.
+  after the kill. 27 violations were silences, all but one on the same router, and 16 were reservations that stayed open:
+  a client had closed a hedge and got 429 for the first attempt. [The clients now ask again](router-stalls.md); that run was not repeated.
 - **The hosts are slower when all are busy.** The same code costs 22 to 26 µs per token on four of these machines, and less on one large quiet machine.
+
+### 128 processes against 16
+
+Commit 1e79392 ran `game-release` on the same 32 machines, first as one cluster with PostgreSQL and then as eight with SQLite,
+with four processes on each machine. Both were stopped after 115 s of load, so neither was checked. Means over the machines:
+
+| | Router cores busy: 128; 16 | Ratio | The load generator's cores | Ratio | Packets/s |
+|---|---|---|---|---|---|
+| Calm | 56.2; 49.8% | 1.13 | 52.8; 47.7% | 1.11 | 3,760; 2,960 |
+| Storm | 67.3; 62.4% | 1.08 | 57.9; 53.6% | 1.08 | 5,280; 4,300 |
+
+The load generator did the same work in both, so its ratio suggests that the hosts were slower in the first run. Divided by that,
+the routers' ratio is 1.02 and 1.00. That is an inference from one pair; the target of 1.03 needs alternating runs. In the last
+exploratory run, the 15 s after the kill kept the router cores 4% busier than the 15 s before it.
+
+### The ledger falls behind
+
+Three seeds of the whole workload ran on 2b64cd6. Two, on one set of machines, were valid ([figures](../docs/performance.md#the-peak)).
+The third ran on another set, and failed 242 s in, with no fault active. The exploratory runs had all ended before that time.
+
+At that moment PostgreSQL began its first timed checkpoint. The primary's four cores were already 70% busy, and full-page writes raised
+what it sent from 12 to 50 MB/s. Acceptances stopped within 20 s and never resumed. No router logged a lost ledger: it still
+answered, only ever later. By reading, two of this release's changes multiply the ledger's load once it is slow. Clients hedge a new
+request after 1.2 s, and a process with many pending requests reads each wallet before it reserves.
+
+| Same routers and seed | Ledger machines | Result |
+|---|---|---|
+| 2b64cd6 | Four cores | No stream was accepted after 262 s. Clients retried 70,000 times a second. |
+| 82dfdc2: a process refuses new streams from memory while its ledger calls wait for over 0.6 s | The same | The same onset. About 60% of the requests were accepted for 50 s, and then a quarter, as the retries grew. |
+
+So the refusal helps, but does not cure it: a client takes a 503 to every other router, each with a TLS handshake. What remains is
+a refusal that clients do not take elsewhere, a budget for their retries, and more headroom in the ledger.
+
+### Other misses
+
+| Run | Result |
+|---|---|
+| `storm-with-zone-loss` between machines, at c306333, whose first hedges waited only 0.6 s | A p99 of 4.3 s at 2 ms and 5.1 s at 20 ms. With 1.2 s it was 3.7 and 3.4 s, against a target of 3. |
+| The later run at 20 ms | Eight responses were silent for 1.4 s. Their router was installing snapshots for the lost members, and its loop stalled four times for 0.1 to 0.2 s. |
+| `long-contexts` at scale 0.094, one run each of 0.2.0 and 2b64cd6 on the same machines | The storm's p99 rose from 4.2 to 7.8 s over about 150 streams, and CPU from 43 to 57 µs per token. The cause is unknown. |
+| `evening-peak`, the same way | The mean duration was 16.2 and 16.0 s, and CPU fell from 32.7 to 27.5 µs per token. Both discarded 2% of the workers' time, so standbys probably ran on a false alarm. |
