@@ -244,6 +244,7 @@ request after 1.2 s, and a process with many pending requests reads each wallet 
 |---|---|---|
 | 2b64cd6 | Four cores | No stream was accepted after 262 s. Clients retried 70,000 times a second. |
 | 82dfdc2: a process refuses new streams from memory while its ledger calls wait for over 0.6 s | The same | The same onset. About 60% of the requests were accepted for 50 s, and then a quarter, as the retries grew. |
+| 82dfdc2 | Others, with eight cores | No backlog. 1.43 million streams, no violation, 0.002% refused, and a storm p99 of 0.94 s. Invalid: one load process was late 25% of the time. |
 
 So the refusal helps, but does not cure it: a client takes a 503 to every other router, each with a TLS handshake. What remains is
 a refusal that clients do not take elsewhere, a budget for their retries, and more headroom in the ledger.
@@ -255,4 +256,5 @@ a refusal that clients do not take elsewhere, a budget for their retries, and mo
 | `storm-with-zone-loss` between machines, at c306333, whose first hedges waited only 0.6 s | A p99 of 4.3 s at 2 ms and 5.1 s at 20 ms. With 1.2 s it was 3.7 and 3.4 s, against a target of 3. |
 | The later run at 20 ms | Eight responses were silent for 1.4 s. Their router was installing snapshots for the lost members, and its loop stalled four times for 0.1 to 0.2 s. |
 | `long-contexts` at scale 0.094, one run each of 0.2.0 and 2b64cd6 on the same machines | The storm's p99 rose from 4.2 to 7.8 s over about 150 streams, and CPU from 43 to 57 µs per token. The cause is unknown. |
+| `third-lost`, the same way | The p99 was 3.65 and 3.83 s over about 1,730 streams, with 5.9 and 5.8% refused. |
 | `evening-peak`, the same way | The mean duration was 16.2 and 16.0 s, and CPU fell from 32.7 to 27.5 µs per token. Both discarded 2% of the workers' time, so standbys probably ran on a false alarm. |
