@@ -202,6 +202,34 @@ async def test_force_close_settles_what_the_last_copy_holds(probe: Probe, is_sur
     await probe.verify_streams(stream)
 
 
+async def test_repeated_force_close_succeeds_in_every_later_state(probe: Probe) -> None:
+    cluster = probe.cluster
+    await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+
+    async def force_close() -> str:
+        return (await run_json_command(cluster, "segment", "force-close", stream.receipt, "--force"))["outcome"]
+
+    async def has_member(field: str, value: object) -> bool:
+        report = await probe.get_document(f"/admin/segments/{stream.receipt}", token=cluster.admin_token)
+        return any(member[field] == value for member in report["members"])
+
+    # Without the ledger, the forced leader cannot settle, so the segment stays open.
+    await cluster.kill([*cluster.routers[1:], *cluster.ledger_nodes])
+    await wait_for_router_states(probe, {"router-0": "unready", "router-1": "down", "router-2": "down"})
+    assert await force_close() == "closing"
+    await wait_until(lambda: has_member("is_leader", True))
+    assert await force_close() == "closing"
+    await cluster.restart(cluster.routers[0])
+    await wait_for_router_states(probe, {"router-0": "unready", "router-1": "down", "router-2": "down"})
+    assert await force_close() == "closing"
+    await cluster.restart(cluster.ledger_nodes[0])
+    await wait_until(lambda: has_member("phase", "closed"))
+    assert await force_close() == "already_closed"
+    assert (await stream.wait_for_end())["reason"] == "journal_lost"
+    await probe.verify_streams(stream)
+
+
 async def test_force_close_refuses_a_segment_with_a_quorum(probe: Probe) -> None:
     await probe.add_scripted_worker()
     stream = await probe.start_stream(ENDLESS)

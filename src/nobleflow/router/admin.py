@@ -168,6 +168,8 @@ class AdminApi:
             copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
             if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
                 return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
+            if any(copy.is_forced_leader() for copy in copies.values()):
+                return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
             if any(copy.is_leader for copy in copies.values()):
                 raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
             if time.monotonic() >= deadline:

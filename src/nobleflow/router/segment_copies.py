@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from nobleflow.journal.interface import LogPosition, SegmentPhase
 from nobleflow.journal.journal import Journal
+from nobleflow.journal.terms import is_forced_term
 from nobleflow.journal.voter_configuration import REPLICA_COUNT, VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 
@@ -32,6 +33,10 @@ class SegmentCopy(Struct, tag=True):
     configuration: VoterConfiguration | None
     holder_ids: list[ProcessId]
     """The processes that hold the segment or have held it."""
+
+    def is_forced_leader(self) -> bool:
+        """A leader's log ends with an entry of its own term."""
+        return self.is_leader and self.log_position is not None and is_forced_term(self.log_position.last_term)
 
 
 class SegmentFaults(NamedTuple):
