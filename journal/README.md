@@ -19,6 +19,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
+| [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |

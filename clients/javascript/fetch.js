@@ -62,7 +62,7 @@ class Call {
   constructor(pool, request, body, init) {
     const { pathname, searchParams } = new URL(request.url);
     this.#pool = pool;
-    this.#failover = new Failover(pool);
+    this.#failover = new Failover(pool, this.#closure.signal);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
     // The path of the client's base URL, which may come from its environment, is replaced with /v1.
@@ -197,11 +197,11 @@ class Call {
     this.#isFinished ||= data === "[DONE]" || Boolean(event.error) || LAST_EVENT_TYPES.includes(event.type);
   }
 
-  /** Selects the next router, and waits once all have failed. Throws if no attempt may follow. */
+  /** Selects the next router, after any backoff. Throws if no attempt may follow. */
   async #handleFailure(error) {
     this.#closure.signal.throwIfAborted();
     this.#reader.abort();
-    if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls))) throw error;
+    if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls, error.retryableStatus))) throw error;
   }
 
   #finish() {
@@ -252,7 +252,7 @@ class Attempt {
       const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
       const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
       const message = `status=${status} with body=${body.slice(0, 400)}`;
-      if (isRetryable) throw new TypeError(message);
+      if (isRetryable) throw Object.assign(new TypeError(message), { retryableStatus: status });
       const result = new Response(body || null, response);
       // The final 5xx of a whole answer is the stream's result, which every attempt would get.
       const isRefusal = status >= 400 && (status < 500 || timeoutMs !== null);

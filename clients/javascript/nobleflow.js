@@ -4,6 +4,11 @@
 export const RESPONSE_TIMEOUT_MS = 6000;
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
+// After this many answers of 503, their cause is probably common to all routers. See journal/ledger-overload.md.
+const IMMEDIATE_RETRY_COUNT = 2;
+const MIN_UNAVAILABLE_BACKOFF_MS = 200;
+const MIN_OVERLOAD_BACKOFF_MS = 1000;
+const MAX_REFUSAL_BACKOFF_MS = 4000;
 // Tokens are charged until the cancellation arrives.
 const CANCELLATION_HEDGE_AFTER_MS = 250;
 // A hedge that is silent for this long yields to the next router, since its own may have lost power earlier.
@@ -217,12 +222,12 @@ class Stream {
   }
 }
 
-/** Moves to the next router, and waits once all have failed. Throws if `error` is final or the time is up. */
+/** Moves to the next router, after any backoff. Throws if `error` is final or the time is up. */
 async function handleFailure(failover, error) {
   failover.signal?.throwIfAborted();
   const isOverloaded = error.code === "overloaded";
   if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
-  if (await failover.selectNextRouter(error.routerUrls, isOverloaded)) return;
+  if (await failover.selectNextRouter(error.routerUrls, error.status)) return;
   if (isOverloaded) throw error;
   const message = `no router served the request within retryTimeoutMs=${failover.pool.retryTimeoutMs}`;
   throw new ClusterUnreachableError(`${message}; ${failover.routerUrl} failed with: ${error.message}`, { cause: error });
@@ -250,6 +255,9 @@ export class Failover {
   #failedUrls = new Set();
   #roundCount = 0;
   #firstFailureTime = null;
+  #hasProgressed = false;
+  #unavailableCount = 0;
+  #refusalBackoffMs = 0;
 
   constructor(pool, signal) {
     this.pool = pool;
@@ -265,6 +273,8 @@ export class Failover {
 
   recordProgress() {
     this.forgetFailures();
+    this.#hasProgressed = true;
+    this.#refusalBackoffMs = 0;
     this.pool.preferredUrl = this.routerUrl;
   }
 
@@ -274,8 +284,8 @@ export class Failover {
     this.#firstFailureTime = null;
   }
 
-  /** Records a failure, and waits once all routers have failed. Returns false once the retry timeout has passed. */
-  async selectNextRouter(suggestedUrls, isOverloaded = false) {
+  /** Records a failure, with its HTTP `status` if any, and backs off. Returns false once the retry timeout has passed. */
+  async selectNextRouter(suggestedUrls, status = 0) {
     const { urls, retryTimeoutMs } = this.pool;
     // The silence before the failure counts, but a suspension of this machine must not use up the timeout.
     this.#firstFailureTime ??= Math.max(this.#waitStartTime, performance.now() - RESPONSE_TIMEOUT_MS);
@@ -286,13 +296,16 @@ export class Failover {
       this.#failedUrls.clear();
       this.#roundCount += 1;
     }
-    if (performance.now() - this.#firstFailureTime >= retryTimeoutMs && (this.#roundCount > 0 || isOverloaded)) return false;
-    this.routerUrl = this.#listOtherUrls()[0] ?? this.routerUrl;
-    if (isOverloaded) {
-      // Every router draws on the same workers, so asking the next one at once would only add load.
-      await sleep(MAX_BACKOFF_MS * (1 + Math.random()));
+    const isBackingOff = this.#recordRefusal(status);
+    const remainingMs = this.#firstFailureTime + retryTimeoutMs - performance.now();
+    if (remainingMs <= 0 && (isBackingOff || this.#roundCount > 0)) return false;
+    const otherUrls = this.#listOtherUrls();
+    // Adjacent routers may share a fault.
+    this.routerUrl = otherUrls[isBackingOff ? Math.floor(Math.random() * otherUrls.length) : 0] ?? this.routerUrl;
+    if (isBackingOff) {
+      await sleep(Math.min(this.#refusalBackoffMs * (1 + Math.random()), remainingMs), this.signal);
     } else if (isRoundComplete) {
-      await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2));
+      await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2), this.signal);
     }
     return true;
   }
@@ -300,6 +313,14 @@ export class Failover {
   /** A single URL may be a load balancer's, where another connection reaches another router. */
   listHedgeUrls() {
     return this.pool.urls.length === 1 ? this.pool.urls : this.#listOtherUrls();
+  }
+
+  /** Returns whether `status` starts or doubles the backoff. An accepted stream adds no load by resuming. */
+  #recordRefusal(status) {
+    if (status !== 429 && (status < 500 || this.#hasProgressed || this.#unavailableCount++ < IMMEDIATE_RETRY_COUNT)) return false;
+    const minMs = status === 429 ? MIN_OVERLOAD_BACKOFF_MS : MIN_UNAVAILABLE_BACKOFF_MS;
+    this.#refusalBackoffMs = Math.max(minMs, Math.min(2 * this.#refusalBackoffMs, MAX_REFUSAL_BACKOFF_MS));
+    return true;
   }
 
   /** Returns the configured routers that have not failed in this round: the suggested ones, then the others in turn. */
@@ -539,6 +560,15 @@ export function generateKey() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
-function sleep(milliseconds) {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+/** Returns early if `signal` aborts. */
+function sleep(milliseconds, signal) {
+  return new Promise((resolve) => {
+    const endSleep = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", endSleep);
+      resolve();
+    };
+    const timer = setTimeout(endSleep, milliseconds);
+    signal?.addEventListener("abort", endSleep);
+  });
 }

@@ -34,7 +34,8 @@ from nobleflow.protocol.client_api import (
 
 DocumentT = TypeVar("DocumentT")
 
-_SETTLEMENT_POLL_SECONDS = 0.1
+_MIN_SETTLEMENT_POLL_SECONDS = 0.1
+_MAX_SETTLEMENT_POLL_SECONDS = 2.0
 _CANCELLATION_HEDGE_AFTER_SECONDS = 0.25
 """Tokens are charged until the cancellation arrives."""
 
@@ -98,9 +99,11 @@ class AsyncClient:
 
     async def wait_for_settlement(self, receipt: str, timeout_seconds: float = 30.0) -> Receipt:
         """Return the receipt once it is settled, or raise TimeoutError."""
+        delay_seconds = _MIN_SETTLEMENT_POLL_SECONDS
         async with asyncio.timeout(timeout_seconds):
             while (document := await self.get_receipt(receipt)).state != "settled":
-                await asyncio.sleep(_SETTLEMENT_POLL_SECONDS)
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, _MAX_SETTLEMENT_POLL_SECONDS)
         return document
 
     async def get_wallet(self) -> Wallet:

@@ -79,16 +79,16 @@ class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
 
 
 async def handle_failure(failover: Failover, error: Exception) -> None:
-    """Move to the next router, and wait once all have failed. Raise if `error` is final or the time is up."""
-    is_overloaded = False
+    """Move to the next router, after any backoff. Raise if `error` is final or the time is up."""
+    status = 0
     if isinstance(error, ApiError):
-        is_overloaded = error.code == "overloaded"
-        if error.status < 500 and not is_overloaded:
+        status = error.status
+        if status < 500 and error.code != "overloaded":
             raise error
         failover.suggested_urls = error.router_urls or failover.suggested_urls
-    if (delay_seconds := failover.select_next_router(is_overloaded=is_overloaded)) is not None:
+    if (delay_seconds := failover.select_next_router(status)) is not None:
         await asyncio.sleep(delay_seconds)
-    elif is_overloaded:
+    elif status == 429:
         raise error
     else:
         raise ClusterUnreachableError(

@@ -16,6 +16,11 @@ HEDGE_BUDGET_PER_OPERATION = 0.1
 
 _INITIAL_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 1.0
+_IMMEDIATE_RETRY_COUNT = 2
+"""After this many answers of 503, their cause is probably common to all routers. See journal/ledger-overload.md."""
+_MIN_UNAVAILABLE_BACKOFF_SECONDS = 0.2
+_MIN_OVERLOAD_BACKOFF_SECONDS = 1.0
+_MAX_REFUSAL_BACKOFF_SECONDS = 4.0
 
 
 class RouterPool:
@@ -53,6 +58,9 @@ class Failover:
         self._failed_urls: set[str] = set()
         self._round_count = 0
         self._first_failure_time: float | None = None
+        self._has_progressed = False
+        self._unavailable_count = 0
+        self._refusal_backoff_seconds = 0.0
         pool.hedge_budget = min(pool.hedge_budget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET)
 
     def start_wait(self) -> None:
@@ -61,14 +69,15 @@ class Failover:
 
     def record_progress(self) -> None:
         self.forget_failures()
+        self._has_progressed, self._refusal_backoff_seconds = True, 0.0
         self.pool.preferred_url = self.router_url
 
     def forget_failures(self) -> None:
         self._failed_urls.clear()
         self._round_count, self._first_failure_time = 0, None
 
-    def select_next_router(self, *, is_overloaded: bool = False) -> float | None:
-        """Record a failure. Return the delay before the next attempt, or None once the retry timeout has passed."""
+    def select_next_router(self, status: int = 0) -> float | None:
+        """Return the delay before the next attempt, or None after the retry timeout. `status` is the failed one's."""
         now = time.monotonic()
         if self._first_failure_time is None:
             # The silence before the failure counts, but a suspension of this machine must not use up the timeout.
@@ -78,12 +87,15 @@ class Failover:
         if is_round_complete:
             self._failed_urls.clear()
             self._round_count += 1
-        if now - self._first_failure_time >= self.pool.retry_timeout_seconds and (is_overloaded or self._round_count):
+        is_backing_off = self._record_refusal(status)
+        remaining_seconds = self._first_failure_time + self.pool.retry_timeout_seconds - now
+        if remaining_seconds <= 0 and (is_backing_off or self._round_count):
             return None
-        self.router_url = next(iter(self._list_other_urls()), self.router_url)
-        if is_overloaded:
-            # Every router draws on the same workers, so asking the next one at once would only add load.
-            return _MAX_BACKOFF_SECONDS * random.uniform(1, 2)
+        urls = self._list_other_urls() or [self.router_url]
+        if is_backing_off:
+            self.router_url = random.choice(urls)  # Adjacent routers may share a fault.
+            return min(self._refusal_backoff_seconds * random.uniform(1, 2), remaining_seconds)
+        self.router_url = urls[0]
         backoff_seconds = min(_INITIAL_BACKOFF_SECONDS * self._round_count, _MAX_BACKOFF_SECONDS)
         return backoff_seconds * random.uniform(0.5, 1) if is_round_complete else 0.0
 
@@ -104,6 +116,21 @@ class Failover:
     def list_hedge_urls(self) -> Sequence[str]:
         """A single URL may be a load balancer's, where another connection reaches another router."""
         return self.pool.urls if len(self.pool.urls) == 1 else self._list_other_urls()
+
+    def _record_refusal(self, status: int) -> bool:
+        """Return whether `status` starts or doubles the backoff. An accepted stream adds no load by resuming."""
+        if status == 429:
+            min_seconds = _MIN_OVERLOAD_BACKOFF_SECONDS
+        elif status < 500 or self._has_progressed:
+            return False
+        elif self._unavailable_count < _IMMEDIATE_RETRY_COUNT:
+            self._unavailable_count += 1
+            return False
+        else:
+            min_seconds = _MIN_UNAVAILABLE_BACKOFF_SECONDS
+        doubled_seconds = min(2 * self._refusal_backoff_seconds, _MAX_REFUSAL_BACKOFF_SECONDS)
+        self._refusal_backoff_seconds = max(min_seconds, doubled_seconds)
+        return True
 
     def _list_other_urls(self) -> list[str]:
         """Return the configured routers that have not failed in this round: the suggested ones, then the next ones."""

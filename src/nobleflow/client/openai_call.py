@@ -31,7 +31,13 @@ class RefusedRequestError(ApiError):
         self.response = response
 
 
-class _RefusedResumptionError(httpx2.RemoteProtocolError):
+class _ErrorStatusError(httpx2.RemoteProtocolError):
+    def __init__(self, response: httpx2.Response) -> None:
+        super().__init__(f"status={response.status_code} with body={response.content[:400]!r}")
+        self.status = response.status_code
+
+
+class _RefusedResumptionError(_ErrorStatusError):
     """A router refused to resume the stream, and every other would too."""
 
 
@@ -118,8 +124,8 @@ class OpenAiCall:
         status = response.status_code
         is_retryable = status >= 500 and response.headers.get("X-Should-Retry") != "false"
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
-            error_type = httpx2.RemoteProtocolError if is_retryable or status == 429 else _RefusedResumptionError
-            raise error_type(f"{status=} with body={response.content[:400]!r}")
+            error_type = _ErrorStatusError if is_retryable or status == 429 else _RefusedResumptionError
+            raise error_type(response)
         if response.is_client_error or (response.is_error and not self.awaits_whole_answer):
             raise RefusedRequestError(response)
         # The connection reads this value again when the body starts.
@@ -138,7 +144,7 @@ class OpenAiCall:
 
     def handle_failure(self, error: httpx2.TransportError) -> float:
         """Select the next router and return the delay before its attempt. Raise `error` if none may follow."""
-        delay_seconds = self.failover.select_next_router()
+        delay_seconds = self.failover.select_next_router(error.status if isinstance(error, _ErrorStatusError) else 0)
         if self._get_remaining_seconds() <= 0:
             if self._owns_key:
                 self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])

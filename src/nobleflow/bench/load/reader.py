@@ -122,7 +122,7 @@ class Reader(ResponseListener):
             self._schedule_request(client.plan.delay_seconds)
         elif has_failed and is_retryable(record.status):
             self._context.counts["retries"] += 1
-            self._retry_request(response.suggested_urls)
+            self._retry_request(response.suggested_urls, 0 if self._receipt else record.status)
             self._failure_count += 1
         elif has_failed and self._receipt is None and self._has_unanswered_hedge:
             self._context.counts["retries"] += 1
@@ -148,11 +148,11 @@ class Reader(ResponseListener):
             run_times = np.frombuffer(times) - self._context.start_time
             record.arrival_times = ArrivalTimes(np.arange(len(times), dtype="<u4").tobytes(), run_times.tobytes())
 
-    def _retry_request(self, suggested_urls: tuple[str, ...]) -> None:
+    def _retry_request(self, suggested_urls: tuple[str, ...], status: int) -> None:
         if self._is_hedging:
             failover = self._get_failover()
             failover.suggested_urls = suggested_urls or failover.suggested_urls
-            delay_seconds = failover.select_next_router() or 0.0
+            delay_seconds = failover.select_next_router(status) or 0.0
             self._schedule_request(delay_seconds, self._find_router(failover.router_url))
         else:
             self._schedule_request(
