@@ -62,6 +62,11 @@ would have been cheaper, but would not cover the archives of earlier releases, o
   segment and forgotten its bitmaps. A check from outside found it. A peer's tombstone now ends a closed copy at once.
 - **An item that was erased before its write was stored as empty.** A crash between the snapshot and the catalog undid the
   erasure and left a valid, empty item. One of 5,200 further runs found it. Such an item is now recorded as missing.
+- **A repair zeroed the copy that the durable index named.** After a read error, a member fetches an item that may be intact,
+  appends it, and zeroes the old copy. But it rewrote the index only when the segment's last item had arrived, so a power loss
+  in between lost this member's copy. The old copy now stays until a later index or snapshot is durable, or the item is
+  erased. Writing the repair in place would need no index, but cannot avoid a bad sector. The test restarts from the
+  disk's state after every operation of a repair.
 - **Reading the source missed one file access on the event loop.** A test that traces the calls of a running router found
   that aiofastnet writes each peer's certificate to a temporary file. Routers now keep those in `/dev/shm`.
 

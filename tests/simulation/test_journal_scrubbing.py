@@ -5,6 +5,7 @@ import pytest
 from nobleflow.journal.archive import MAX_RANGE_BYTES
 from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
 from nobleflow.journal.scrubber import BYTES_PER_SECOND, PASS_INTERVAL_SECONDS
+from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_closing import PAYLOADS, close_segment, fill_segment, get_archive_file
@@ -179,3 +180,50 @@ def test_holders_that_are_down_do_not_block_readiness(cluster: JournalCluster) -
 
     cluster.run_until(node.journal.is_recovered)
     assert node.journal.get_statistics().missing_item_count == 1
+
+
+def start_partial_repair(cluster: JournalCluster, phase: str) -> tuple[Node, SegmentId]:
+    """After read errors, a member replaces all its intact items but the first, which no peer can supply."""
+    segment_id = fill_segment(cluster)
+    if phase == "closed":
+        close_segment(cluster, segment_id)
+    cluster.advance_time(SNAPSHOT_INTERVAL_SECONDS + 15)
+    node, *peers = cluster.nodes
+    for peer in peers:
+        damage_item(peer, PAYLOADS[0])
+    node.disk.is_unreadable = lambda _: True
+    assert node.read_archive(segment_id) == [None] * len(PAYLOADS)
+    first_offset = get_archive_file(node).index(PAYLOADS[0])
+    node.disk.is_unreadable = lambda read: read.offset == first_offset
+    return node, segment_id
+
+
+@pytest.mark.parametrize("phase", ["active", "closed"])
+@pytest.mark.parametrize("has_write_error", [False, True])
+def test_power_loss_after_any_write_of_a_repair_loses_no_item(
+    cluster: JournalCluster, monkeypatch: pytest.MonkeyPatch, phase: str, has_write_error: bool
+) -> None:
+    node, segment_id = start_partial_repair(cluster, phase)
+    disk, run_operation, crashed_disks = node.disk, node.disk.run_operation, []
+    monkeypatch.setattr(disk, "run_operation", lambda item: (run_operation(item), crashed_disks.append(disk.copy())))
+    original_bytes = len(get_archive_file(node))
+    cluster.advance_time(5)
+    disk.is_failing, disk.is_unreadable = has_write_error, lambda _: False
+    assert node.read_item(segment_id, 0) == PAYLOADS[0]
+    cluster.advance_time(2)
+    disk.is_failing = False
+    cluster.advance_time(PASS_INTERVAL_SECONDS + 3)
+    assert all(get_archive_file(node).index(payload) >= original_bytes for payload in PAYLOADS[1:])
+
+    cluster.isolate(node)
+    for crashed_disk in list(crashed_disks):
+        node.restart(crashed_disk)
+        assert node.read_archive(segment_id) == PAYLOADS
+
+
+@pytest.mark.parametrize("phase", ["active", "closed"])
+def test_deletion_during_a_repair_overwrites_both_copies_of_the_item(cluster: JournalCluster, phase: str) -> None:
+    node, segment_id = start_partial_repair(cluster, phase)
+    cluster.run_until(lambda: get_archive_file(node).count(PAYLOADS[2]) == 2)
+    node.journal.delete_archive_item(segment_id, 2)
+    cluster.run_until(lambda: PAYLOADS[2] not in get_archive_file(node))

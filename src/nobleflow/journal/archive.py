@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
@@ -44,6 +45,12 @@ class ItemRange:
     items: list[tuple[int, int]]
 
 
+class ItemCopy(NamedTuple):
+    offset: int
+    size_bytes: int
+    item_index: int
+
+
 def get_archive_name(segment_id: SegmentId) -> str:
     return segment_id.hex() + ARCHIVE_SUFFIX
 
@@ -62,6 +69,8 @@ class Archive:
         self._read_error_indexes: set[int] = set()
         """The missing items whose last read failed. They may be intact, so this member still holds and reads them."""
         self.erased_indexes: set[int] = set()
+        self.superseded_copies: set[ItemCopy] = set()
+        """The former locations of rewritten items. They stay intact while the durable index may refer to them."""
         self._obsolete_ranges: list[ItemRange] = []
         """To be overwritten with zeros."""
         self._has_obsolete_tail = False
@@ -108,8 +117,14 @@ class Archive:
         new_indexes = set(item_indexes) - self.erased_indexes
         self.erased_indexes |= new_indexes
         self._obsolete_ranges += self.list_ranges(new_indexes, max_gap_bytes=0)
+        self.erase_copies({copy for copy in self.superseded_copies if copy.item_index in new_indexes})
         for item_index in new_indexes:
             self._cancel_fetch(item_index)
+
+    def erase_copies(self, copies: set[ItemCopy]) -> None:
+        """The caller ensures that no later boot needs `copies` once the next write of the catalog is durable."""
+        self._obsolete_ranges += [ItemRange(copy.offset, copy.size_bytes, []) for copy in sorted(copies)]
+        self.superseded_copies = self.superseded_copies - copies
 
     def discard_items(self) -> None:
         self._obsolete_ranges += self.list_ranges(self.list_item_indexes(), max_gap_bytes=0)
@@ -169,6 +184,8 @@ class Archive:
                 yield item_index, None
 
     def write_index(self) -> IndexLocation:
+        """The next write of the catalog must contain the result."""
+        self.erase_copies(self.superseded_copies)
         return IndexLocation(self._append_data(bytes(self.index)), len(self.index), crc32(self.index))
 
     def load_index(self, index: bytes, size_bytes: int, file_bytes: int) -> None:
@@ -206,7 +223,7 @@ class Archive:
         self.index += bytes(max(item_index + 1 - self.get_item_count(), 0) * _SLOT.size)
         previous_offset, previous_bytes, _ = self._get_slot(item_index)
         if previous_bytes:
-            self._obsolete_ranges.append(ItemRange(previous_offset, previous_bytes, []))
+            self.superseded_copies.add(ItemCopy(previous_offset, previous_bytes, item_index))
         _SLOT.pack_into(self.index, item_index * _SLOT.size, *slot)
         self._cancel_fetch(item_index)
 

@@ -63,7 +63,7 @@ class ArchiveWriter:
         """Deletions go first, so that they work on a full disk.
 
         Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
-        catalog that lists them as erased, or the next boot would take them for corrupt.
+        catalog that lists them as erased or names their new index, or the next boot would take them for corrupt.
         """
         if not self._storage.can_submit("archive"):
             return

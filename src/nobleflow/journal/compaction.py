@@ -67,13 +67,17 @@ class Compactor:
         segment_id, log = replica.segment_id, replica.log
         schedule = self._schedules[replica] = _Schedule(size_bytes=sum(map(len, parts)), is_writing=True)
         end_position = log.find_position(prefix.last_index + 1)
+        archive = self._store.get_archive(segment_id)
+        superseded_copies = archive.superseded_copies.copy()
 
         def finish_write(is_successful: bool) -> None:
             schedule.is_writing = False
-            if is_successful and self._replicas.get(segment_id) is replica and adopt_snapshot():
+            if not is_successful:
+                return
+            archive.erase_copies(superseded_copies)
+            if self._replicas.get(segment_id) is replica and adopt_snapshot():
                 self._write_ahead_log.release_segment(segment_id, end_position)
 
-        archive = self._store.get_archive(segment_id)
         snapshot = Snapshot(
             segment_id, prefix, log.encode_state_record(), log.term, bytes(archive.index), archive.get_size_bytes()
         )
