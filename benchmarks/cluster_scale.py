@@ -44,6 +44,7 @@ class ScaleRun:
         cluster, samples = self.cluster, Counter()
         cluster.network.counts.clear()
         cluster.network.frame_counts.clear()
+        cluster.network.distant_frame_counts.clear()
         cluster.network.process_frame_counts.clear()
         self.load.counts.clear()
         cores = [process.core for process in cluster.list_processes() if process.machine.is_running]
@@ -61,9 +62,10 @@ class ScaleRun:
         totals = {**samples, **cluster.network.counts, "tokens": self.load.counts["tokens"]}
         rates = {key: round(total / len(cores) / seconds, 1) for key, total in totals.items()}
         requests = {key: self.load.counts[key] for key in ("accepted", "rejected", "interrupted")}
+        distant_counts = cluster.network.distant_frame_counts
         frames = {
-            kind.__name__: round(count / len(cores) / seconds)
-            for kind, count in cluster.network.frame_counts.most_common(10)
+            "neighbors": compute_rates(cluster.network.frame_counts - distant_counts, len(cores) * seconds),
+            "others": compute_rates(distant_counts, len(cores) * seconds),
         }
         result = {
             "phase": name,
@@ -104,6 +106,11 @@ class ScaleRun:
     def _start_outage(self):
         seconds = self.load.draw_lognormal(0.3, 0.8, 0.05, 3)
         self.cluster.random.choice(self.cluster.workers).outage_until = self.cluster.events.now + seconds
+
+
+def compute_rates(counts, process_seconds):
+    rates = {kind.__name__: round(count / process_seconds, 1) for kind, count in counts.most_common(14)}
+    return {"all": round(counts.total() / process_seconds, 1), **rates}
 
 
 def print_stalls(name, clients):

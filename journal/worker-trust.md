@@ -30,6 +30,21 @@ cheapest, and a quiet pool gives every prompt to its cheapest worker. Slots beyo
 worker's share of the pool's recent prompts raises it. A process keeps this history in memory, by worker id. A worker that visits
 every process gets the starting allowance at each; the ledger could close that gap, at the cost of a read for each `hello`.
 
+## Blank output is never charged
+
+The allowance of eight tokens that render nothing was journaled as it came. If every worker wrote only such tokens, the user paid for
+them and the last worker earned its own. One worker could do the same alone, with five control tokens and `stop`, or a small `max_tokens`.
+
+| Option | Why it lost or won |
+|---|---|
+| Mark the `END` of an agreed blank answer as unpaid | The user still pays, the lone worker still earns, and every checker of promise 4 needs an exemption. |
+| Charge only tokens that render text | The charge would no longer be the delivered token count. |
+| Keep the leading tokens in the writer's row | Nine more fields in every row, for a rare case. |
+| **Accept nothing of an epoch until a run has text** | The next run finds a gap, and the registry sends all again from its recent runs. No record or checker changes. |
+
+An answer that really begins with control tokens gets its first text up to one resend later, about 0.15 s. Blank output that fills
+`max_tokens` counts as an empty answer, on which four workers must agree.
+
 ## Options that lost
 
 - **A tighter bound on the prompt's length.** A byte per token is all that a router can prove, so a prompt of 4,000 bytes could still be

@@ -49,16 +49,18 @@ async def test_overstated_prompt_does_not_cut_the_answer(probe: Probe) -> None:
     await probe.verify_streams(stream)
 
 
-async def test_prompt_that_yields_only_control_tokens_quarantines_no_worker(probe: Probe) -> None:
+async def test_prompt_that_yields_only_control_tokens_is_free_and_quarantines_no_worker(probe: Probe) -> None:
     workers = [await probe.add_scripted_worker(router) for router in probe.cluster.routers[:2]]
     for worker in workers:
         worker.build_token_ids = lambda start, end: [CONTROL_TOKEN_ID] * (end - start)
 
     stream = probe.create_stream(100)
 
-    assert (await stream.wait_for_end())["reason"] == "stop"
+    end = await stream.wait_for_end()
+    assert (end["reason"], end["token_count"]) == ("stop", 0)
     assert await list_quarantined_ids(probe) == []
     await probe.verify_streams(stream)
+    assert await probe.get_earnings(*(worker.worker_id for worker in workers)) == [0, 0]
 
 
 async def test_invented_jobs_and_floods_of_prefill_items_disturb_no_other_stream(probe: Probe) -> None:

@@ -1,5 +1,7 @@
 """A worker whose output cannot be true is replaced and named, and the user pays nothing for that output."""
 
+from itertools import islice
+
 import pytest
 from msgspec.structs import replace
 
@@ -154,17 +156,55 @@ def write_control_tokens(worker):
     worker.generator._generate_tokens = lambda _, token_count: [CONTROL_TOKEN_ID] * token_count
 
 
-@pytest.mark.parametrize("worker_count", [1, 2])
-@pytest.mark.parametrize("ignores_eos", [False, True])
-def test_model_that_writes_only_control_tokens_ends_the_answer_without_a_quarantine(worker_count, ignores_eos):
+@pytest.mark.parametrize("worker_count", [1, 2, 34])
+@pytest.mark.parametrize(
+    "fields", [{}, {"ignores_eos": True}, {"answer_length": 5}, {"max_tokens": 5}, {"max_tokens": 1}], ids=str
+)
+def test_answer_of_only_control_tokens_costs_and_earns_nothing_and_quarantines_nobody(worker_count, fields):
     cluster = SimulatedCluster().start(worker_count)
     for worker in cluster.workers:
         write_control_tokens(worker)
-    client = cluster.open_stream(answer_length=100, ignores_eos=ignores_eos)
+    client = cluster.open_stream(**{"answer_length": 100, **fields})
 
-    cluster.run_until(lambda: client.is_finished)
+    assert not any(settle_stream(cluster, client).values())
+    assert cluster.ledger.get_record(client.receipt).charged == 0
+    assert client.end == ("stop", 0) and not list_quarantined_ids(cluster)
 
-    assert client.end.reason == "stop" and not list_quarantined_ids(cluster)
+
+@pytest.mark.parametrize("behavior", [[], [FinishEarly("stop", 4)]])
+def test_replacement_that_adds_only_control_tokens_earns_nothing(behavior):
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(answer_length=200)
+    cluster.run_until(lambda: client.token_ids)
+    for worker in cluster.add_worker(), cluster.add_worker():
+        worker.behavior = behavior
+        write_control_tokens(worker)
+    cluster.advance_time(1.5)
+
+    cluster.workers[0].drop()
+
+    assert not any(settle_stream(cluster, client).values())
+    assert client.end.reason == "stop" and CONTROL_TOKEN_ID not in client.token_ids
+
+
+@pytest.mark.parametrize("control_token_count", [1, 8])
+@pytest.mark.parametrize("answer_length", [9, 40])
+@pytest.mark.parametrize("decode_tokens_per_second", [3, 20, 200])
+def test_answer_that_begins_with_control_tokens_is_delivered_whole(
+    control_token_count, answer_length, decode_tokens_per_second
+):
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(decode_tokens_per_second=decode_tokens_per_second)
+    cluster.advance_time(1.5)
+    expected_ids = [CONTROL_TOKEN_ID] * control_token_count + [7] * (answer_length - control_token_count)
+    token_ids = iter(expected_ids)
+    worker.generator._generate_tokens = lambda _, token_count: list(islice(token_ids, token_count))
+    text_written_at = cluster.events.now + (control_token_count + 1) / decode_tokens_per_second
+
+    client = cluster.open_stream(answer_length=answer_length)
+
+    assert settle_stream(cluster, client) == {worker.worker_id: answer_length}
+    assert client.token_ids == expected_ids and client.token_times[0] < text_written_at + 0.5
 
 
 def test_request_on_which_every_generator_fails_quarantines_no_worker():
@@ -203,9 +243,10 @@ def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_on
         write_control_tokens(worker)
     correct_worker = cluster.add_worker(slot_count=1, prefill_tokens_per_second=100)
     clients = [cluster.open_stream(answer_length=answer_length) for _ in range(3)]
+    requested_at = cluster.events.now
 
     for client in clients:
         assert set(settle_stream(cluster, client)) == {correct_worker.worker_id}
-        is_interrupted = client.end.reason == "no_replacement" and client.ended_at - client.token_times[-1] > 10
-        assert client.end == ("stop", answer_length) or is_interrupted
+        is_interrupted = client.end.reason == "no_replacement" and client.ended_at - requested_at > 10
+        assert client.end == ("stop", answer_length) or (is_interrupted and not client.token_ids)
     assert sum(client.end.reason == "stop" for client in clients) >= min_complete_count

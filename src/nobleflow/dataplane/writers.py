@@ -53,6 +53,7 @@ class WriterEvent(IntEnum):
     UNKNOWN_TOKEN = 6
     EMPTY_TOKENS = 7
     IMPOSSIBLE_SPEED = 8
+    EMPTY_ANSWER = 9
 
 
 @define_row
@@ -83,6 +84,8 @@ class WriterRow(TableRow):
     """Until then the stream needs no periodic check, even if it is idle."""
     may_have_timeouts: bool
     """Whether it may need periodic checks while tokens flow."""
+    has_epoch_text: bool
+    """Until a token of the epoch renders text, none is accepted, so that no blank output is charged or paid."""
     is_open: bool
 
 
@@ -132,14 +135,21 @@ def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, bou
     """Count `token_ids[start:end]` toward the epoch's limits, and return the violation, if any."""
     if writer.next_offset + end - start > writer.max_tokens:
         return WriterEvent.BEYOND_MAX_TOKENS.value
+    empty_count = 0
     for index in range(start, end):
         if get_item(token_ids, index) >= writer.vocabulary_size:
             return WriterEvent.UNKNOWN_TOKEN.value
         if not get_entry_size(boundaries, writer.first_entry + get_item(token_ids, index)):
-            writer.epoch_empty_token_count += 1
-    writer.epoch_token_count += end - start
-    if writer.epoch_empty_token_count > EMPTY_TOKEN_ALLOWANCE + writer.epoch_token_count // TOKENS_PER_EMPTY_TOKEN:
+            empty_count += 1
+    allowed_count = EMPTY_TOKEN_ALLOWANCE + (writer.epoch_token_count + end - start) // TOKENS_PER_EMPTY_TOKEN
+    if writer.epoch_empty_token_count + empty_count > allowed_count:
         return WriterEvent.EMPTY_TOKENS.value
+    if empty_count < end - start:
+        writer.has_epoch_text = True
+    elif empty_count and not writer.has_epoch_text:
+        return WriterEvent.EMPTY_ANSWER.value
+    writer.epoch_token_count += end - start
+    writer.epoch_empty_token_count += empty_count
     if writer.epoch_token_count > BURST_TOKENS + (now - writer.epoch_started_at) * writer.max_tokens_per_second:
         return WriterEvent.IMPOSSIBLE_SPEED.value
     return WriterEvent.NONE.value
@@ -212,6 +222,9 @@ def _accept_runs(
         if writer.context_end_offset:
             end = min(end, start + max(0, int(writer.context_end_offset - writer.next_offset)))
         event = _check_tokens(writer, token_ids, start, end, boundaries, now)
+        end_offset = writer.context_end_offset or writer.max_tokens
+        if event == WriterEvent.EMPTY_ANSWER.value and writer.next_offset + end - start < end_offset:
+            event, end = WriterEvent.NONE.value, start  # The next run finds a gap, so these tokens are sent again.
         if not event:
             if writer.stop_patterns:
                 stop_index = _find_stop_token(writer, token_ids, start, end, boundaries, data, patterns)

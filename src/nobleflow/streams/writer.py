@@ -32,6 +32,7 @@ class StreamWriter:
         self.row = row = context.writers.table.allocate_row(leader)
         row.segment_number, row.stream_index = segment_number, state.opening.stream_index
         row.epoch, row.next_offset, row.max_tokens = state.epoch, state.token_count, max_tokens
+        row.has_epoch_text = bool(state.assignments) and state.token_count > state.assignments[-1].start_offset
         row.max_tokens_per_second = model.max_tokens_per_second
         row.epoch_started_at = now - context.config.resume_window_seconds  # An inherited backlog may have any age.
         self._set_context_end(state.prompt_token_count)
@@ -68,7 +69,7 @@ class StreamWriter:
         excess_count = row.epoch_empty_token_count - row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN
         row.epoch_empty_token_count = min(max(excess_count, 0), EMPTY_TOKEN_ALLOWANCE - 2)
         row.epoch_started_at, row.epoch_token_count = decodes_since, 0
-        self._is_fenced = False
+        self._is_fenced = row.has_epoch_text = False
         self._set_context_end(prompt_token_count)
         self._update_row()
         return row.epoch

@@ -37,6 +37,8 @@ class PeerNetwork:
         """The frames and bytes that all processes have sent, and the links that they would have dialed."""
         self.frame_counts = Counter()
         """By the type of their first message."""
+        self.distant_frame_counts = Counter()
+        """The same, for the frames whose receiver is not a neighbor of the sender."""
         self.process_frame_counts = Counter()
         """Sent and received, by process id."""
         self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
@@ -194,6 +196,8 @@ class RouterProcess:
         payload, counts = encode_peer_frame(message), self.cluster.network.counts
         messages = message.messages if isinstance(message, CoreBatch) else [message]
         self.cluster.network.frame_counts.update(map(type, messages[:1]))
+        if process_id not in [peer.info.process_id for peer in self._membership.list_neighbors()]:
+            self.cluster.network.distant_frame_counts.update(map(type, messages[:1]))
         self.cluster.network.process_frame_counts.update((self.info.process_id, process_id))
         counts["frames"] += 1
         counts["bytes"] += len(payload)
