@@ -7,8 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import random
 
-from nobleflow.bench.history import LATE_THRESHOLD_SECONDS
-from nobleflow.bench.report.figures import MAX_LAG_SECONDS, MAX_LATE_RATIO
+from nobleflow.bench.lag_limits import LATE_THRESHOLD_SECONDS, MAX_LAG_SECONDS, MAX_LATE_RATIO
 
 SAMPLE_INTERVAL_SECONDS = 0.1
 

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 from bench_fastpath import NetworkPath, TimerGroup, TimerQueue
 
-from nobleflow.bench.history import LATE_THRESHOLD_SECONDS
+from nobleflow.bench.lag_limits import LATE_THRESHOLD_SECONDS
 from nobleflow.bench.load.reactor import Reactor
 
 

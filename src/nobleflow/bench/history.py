@@ -24,14 +24,13 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
+from nobleflow.bench.workload import Behaviour
 from nobleflow.localcluster.incidents import LoopStall, UnplannedExit
 
 HISTORY_FORMAT_VERSION = 1
 PARTITION_COUNT = 32
 FINGERPRINT_BYTES = 2
-LATE_THRESHOLD_SECONDS = 0.02
 
-Behaviour = Literal["normal", "duplicate", "resume", "abandon", "cancel", "slow"]
 ResponseOutcome = Literal[
     "ended", "error", "disconnected", "closed", "idle_timeout", "malformed", "unfinished", "superseded"
 ]

@@ -13,10 +13,10 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
-from nobleflow.bench.history import Behaviour
 from nobleflow.bench.workload import (
     AnyNodeFault,
     AnyWorkerFault,
+    Behaviour,
     Distribution,
     DropMode,
     Flood,

@@ -23,6 +23,7 @@ Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=1, le=100_000_000)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
 DropMode = Literal["close", "reset", "silent", "hang", "notice"]
+Behaviour = Literal["normal", "duplicate", "resume", "abandon", "cancel", "slow"]
 Misbehaviour = Literal["ignore_prepare", "reconnect_loop", "invalid_tokens", "false_refusal"]
 
 

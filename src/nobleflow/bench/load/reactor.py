@@ -5,7 +5,7 @@ import time
 
 from bench_fastpath import Poller, TimerQueue
 
-from nobleflow.bench.history import LATE_THRESHOLD_SECONDS
+from nobleflow.bench.lag_limits import LATE_THRESHOLD_SECONDS
 
 TICK_SECONDS = 0.002
 

@@ -12,14 +12,13 @@ from msgspec import Struct
 from numpy.typing import ArrayLike
 
 from nobleflow.bench.checker.results import CheckResult, Violation
-from nobleflow.bench.history import LATE_THRESHOLD_SECONDS, FaultRecord, LoadSample
+from nobleflow.bench.history import FaultRecord, LoadSample
+from nobleflow.bench.lag_limits import LATE_THRESHOLD_SECONDS, MAX_LAG_SECONDS, MAX_LATE_RATIO
 from nobleflow.bench.report.measurements import Measurements
 from nobleflow.bench.report.samples import Stall
 from nobleflow.bench.workload import UNAFFECTED
 from nobleflow.localcluster.incidents import LoopStall, UnplannedExit
 
-MAX_LATE_RATIO = 0.02
-MAX_LAG_SECONDS = 0.5
 LISTED_STALL_COUNT = 5
 DIP_BASELINE_SECONDS = 15.0
 DIP_WINDOW_SECONDS = 5.0
