@@ -27,8 +27,8 @@ The cost: a busy process flushes every 10 ms, so by calculation it replays at mo
 tokens needs about 0.4 s there. A waiting reader renews its lease as paused, or each renewal would fetch a part.
 
 The [tick of 60 ms](tick.md) made that cost six times as large. 48 simultaneous resumes of 32,000 tokens take 8.5 s, against about 5
-for 0.2.0 and 1.6 without ticks, all on a busy machine. Eight parts per tick gave 4.9 s, but would delay live tokens. The next
-step is to grant parts between ticks.
+for 0.2.0 and 1.6 without ticks, all on a busy machine. Eight parts per tick gave 4.9 s, but would delay live tokens. So replay is now
+a step of its own, eight times per tick, and no longer runs between the workers' reads and the proposal.
 
 ## Free requests stalled paid streams
 Four parts per flush bounded only the later parts of a backlog. The first came with the subscription, a receipt could

@@ -9,6 +9,7 @@ import pytest
 from nobleflow.router import core_load
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
+from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.timing_checks import check_latency, list_emissions
@@ -112,3 +113,18 @@ def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearl
         latencies.append(measure_latency(busy_cluster, router))
 
     assert [latency > 1.5 * TICK_SECONDS for latency in latencies] == [True, False, True, False]
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_parts_of_a_long_resume_do_not_wait_for_a_tick_each(busy_cluster, router_index):
+    token_count = 4000
+    client = busy_cluster.open_stream(router=busy_cluster.routers[0], answer_length=token_count, max_tokens=token_count)
+    busy_cluster.run_until(lambda: client.is_finished, timeout_seconds=120)
+    started_at = busy_cluster.events.now
+
+    reader = Client(busy_cluster, client.request, client.receipt)
+    reader.connect(busy_cluster.routers[router_index])
+    busy_cluster.run_until(lambda: reader.is_finished, step_seconds=0.01)
+
+    assert reader.token_ids == client.token_ids and len(reader.token_ids) == token_count
+    assert busy_cluster.events.now - started_at < 3 * TICK_SECONDS

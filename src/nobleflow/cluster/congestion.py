@@ -7,7 +7,6 @@ makes it slower. So late frames lengthen the waits for peers, space out the fram
 from dataclasses import dataclass
 from math import inf
 
-from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.protocol.identifiers import ProcessId, count_routers
 
 NORMAL_DELAY_SECONDS = 0.1
@@ -30,13 +29,6 @@ _CONGESTED_REVIEW_COUNT = 3
 """A pause or a healed partition delivers its late frames within one or two reviews."""
 
 
-class SendTime(RelayMessage, tag="st"):
-    """Part of every frame."""
-
-    boot_id: int
-    monotonic_time: float
-
-
 @dataclass(slots=True)
 class _Link:
     boot_id: int
@@ -51,9 +43,9 @@ class CongestionMonitor:
     def __init__(self) -> None:
         self.timeout_factor = 1.0
         """For every wait for a peer. It follows the latest frames of any peer, and this process's own stalls."""
+        self.frame_intervals: dict[ProcessId, float] = {}
+        """The least seconds between two frames to each peer whose own frames are late."""
         self._links: dict[ProcessId, _Link] = {}
-        self._frame_intervals: dict[ProcessId, float] = {}
-        self._next_send_times: dict[ProcessId, float] = {}
         self._reviewed_at = -inf
         self._late_review_count = 0
         self._congested_review_count = 0
@@ -63,11 +55,14 @@ class CongestionMonitor:
         """Whether frames from most routers keep arriving very late, so that the cause is here or everywhere."""
         return self._congested_review_count >= _CONGESTED_REVIEW_COUNT
 
-    def record_frame(self, sender_id: ProcessId, stamp: SendTime, read_at: float, now: float) -> None:
-        """Every frame that arrived before `read_at` had been read by then, so a later wait was in this process."""
-        offset, link = now - stamp.monotonic_time, self._links.get(sender_id)
-        if link is None or link.boot_id != stamp.boot_id:
-            link = self._links[sender_id] = _Link(stamp.boot_id, offset, now)
+    def record_frame(self, sender_id: ProcessId, boot_id: int, sent_at: float, read_at: float, now: float) -> None:
+        """Every frame that arrived before `read_at` had been read by then, so a later wait was in this process.
+
+        `sent_at` is on the sender's clock, which may jump forward.
+        """
+        offset, link = now - sent_at, self._links.get(sender_id)
+        if link is None or link.boot_id != boot_id:
+            link = self._links[sender_id] = _Link(boot_id, offset, now)
         link.clock_offset = min(offset, link.clock_offset + _CLOCK_DRIFT_RATIO * (now - link.received_at))
         link.received_at = now
         if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
@@ -79,35 +74,26 @@ class CongestionMonitor:
         self.timeout_factor = max(self.timeout_factor, min(factor, MAX_TIMEOUT_FACTOR))
         if is_late:
             interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)
-            self._frame_intervals[sender_id] = max(self._frame_intervals.get(sender_id, 0.0), interval_seconds)
+            self.frame_intervals[sender_id] = max(self.frame_intervals.get(sender_id, 0.0), interval_seconds)
             link.late_at = now
         if network_seconds > _STALLED_LINK_SECONDS:
             link.stalled_at = now
-
-    def reserve_frame(self, receiver_id: ProcessId, now: float) -> bool:
-        """Return False if the messages to that peer must wait, and share a later frame."""
-        if (interval_seconds := self._frame_intervals.get(receiver_id)) is None:
-            return True
-        if now < self._next_send_times.get(receiver_id, now):
-            return False
-        self._next_send_times[receiver_id] = now + interval_seconds
-        return True
 
     def check_timeouts(self, now: float) -> None:
         if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             return
         elapsed_seconds = min(now - self._reviewed_at, 2 * _REVIEW_INTERVAL_SECONDS)
-        has_late_frame = any(self._links[key].late_at > self._reviewed_at for key in self._frame_intervals)
+        has_late_frame = any(self._links[key].late_at > self._reviewed_at for key in self.frame_intervals)
         self._late_review_count = self._late_review_count + has_late_frame if self.timeout_factor > 1 else 0
         half_life_seconds = min(max(self._late_review_count, _HALF_LIFE_SECONDS), _MAX_HALF_LIFE_SECONDS)
         self.timeout_factor = max(self.timeout_factor * 0.5 ** (elapsed_seconds / half_life_seconds), 1.0)
         decay = 0.5 ** (elapsed_seconds / _HALF_LIFE_SECONDS)
-        self._frame_intervals = {
+        self.frame_intervals = {
             key: seconds * decay
-            for key, seconds in self._frame_intervals.items()
+            for key, seconds in self.frame_intervals.items()
             if seconds > _MIN_FRAME_INTERVAL_SECONDS
         }
-        if not self._frame_intervals:
+        if not self.frame_intervals:
             self._congested_review_count = 0
         elif not self._are_most_routers_slow(now):
             self._congested_review_count //= 2

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.pool_load import PoolLoad as PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
 
@@ -54,6 +55,8 @@ class Peer(Protocol):
 
 
 class MembershipView(Protocol):
+    congestion: CongestionMonitor
+
     def list_peers(self) -> Sequence[Peer]:
         """Return every other known process, those of this router and the dead ones included.
 
@@ -79,9 +82,6 @@ class MembershipView(Protocol):
     def get_peer(self, process_id: ProcessId) -> Peer | None: ...
 
     def publish_load(self, load: ProcessLoad) -> None: ...
-
-    def set_timeout_factor(self, factor: float) -> None:
-        """Wait `factor` times as long for a heartbeat, because frames arrive late."""
 
     def announce_to_peers(self, topic: str, payload: bytes) -> None:
         """Deliver `payload` to the subscriber of `topic` in every reachable peer, within about a second."""

@@ -9,6 +9,7 @@ from random import Random
 from typing import Protocol
 
 from nobleflow.cluster.announcements import AnnouncementQueue
+from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.heartbeat_table import HeartbeatTable
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.member_view import Member, MemberView
@@ -69,12 +70,9 @@ class Membership(MemberView):
         self._reviewed_topology: Topology[Member] | None = None
         self._retired_ids: list[ProcessId] = []
         self._probed_addresses: list[str] = []
-        self._timeout_factor = 1.0
+        self.congestion = CongestionMonitor()
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
-
-    def set_timeout_factor(self, factor: float) -> None:
-        self._timeout_factor = factor
 
     def retire_router(self, router_id: str) -> None:
         process_ids = [key for key, member in self._members.items() if member.info.router_id == router_id]
@@ -119,7 +117,8 @@ class Membership(MemberView):
 
     def check_timeouts(self) -> None:
         now = self._clock.monotonic()
-        self._set_alive(self._table.list_silent_ids(since=now - self._timeout_factor * FAILURE_TIMEOUT_SECONDS), False)
+        timeout_seconds = self.congestion.timeout_factor * FAILURE_TIMEOUT_SECONDS
+        self._set_alive(self._table.list_silent_ids(since=now - timeout_seconds), False)
         if now >= self._next_probe_time:
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
             self._review_members(now)

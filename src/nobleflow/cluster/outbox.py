@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
+from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 
 
@@ -18,15 +19,20 @@ class Outbox:
         request_flush: Callable[[], None],
         request_proposal: Callable[[], None],
         find_members: Callable[[SegmentId], Sequence[ProcessId]],
+        congestion: CongestionMonitor,
     ) -> None:
         self.local_id = local_id
         self.request_flush = request_flush
         self.request_proposal = request_proposal
         """Has the journal's pending records proposed, and the messages sent, without waiting for the next tick."""
         self.find_segment_members = find_members
-        self.timeout_factor = 1.0
-        """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
+        self._congestion = congestion
         self._batches: dict[ProcessId, list[Struct]] = {}
+
+    @property
+    def timeout_factor(self) -> float:
+        """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
+        return self._congestion.timeout_factor
 
     def send(self, process_id: ProcessId, message: Struct) -> None:
         batch = self._batches.get(process_id)
@@ -50,6 +56,7 @@ class Outbox:
     def take_local_messages(self) -> list[Struct] | None:
         return self._batches.pop(self.local_id, None)
 
-    def take_batches(self, is_due: Callable[[ProcessId], bool] = lambda _: True) -> dict[ProcessId, list[Struct]]:
+    def take_batches(self) -> dict[ProcessId, list[Struct]]:
         assert self.local_id not in self._batches, "local messages are never repeated, so they must be taken first"
-        return {key: self._batches.pop(key) for key in list(self._batches) if is_due(key)}
+        batches, self._batches = self._batches, {}
+        return batches

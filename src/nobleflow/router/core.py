@@ -6,7 +6,6 @@ from typing import Any, Protocol, cast, get_args
 
 from msgspec.structs import replace
 
-from nobleflow.cluster.congestion import CongestionMonitor, SendTime
 from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
 from nobleflow.cluster.lease import Takeover
 from nobleflow.cluster.lease_table import LeaseTable
@@ -69,7 +68,6 @@ PeerMessage = (
     | Takeover
     | NoRuns
     | TickTime
-    | SendTime
 )
 # Each `isinstance` that fails for a Struct calls its metaclass, once for each member of a union.
 _LEADER_TYPES = frozenset(get_args(LeaderMessage))
@@ -117,13 +115,25 @@ class RouterCore:
         self.metrics = StreamMetrics()
         self._streams: dict[str, StreamLeader] = {}
         self._ticks = TickSchedule(
-            clock, host, read_input=self._read_input, propose_entries=self._propose_entries, write_log=self._write_log
+            clock,
+            host,
+            read_input=self._read_input,
+            propose_entries=self._propose_entries,
+            write_log=self._write_log,
+            replay_backlogs=self._replay_backlogs,
         )
+        self._congestion = membership.congestion
         self._outbox = outbox = Outbox(
-            info.process_id, self._ticks.request_flush, self._ticks.request_proposal, self._find_members
+            info.process_id,
+            self._ticks.request_flush,
+            self._ticks.request_proposal,
+            self._find_members,
+            self._congestion,
         )
         self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
-        self._reader_registry = ReaderRegistry(clock, outbox, self._reachability, random, info.boot_id)
+        self._reader_registry = ReaderRegistry(
+            clock, outbox, self._reachability, random, info.boot_id, self._ticks.request_replay
+        )
         self.penalties = penalties = PenaltyTable(outbox, membership)
         self._sessions = SessionContext(
             config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), penalties, Ingress(random)
@@ -174,7 +184,6 @@ class RouterCore:
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
         )
-        self._congestion = CongestionMonitor()
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
@@ -199,13 +208,12 @@ class RouterCore:
         self._registry.parse_reports()
 
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
-        self._sessions.health.peer_heard_at = self._clock.monotonic()
+        self._sessions.health.peer_heard_at = now = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
         for message in messages:
-            if type(message) is SendTime:
-                self._congestion.record_frame(sender_id, message, self._read_at, self._clock.monotonic())
-            elif type(message) is TickTime:
+            if type(message) is TickTime:
+                self._congestion.record_frame(sender_id, message.boot_id, message.seconds, self._read_at, now)
                 self._ticks.advance_clock(message)
             elif type(message) is RelayRuns:
                 self._ticks.run_barrier.record_frame(sender_id)
@@ -259,8 +267,7 @@ class RouterCore:
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
         self._congestion.check_timeouts(now)
-        self._outbox.timeout_factor = timeout_factor = self._congestion.timeout_factor
-        self._membership.set_timeout_factor(timeout_factor)
+        timeout_factor = self._congestion.timeout_factor
         self.journal.set_timeout_factor(timeout_factor)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
@@ -383,7 +390,6 @@ class RouterCore:
         if tick_seconds := self._ticks.tick_seconds:
             self._host.read_worker_sockets()
         self._registry.parse_reports()
-        self._reader_registry.request_backlogs()
         self._deliver_local_messages()
         if tick_seconds:
             if now + tick_seconds / 2 >= self._checked_at + self._get_timer_interval():
@@ -405,6 +411,10 @@ class RouterCore:
 
     def _write_log(self) -> None:
         self.journal.flush()
+        self._send_messages()
+
+    def _replay_backlogs(self) -> None:
+        self._reader_registry.request_backlogs()
         self._send_messages()
 
     def _adapt_batching(self) -> None:
@@ -466,7 +476,7 @@ class RouterCore:
             elif message_type is Takeover:
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
-            elif message_type not in (NoRuns, TickTime, SendTime):
+            elif message_type not in (NoRuns, TickTime):
                 self.journal.receive_message(sender_id, message)
 
     def _deliver_local_messages(self) -> None:
@@ -480,10 +490,7 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
-        now = self._clock.monotonic()
-        batches = self._outbox.take_batches(lambda peer_id: self._congestion.reserve_frame(peer_id, now))
-        for process_id, messages in self._pacer.select_due_batches(batches).items():
-            if self._ticks.tick_seconds:
-                messages.append(self._ticks.get_tick_time())
-            messages.append(SendTime(self._info.boot_id, now))
+        batches = self._pacer.select_due_batches(self._outbox.take_batches(), self._clock.monotonic())
+        for process_id, messages in batches.items():
+            messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time()))
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

@@ -1,7 +1,8 @@
-"""Bounds the frames of a busy process whose streams are relayed all over the cluster. See journal/cells.md.
+"""Decides when the messages to each peer leave, as one frame. See journal/cells.md and journal/overload.md.
 
 A frame costs both ends as much CPU as several tokens. After a router's failure its clients and workers are everywhere,
-and a frame for each peer in each tick would overload the processes that took over its streams.
+and a frame for each peer in each tick would overload the processes that took over its streams. A congested link
+gets fewer frames too.
 """
 
 from math import inf
@@ -31,7 +32,7 @@ Batches = dict[ProcessId, list[Struct]]
 
 
 class FramePacer:
-    """Any other type of message leaves at once. The waiting ones go before it, so the order never changes."""
+    """Any other type of message is due at once. The waiting ones go before it, so the order never changes."""
 
     def __init__(self, membership: MembershipView) -> None:
         self._membership = membership
@@ -40,7 +41,9 @@ class FramePacer:
         self._token_times: dict[ProcessId, float] = {}
         """The start of the last tick in which tokens went to each peer that is not a neighbor."""
         self._neighbor_ids: set[ProcessId] = set()
-        self._due_ids: list[ProcessId] = []
+        self._due_ids: dict[ProcessId, None] = {}
+        """Their batches wait only while the link is congested."""
+        self._next_send_times: dict[ProcessId, float] = {}
         self._tick_seconds = self._tick_started_at = self._token_interval_seconds = 0.0
 
     def start_tick(self, tick_seconds: float, now: float) -> None:
@@ -52,21 +55,15 @@ class FramePacer:
         self._token_times = {key: time for key, time in self._token_times.items() if time > now - _ACTIVE_PEER_SECONDS}
         interval_seconds = min(len(self._token_times) / TOKEN_FRAMES_PER_SECOND, MAX_WAIT_SECONDS)
         self._token_interval_seconds = interval_seconds if interval_seconds > tick_seconds else 0.0
-        self._due_ids = [key for key, time in self._due_times.items() if time <= now or not tick_seconds]
+        self._due_ids |= {key: None for key, time in self._due_times.items() if time <= now or not tick_seconds}
 
-    def select_due_batches(self, new_batches: Batches) -> Batches:
-        due_batches = {process_id: self._take_batch(process_id) for process_id in self._due_ids}
-        self._due_ids = []
+    def select_due_batches(self, new_batches: Batches, now: float) -> Batches:
         for process_id, messages in new_batches.items():
-            if process_id in due_batches:
-                due_batches[process_id] += messages
-            elif not self._tick_seconds:
-                due_batches[process_id] = messages
-            else:
-                self._waiting_batches.setdefault(process_id, []).extend(messages)
-                if not self._defer_batch(process_id, set(map(type, messages))):
-                    due_batches[process_id] = self._take_batch(process_id)
-        return due_batches
+            self._waiting_batches.setdefault(process_id, []).extend(messages)
+            if not (self._tick_seconds and self._defer_batch(process_id, set(map(type, messages)))):
+                self._due_ids[process_id] = None
+        process_ids = [key for key in self._due_ids if now >= self._next_send_times.get(key, now)]
+        return {process_id: self._take_batch(process_id, now) for process_id in process_ids}
 
     def _defer_batch(self, process_id: ProcessId, added_types: set[type[Struct]]) -> bool:
         if not added_types <= _DEFERRABLE_TYPES:
@@ -83,8 +80,13 @@ class FramePacer:
         self._due_times[process_id] = min(due_time, self._due_times.get(process_id, inf))
         return True
 
-    def _take_batch(self, process_id: ProcessId) -> list[Struct]:
+    def _take_batch(self, process_id: ProcessId, now: float) -> list[Struct]:
+        del self._due_ids[process_id]
         self._due_times.pop(process_id, None)
+        if interval_seconds := self._membership.congestion.frame_intervals.get(process_id):
+            self._next_send_times[process_id] = now + interval_seconds
+        else:
+            self._next_send_times.pop(process_id, None)
         messages = self._waiting_batches.pop(process_id)
         if process_id not in self._neighbor_ids and (types := _TOKEN_TYPES.intersection(map(type, messages))):
             self._token_times[process_id] = self._tick_started_at

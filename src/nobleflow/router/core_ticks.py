@@ -20,6 +20,8 @@ _EARLY_SHARE = 0.1
 """How early a timer, or a peer's clock, may be."""
 _EXTRA_PROPOSAL_SHARE = 0.25
 """The least time between two proposals that do not wait for the tick."""
+_REPLAY_SHARE = 0.125
+"""The least time between two steps that replay readers' backlogs."""
 
 
 class NoRuns(RelayMessage, tag="no_runs"):
@@ -27,11 +29,12 @@ class NoRuns(RelayMessage, tag="no_runs"):
 
 
 class TickTime(RelayMessage, tag="t"):
-    """The sender's tick clock, in every frame of a busy process. A receiver that is behind it advances its own.
+    """The sender's tick clock, at the end of every frame. A receiver that is behind it advances its own.
 
     This is Lamport's rule for physical clocks: a delayed frame changes nothing, and no wall clock is involved.
     """
 
+    boot_id: int
     seconds: float
 
 
@@ -94,6 +97,7 @@ class TickSchedule:
         read_input: Callable[[], None],
         propose_entries: Callable[[], None],
         write_log: Callable[[], None],
+        replay_backlogs: Callable[[], None],
     ) -> None:
         self.tick_seconds = 0.0
         """0 while the process is idle."""
@@ -104,7 +108,8 @@ class TickSchedule:
         self._read_input = read_input
         self._propose_entries = propose_entries
         self._write_log = write_log
-        self._is_tick_scheduled = self._is_proposal_pending = False
+        self._replay_backlogs = replay_backlogs
+        self._is_tick_scheduled = self._is_proposal_pending = self._is_replay_scheduled = False
         self._is_extra_proposal_requested = self._is_write_requested = False
         self._tick_started_at = self._next_tick_at = 0.0
         """Both are early by `_EARLY_SHARE`."""
@@ -112,8 +117,8 @@ class TickSchedule:
         self._clock_offset_seconds = -clock.monotonic()
         """The tick clock starts at 0, so a process that joins adopts the cluster's."""
 
-    def get_tick_time(self) -> TickTime:
-        return TickTime(self._clock.monotonic() + self._clock_offset_seconds)
+    def get_tick_time(self) -> float:
+        return self._clock.monotonic() + self._clock_offset_seconds
 
     def advance_clock(self, peer_time: TickTime) -> None:
         self._clock_offset_seconds = max(self._clock_offset_seconds, peer_time.seconds - self._clock.monotonic())
@@ -121,7 +126,7 @@ class TickSchedule:
     def compute_delay(self, period_seconds: float, phase_share: float) -> float:
         """Return the time until the tick clock is next at `phase_share` of a period, unless it is about to be."""
         early_seconds = _EARLY_SHARE * period_seconds
-        seconds = self.get_tick_time().seconds - phase_share * period_seconds
+        seconds = self.get_tick_time() - phase_share * period_seconds
         return period_seconds + early_seconds - (seconds + early_seconds) % period_seconds
 
     def request_flush(self) -> None:
@@ -151,6 +156,16 @@ class TickSchedule:
             is_step_pending = self._is_proposal_pending or self.entry_barrier.awaited_ids
             if not is_step_pending and self._clock.monotonic() < self._next_tick_at:
                 self._timers.call_later(0, self._start_write)
+
+    def request_replay(self, earliest_time: float) -> None:
+        if not self._is_replay_scheduled:
+            self._is_replay_scheduled = True
+            delay_seconds = max(earliest_time - self._clock.monotonic(), _REPLAY_SHARE * self.tick_seconds)
+            self._timers.call_later(delay_seconds, self._run_replay)
+
+    def _run_replay(self) -> None:
+        self._is_replay_scheduled = False
+        self._replay_backlogs()
 
     def _start_tick(self) -> None:
         self.run_barrier.stop_waiting()

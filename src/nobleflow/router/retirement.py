@@ -25,7 +25,7 @@ class RetiringMembership:
         self.list_serving_peers = membership.list_serving_peers
         self.announce_to_peers = membership.announce_to_peers
         self.subscribe_to_topic = membership.subscribe_to_topic
-        self.set_timeout_factor = membership.set_timeout_factor
+        self.congestion = membership.congestion
         self.get_peer = membership.get_peer
 
     def publish_load(self, load: ProcessLoad) -> None:

@@ -207,7 +207,6 @@ class Reader:
         backlog_token_count = update.token_count - self._next_offset
         if backlog_token_count > SHORT_BACKLOG_TOKENS:
             self._context.replay_queue.add_reader(self, self._owner_wallet_id, backlog_token_count)
-            self._context.outbox.request_flush()
         elif backlog_token_count > 0 or update.end:
             self.subscribe(now)
 

@@ -55,7 +55,15 @@ class _PendingQuery:
 
 
 class ReaderRegistry:
-    def __init__(self, clock: Clock, outbox: Outbox, reachability: Reachability, random: Random, boot_id: int) -> None:
+    def __init__(
+        self,
+        clock: Clock,
+        outbox: Outbox,
+        reachability: Reachability,
+        random: Random,
+        boot_id: int,
+        request_replay: Callable[[float], None],
+    ) -> None:
         self._clock = clock
         self._outbox = outbox
         self._random = random
@@ -69,7 +77,7 @@ class ReaderRegistry:
             self.readers,
             {},
             self.leases,
-            ReplayQueue(),
+            ReplayQueue(request_replay),
             Counter(),
             {},
         )
@@ -136,11 +144,10 @@ class ReaderRegistry:
             self._context.pending_closes.pop(message.reader_id, None)
 
     def request_backlogs(self) -> None:
-        """Call it once per flush."""
+        """Call it after each `request_replay`."""
         now = self._clock.monotonic()
         for reader in self._context.replay_queue.take_due_readers(now):
             reader.request_backlog_part(now)
-            self._outbox.request_flush()
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for reader in self.leases.list_holders(process_id):
@@ -154,8 +161,6 @@ class ReaderRegistry:
         if now - self._checked_at > _PAUSE_SECONDS:
             self._extend_deadlines(now - self._checked_at, now)
         self._checked_at = now
-        if self._context.replay_queue.is_due(now):
-            self._outbox.request_flush()
         for reader in self.leases.check_timeouts(now):
             reader.renew_lease(now)
         self._repeat_closes(now)

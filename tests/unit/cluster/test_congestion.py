@@ -2,7 +2,7 @@
 
 import pytest
 
-from nobleflow.cluster.congestion import MAX_TIMEOUT_FACTOR, CongestionMonitor, SendTime
+from nobleflow.cluster.congestion import MAX_TIMEOUT_FACTOR, CongestionMonitor
 from nobleflow.protocol.identifiers import build_process_id
 
 PEER_IDS = [build_process_id(f"router{index}", 0) for index in range(4)]
@@ -19,17 +19,25 @@ class Receiver:
             self.now += 0.05
             for peer_id in PEER_IDS:
                 send_time = clock_rate * self.now - 1000 * boot_id - delay_seconds * (peer_id in late_ids) * (index % 2)
-                self.monitor.record_frame(peer_id, SendTime(boot_id, send_time), self.now - 0.05, self.now)
+                self.monitor.record_frame(peer_id, boot_id, send_time, self.now - 0.05, self.now)
             self.monitor.check_timeouts(self.now)
 
     def list_paced_ids(self):
-        return [key for key in PEER_IDS if not all(self.monitor.reserve_frame(key, self.now) for _ in range(2))]
+        return [key for key in PEER_IDS if self.monitor.frame_intervals.get(key)]
 
 
 @pytest.mark.parametrize("clock_rate", [0.98, 1.02])
 def test_restarted_peer_with_a_drifting_clock_is_not_late(clock_rate):
     receiver = Receiver()
     receiver.receive_frames(60, clock_rate=clock_rate, boot_id=2)
+    assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (1, [])
+
+
+def test_peer_whose_clock_jumps_forward_is_not_late():
+    receiver = Receiver()
+    for send_time in (5000.0, 5000.05):
+        receiver.now += 0.05
+        receiver.monitor.record_frame(PEER_IDS[0], 1, send_time, receiver.now - 0.05, receiver.now)
     assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (1, [])
 
 
@@ -47,7 +55,7 @@ def test_late_frames_have_an_effect_until_they_end(late_count):
 def test_own_pause_lengthens_only_the_timeouts():
     receiver = Receiver()
     for peer_id in PEER_IDS:
-        receiver.monitor.record_frame(peer_id, SendTime(1, receiver.now - 1000), receiver.now, receiver.now + 5)
+        receiver.monitor.record_frame(peer_id, 1, receiver.now - 1000, receiver.now, receiver.now + 5)
     assert (receiver.monitor.timeout_factor, receiver.list_paced_ids()) == (MAX_TIMEOUT_FACTOR, [])
 
 

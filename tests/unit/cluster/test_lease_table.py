@@ -3,6 +3,7 @@ from random import Random
 
 import pytest
 
+from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.lease_table import SEARCHES_PER_CHECK, LeaseTable
 from nobleflow.cluster.outbox import Outbox
@@ -14,7 +15,7 @@ SEGMENT_ID = build_segment_id((2, 3, 4), 0, Random(0))
 
 
 def create_table(lease_count):
-    outbox = Outbox(LOCAL_ID, lambda: None, lambda: None, lambda segment_id: [SOURCE_ID])
+    outbox = Outbox(LOCAL_ID, lambda: None, lambda: None, lambda segment_id: [SOURCE_ID], CongestionMonitor())
     table = LeaseTable(outbox, RenewReaderGroup, boot_id=7)
     leases = [
         SourceLease(build_receipt(SEGMENT_ID, index, "wallet"), LOCAL_ID, None, 0) for index in range(lease_count)

@@ -86,7 +86,7 @@ def test_last_heartbeats_of_a_killed_process_do_not_revive_it_after_the_reset() 
 def test_process_whose_frames_arrive_late_waits_longer_for_heartbeats() -> None:
     cluster = start_converged_cluster(3)
     del cluster.processes["r2:0"]
-    cluster.processes["r0:0"].membership.set_timeout_factor(2)
+    cluster.processes["r0:0"].membership.congestion.timeout_factor = 2
     cluster.advance_time(3)
     assert [process.list_router_ids(is_alive=False) for process in cluster.processes.values()] == [set(), {"r2"}]
     cluster.advance_time(1)

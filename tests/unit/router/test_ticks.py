@@ -18,7 +18,12 @@ class Process:
         self._now = 0.0
         self._timers, self._sequence_numbers = [], count()
         self.schedule = TickSchedule(
-            self, self, read_input=lambda: None, propose_entries=self._propose_entries, write_log=self._record_write
+            self,
+            self,
+            read_input=lambda: None,
+            propose_entries=self._propose_entries,
+            write_log=self._record_write,
+            replay_backlogs=lambda: None,
         )
         self.schedule.tick_seconds = TICK_MILLISECONDS / 1000
         self.schedule.request_flush()

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Reachability
@@ -37,10 +38,12 @@ class Process:
 
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
-        self._outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members)
+        self._outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor())
         reachability = Reachability(self._outbox, FakeMembership(), list)
         clock = SimpleNamespace(monotonic=lambda: self.now)
-        self._registry = ReaderRegistry(clock, self._outbox, reachability, Random(0), boot_id=1)
+        self._registry = ReaderRegistry(
+            clock, self._outbox, reachability, Random(0), boot_id=1, request_replay=lambda _: None
+        )
         self._streams: dict[str, StreamInfo] = {}
 
     def open_reader(self, wallet_id: str, stream_index: int, token_count: int) -> SimpleNamespace:
@@ -102,7 +105,7 @@ def test_extra_readers_of_many_streams_cannot_fill_a_process() -> None:
 
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
-    outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members)
+    outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor())
     store = TokenStore(VocabularyTable(), Random(0))
     request = NewStream(
         wallet_id="alice", key_id="key", model="model", generation_request=b"", prompt_token_estimate=1, max_tokens=1
