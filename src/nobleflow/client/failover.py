@@ -9,8 +9,8 @@ DEFAULT_IDLE_TIMEOUT_SECONDS = 3.0
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
 RESPONSE_TIMEOUT_SECONDS = 6.0
 """A router answers or refuses within about 4 s, and sends no keepalive before that."""
-HEDGE_TIMEOUT_SECONDS = 1.2
-"""A hedge that is silent for this long yields to the next router, since its own may have lost power earlier."""
+HEDGE_INTERVAL_SECONDS = 1.2
+"""A hedge that is silent for this long stays open, since its router may be busy, and the next router gets one too."""
 MAX_HEDGE_BUDGET = 10
 HEDGE_BUDGET_PER_OPERATION = 0.1
 
@@ -99,19 +99,15 @@ class Failover:
         backoff_seconds = min(_INITIAL_BACKOFF_SECONDS * self._round_count, _MAX_BACKOFF_SECONDS)
         return backoff_seconds * random.uniform(0.5, 1) if is_round_complete else 0.0
 
-    def plan_hedges(self) -> Iterator[tuple[str, float | None]]:
-        """Yield the URL and the timeout of each hedge of one wait, for as long as the budget lasts."""
-        urls = self.list_hedge_urls()
-        for url in urls:
-            if self.pool.hedge_budget >= 1:
-                yield url, None if url == urls[-1] else HEDGE_TIMEOUT_SECONDS
+    def plan_hedges(self) -> Iterator[str]:
+        """Yield the URL of each hedge of one wait, for as long as the budget lasts."""
+        return (url for url in self.list_hedge_urls() if self.pool.hedge_budget >= 1)
 
-    def record_lost_hedge(self, url: str, *, is_refused: bool) -> bool:
-        """Return whether to try the next router. A refusal is what any other would answer."""
+    def record_late_hedge(self, url: str, *, is_refused: bool) -> None:
+        """The hedge has not won within its interval."""
         self.pool.hedge_budget -= 1
         if not is_refused:
             self.hedged_urls.add(url)
-        return not is_refused
 
     def list_hedge_urls(self) -> Sequence[str]:
         """A single URL may be a load balancer's, where another connection reaches another router."""

@@ -1,4 +1,4 @@
-"""Reads from one router, and from a second one while the first is silent or drains. See journal/router-stalls.md."""
+"""Reads from one router, and from others while the first is silent or drains. See journal/router-stalls.md."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any, Generic, Protocol, TypeVar
 
 from nobleflow.client.errors import ApiError
-from nobleflow.client.failover import Failover
+from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, Failover
 
 ValueT = TypeVar("ValueT")
 ValueT_co = TypeVar("ValueT_co", covariant=True)
@@ -60,17 +60,18 @@ class HedgedReader(Generic[ValueT]):
         self._failover = failover
         self._create_attempt = create_attempt
         self._current: _Read[ValueT] | None = None
-        self._second: _Read[ValueT] | None = None
+        self._hedges: list[_Read[ValueT]] = []
+        self._has_refused_hedge = False
         self._has_unanswered_hedge = False
         """A hedge of the current read timed out or failed, so its router may have accepted the request."""
 
     def start_move(self) -> None:
         """Open a second attempt now. Reads continue on the first until that one answers, so it may repeat values."""
-        if self._second is None and (urls := self._failover.list_hedge_urls()):
-            self._second = _Read(self._create_attempt(urls[0]), urls[0])
+        if not self._hedges and (urls := self._failover.list_hedge_urls()):
+            self._start_hedge(urls[0])
 
     async def read(self, hedge_after_seconds: float | None) -> ValueT:
-        """Return the first value that arrives. After `hedge_after_seconds`, try the other routers, one at a time."""
+        """Return the first value that arrives. After `hedge_after_seconds`, also ask the other routers in turn."""
         return await self._read(partial(self._send_hedges, hedge_after_seconds), partial(self._send_hedges, None))
 
     async def read_without_keepalives(self, interval_seconds: float) -> ValueT:
@@ -79,14 +80,14 @@ class HedgedReader(Generic[ValueT]):
         return await self._read(rotate_hedges, rotate_hedges)
 
     async def aclose(self) -> None:
-        reads, self._current, self._second = (self._current, self._second), None, None
+        reads, self._current, self._hedges = (self._current, *self._hedges), None, []
         await asyncio.gather(*(read.discard() for read in reads if read))
 
     async def _read(self, send_hedges: _HedgeSender[ValueT], send_hedges_of_repeat: _HedgeSender[ValueT]) -> ValueT:
         url = self._failover.router_url
         self._current = _Read(self._current.attempt if self._current else self._create_attempt(url), url)
         self._failover.start_wait()
-        self._has_unanswered_hedge = False
+        self._has_unanswered_hedge = self._has_refused_hedge = False
         try:
             if not await self._race_attempts(None):
                 await send_hedges(self._current)
@@ -102,14 +103,17 @@ class HedgedReader(Generic[ValueT]):
 
     async def _send_hedges(self, hedge_after_seconds: float | None, read: _Read[ValueT]) -> None:
         await asyncio.wait([read.task], timeout=hedge_after_seconds)
-        for url, timeout_seconds in () if read.task.done() else self._failover.plan_hedges():
-            hedge = self._second = _Read(self._create_attempt(url), url)
-            if await self._race_attempts(timeout_seconds):
+        for url in () if read.task.done() else self._failover.plan_hedges():
+            hedge = self._start_hedge(url)
+            if await self._race_attempts(HEDGE_INTERVAL_SECONDS):
                 return
-            tries_next = self._failover.record_lost_hedge(url, is_refused=hedge.is_refused)
-            await self._discard_second()
-            if read.task.done() or not tries_next:
-                return
+            self._failover.record_late_hedge(url, is_refused=hedge.is_refused)
+            if read.task.done() or self._has_refused_hedge:
+                break
+        while self._hedges and not read.task.done():
+            await self._race_attempts(None)
+        if self._failover.hedged_urls:  # Otherwise any open attempt is that of a move.
+            await self._discard_hedges(self._hedges)
 
     async def _rotate_hedges(self, interval_seconds: float, read: _Read[ValueT]) -> None:
         next_round_at = time.monotonic() + interval_seconds
@@ -119,11 +123,11 @@ class HedgedReader(Generic[ValueT]):
             for url in self._failover.list_hedge_urls():
                 if read.task.done():
                     return
-                hedge = self._second = _Read(self._create_attempt(url), url)
+                hedge = self._start_hedge(url)
                 # These attempts have no response timeout, so the interval also bounds the wait after a refusal.
                 if await self._race_attempts(interval_seconds, timeout_after_refusal_seconds=interval_seconds):
                     return
-                await self._discard_second()
+                await self._discard_hedges(self._hedges)
                 if hedge.is_refused and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
                     self._failover.router_url = url
                     await hedge.task  # Raises the refusal.
@@ -133,29 +137,40 @@ class HedgedReader(Generic[ValueT]):
     async def _race_attempts(
         self, timeout_seconds: float | None, *, timeout_after_refusal_seconds: float | None = None
     ) -> bool:
-        """Return whether a second attempt has answered before the first, and replaced it. One that fails is closed."""
-        first, second = self._current, self._second
-        if first is None or second is None:
+        """Wait until an attempt ends. Return whether a hedge has replaced the first. Those that fail are closed."""
+        first, hedges = self._current, self._hedges
+        if first is None or not hedges:
             return False
-        await asyncio.wait([first.task, second.task], timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+        tasks = [hedge.task for hedge in hedges]
+        await asyncio.wait([first.task, *tasks], timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
         if _has_succeeded(first.task):
             return False
         if first.task.done():
-            timeout_seconds = timeout_after_refusal_seconds if first.is_refused else timeout_seconds
-            await asyncio.wait([second.task], timeout=timeout_seconds)
-        if has_won := _has_succeeded(second.task):
-            self._current, self._second = second, first
-            self._failover.router_url = second.router_url
+            await _wait_for_success(tasks, timeout_after_refusal_seconds if first.is_refused else timeout_seconds)
+        if winner := next((hedge for hedge in self._hedges if _has_succeeded(hedge.task)), None):
+            hedges[hedges.index(winner)], self._current = first, winner
+            self._failover.router_url = winner.router_url
             self.switch_count += 1
-        elif not second.is_refused:
-            self._has_unanswered_hedge = True
-        await self._discard_second()
-        return has_won
+        await self._discard_hedges([hedge for hedge in self._hedges if winner or hedge.task.done()])
+        return winner is not None
 
-    async def _discard_second(self) -> None:
-        read, self._second = self._second, None
-        if read is not None:
-            await read.discard()
+    def _start_hedge(self, url: str) -> _Read[ValueT]:
+        self._hedges.append(_Read(self._create_attempt(url), url))
+        return self._hedges[-1]
+
+    async def _discard_hedges(self, hedges: list[_Read[ValueT]]) -> None:
+        self._hedges = [hedge for hedge in self._hedges if hedge not in hedges]
+        self._has_refused_hedge |= any(hedge.is_refused for hedge in hedges)
+        self._has_unanswered_hedge |= not all(hedge.is_refused for hedge in hedges)
+        await asyncio.gather(*(hedge.discard() for hedge in hedges))
+
+
+async def _wait_for_success(tasks: list[asyncio.Task[Any]], timeout_seconds: float | None) -> None:
+    """Return when one of `tasks` has succeeded, when all have failed, or after `timeout_seconds`."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            while not any(map(_has_succeeded, tasks)) and (pending := [task for task in tasks if not task.done()]):
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
 
 
 def _has_succeeded(task: asyncio.Task[Any]) -> bool:

@@ -64,10 +64,17 @@ def test_accepted_hedge_replaces_a_refusal_whose_body_is_incomplete(client: Mock
     assert (first.record.outcome, hedge.record.outcome) == ("superseded", "unfinished")
 
 
+def test_late_hedge_can_still_win_and_closes_the_others(client: Mock) -> None:
+    run_last_timer(client.context)
+    _, hedge, _ = responses = client.context.responses
+    hedge.record.status = 200
+    hedge.listener.handle_success(hedge)
+    assert [response.record.outcome for response in responses] == ["superseded", "unfinished", "superseded"]
+
+
 def test_refusal_after_a_hedge_timeout_is_repeated_once_without_hedges(client: Mock) -> None:
     first, hedge = client.context.responses
-    run_last_timer(client.context)
-    assert hedge.record.outcome == "superseded"
+    hedge.finish("idle_timeout")
     first.receive_refusal()
     assert not client.remove_reader.called
     for _ in range(3):

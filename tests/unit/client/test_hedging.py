@@ -10,7 +10,7 @@ import openai
 import pytest
 
 from nobleflow.client import AsyncClient
-from nobleflow.client.failover import HEDGE_TIMEOUT_SECONDS, MAX_HEDGE_BUDGET
+from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, MAX_HEDGE_BUDGET
 from nobleflow.client.openai import create_async_http_client, create_http_client
 from nobleflow.protocol.errors import RequestError
 from nobleflow.streams.interface import StreamSink
@@ -144,6 +144,22 @@ async def test_hedge_that_is_silent_too_yields_to_the_next_router(
         assert await anext(texts) == "b"
 
 
+async def test_hedge_to_a_busy_router_stays_open_and_can_still_win(
+    gateway: FakeStreamService, routers: list[Api], start_reading: Callable
+) -> None:
+    async with serve_api() as silent_router:
+        second_hedge = silent_router.stream_service.read_stream = Mock()
+        texts = await start_reading([routers[0], routers[1], silent_router], 0.5)
+        read_stream, gateway.read_stream = gateway.read_stream, Mock()
+        next_text = asyncio.ensure_future(anext(texts))
+        await wait_until(lambda: gateway.read_stream.called and second_hedge.called)
+        gateway.streams[0].readers.clear()
+        gateway.streams[0].append_tokens("b")
+        read_stream(*gateway.read_stream.call_args_list[0].args)
+        assert await next_text == "b"
+        await wait_until(lambda: second_hedge.return_value.close.called)
+
+
 async def test_single_url_is_hedged_on_another_connection(
     gateway: FakeStreamService, routers: list[Api], start_reading: Callable
 ) -> None:
@@ -274,9 +290,9 @@ async def test_refused_hedge_neither_replaces_a_new_request_nor_is_repeated(
     assert (gateway.create_stream.call_count, full_service.create_stream.call_count) == (1, 1)
 
 
-@pytest.mark.parametrize("has_hedge_timed_out", [False, True])
+@pytest.mark.parametrize("has_hedge_failed", [False, True])
 async def test_refusal_of_a_new_request_is_not_final_if_its_hedge_is_accepted(
-    gateway: FakeStreamService, start_reading: Callable, has_hedge_timed_out: bool
+    gateway: FakeStreamService, start_reading: Callable, has_hedge_failed: bool
 ) -> None:
     # The native clients would retry `overloaded` anyway.
     refusal = RequestError("insufficient_balance", "the balance is reserved")
@@ -284,22 +300,22 @@ async def test_refusal_of_a_new_request_is_not_final_if_its_hedge_is_accepted(
         first_request = first_router.stream_service.create_stream = Mock()
         hedge = second_router.stream_service.create_stream = Mock()
         last_router.stream_service.refusal = refusal
+        last_hedge = last_router.stream_service.create_stream = Mock(wraps=last_router.stream_service.create_stream)
 
         def share_streams(router: Api) -> None:
             router.stream_service.create_stream, router.stream_service.streams = gateway.create_stream, gateway.streams
 
         async def answer_requests() -> None:
             await wait_until(lambda: first_request.called and hedge.called)
-            if has_hedge_timed_out:
+            if has_hedge_failed:
                 gateway.create_stream(hedge.call_args.args[0], Mock()).close()
-                await wait_until(lambda: hedge.return_value.close.called)
-                # The refusal of the last router ends the hedging first.
-                await asyncio.sleep(0.3)
+                hedge.call_args.args[1].fail(RequestError("unavailable", "this router lost the quorum"))
+                await wait_until(lambda: last_hedge.called)
                 share_streams(first_router)
                 first_request.call_args.args[1].fail(refusal)
             else:
                 first_request.call_args.args[1].fail(refusal)
-                await asyncio.sleep(1.5 * HEDGE_TIMEOUT_SECONDS)
+                await asyncio.sleep(1.5 * HEDGE_INTERVAL_SECONDS)
                 assert not hedge.return_value.close.called
                 share_streams(second_router)
                 gateway.create_stream(*hedge.call_args.args)

@@ -11,8 +11,8 @@ const MIN_OVERLOAD_BACKOFF_MS = 1000;
 const MAX_REFUSAL_BACKOFF_MS = 4000;
 // Tokens are charged until the cancellation arrives.
 const CANCELLATION_HEDGE_AFTER_MS = 250;
-// A hedge that is silent for this long yields to the next router, since its own may have lost power earlier.
-const HEDGE_TIMEOUT_MS = 1200;
+// A hedge that is silent for this long stays open, since its router may be busy, and the next router gets one too.
+const HEDGE_INTERVAL_MS = 1200;
 // A hedge that does not win costs 1, and each operation earns HEDGE_BUDGET_PER_OPERATION. See journal/router-stalls.md.
 const MAX_HEDGE_BUDGET = 10;
 const HEDGE_BUDGET_PER_OPERATION = 0.1;
@@ -333,7 +333,7 @@ export class Failover {
 }
 
 /**
- * Reads from one router, and from a second one while the first is silent or drains. An attempt has `read` and `abort`.
+ * Reads from one router, and from others while the first is silent or drains. An attempt has `read` and `abort`.
  * After an error or `abort`, the next `read` starts an attempt on the failover's router.
  */
 export class HedgedReader {
@@ -341,7 +341,8 @@ export class HedgedReader {
   #failover;
   #createAttempt;
   #current = null;
-  #second = null;
+  #hedges = [];
+  #hasRefusedHedge = false;
   // A hedge of the current read timed out or failed, so its router may have accepted the request.
   #hasUnansweredHedge = false;
 
@@ -353,10 +354,10 @@ export class HedgedReader {
   /** Opens a second attempt now. Reads continue on the first until that one answers, so it may repeat values. */
   startMove() {
     const [routerUrl] = this.#failover.listHedgeUrls();
-    if (routerUrl) this.#second ??= startRead(this.#createAttempt(routerUrl), routerUrl);
+    if (routerUrl && !this.#hedges.length) this.#startHedge(routerUrl);
   }
 
-  /** Returns the first value that arrives. After `hedgeAfterMs`, it tries the other routers, one at a time. */
+  /** Returns the first value that arrives. After `hedgeAfterMs`, it also asks the other routers in turn. */
   read(hedgeAfterMs) {
     return this.#read((read) => this.#sendHedges(read, hedgeAfterMs));
   }
@@ -368,15 +369,15 @@ export class HedgedReader {
   }
 
   abort(reason) {
-    for (const read of [this.#current, this.#second]) read?.attempt.abort(reason);
-    this.#current = this.#second = null;
+    for (const read of [this.#current, ...this.#hedges.splice(0)]) read?.attempt.abort(reason);
+    this.#current = null;
   }
 
   async #read(sendHedges, sendHedgesOfRepeat) {
     const { routerUrl } = this.#failover;
     let read = (this.#current = startRead(this.#current?.attempt ?? this.#createAttempt(routerUrl), routerUrl));
     this.#failover.startWait();
-    this.#hasUnansweredHedge = false;
+    this.#hasUnansweredHedge = this.#hasRefusedHedge = false;
     try {
       read = (await this.#raceAttempts(read, null)) ?? (await sendHedges(read)) ?? read;
       await read.settlement;
@@ -396,17 +397,19 @@ export class HedgedReader {
     if (hedgeAfterMs === null) return null;
     await waitForAnyRead([read], hedgeAfterMs);
     const { pool } = this.#failover;
-    const routerUrls = read.state === "pending" ? this.#failover.listHedgeUrls() : [];
-    for (const routerUrl of routerUrls) {
-      if (read.state !== "pending" || pool.hedgeBudget < 1) break;
-      const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
-      if (await this.#raceAttempts(read, routerUrl === routerUrls.at(-1) ? null : HEDGE_TIMEOUT_MS)) return hedge;
+    for (const routerUrl of read.state === "pending" ? this.#failover.listHedgeUrls() : []) {
+      // A router that refuses works, and has answered what any other would.
+      if (read.state !== "pending" || pool.hedgeBudget < 1 || this.#hasRefusedHedge) break;
+      const hedge = this.#startHedge(routerUrl);
+      if (await this.#raceAttempts(read, HEDGE_INTERVAL_MS)) return this.#current;
       pool.hedgeBudget -= 1;
-      this.#discardSecond();
-      // That router works, and has answered what any other would.
-      if (hedge.isRefused) break;
-      this.#failover.hedgedUrls.add(routerUrl);
+      if (!hedge.isRefused) this.#failover.hedgedUrls.add(routerUrl);
     }
+    while (this.#hedges.length && read.state === "pending") {
+      if (await this.#raceAttempts(read, null)) return this.#current;
+    }
+    // Otherwise any open attempt is that of a move.
+    if (this.#failover.hedgedUrls.size) this.#discardHedges(this.#hedges);
     return null;
   }
 
@@ -417,10 +420,10 @@ export class HedgedReader {
       this.#failover.forgetFailures();
       for (const routerUrl of this.#failover.listHedgeUrls()) {
         if (read.state !== "pending") return null;
-        const hedge = (this.#second = startRead(this.#createAttempt(routerUrl), routerUrl));
+        const hedge = this.#startHedge(routerUrl);
         // These attempts have no response timeout, so the interval also bounds the wait after a refusal.
         if (await this.#raceAttempts(read, intervalMs, intervalMs)) return hedge;
-        this.#discardSecond();
+        this.#discardHedges(this.#hedges);
         if (hedge.isRefused && !(await waitForAnyRead([read], intervalMs))) {
           this.#failover.routerUrl = routerUrl;
           throw hedge.error;
@@ -430,28 +433,39 @@ export class HedgedReader {
     return null;
   }
 
-  /** Returns a second attempt's read if it has succeeded before `first`, and replaced it. One that fails is aborted. */
+  /** Waits until an attempt ends. Returns the hedge that has replaced `first`, if any. Those that fail are aborted. */
   async #raceAttempts(first, timeoutMs, timeoutAfterRefusalMs = null) {
-    const second = this.#second;
-    if (!second) return null;
-    await waitForAnyRead([first, second], timeoutMs);
-    if (first.state === "succeeded" && second.state === "pending") return null;
-    if (first.state === "failed") await waitForAnyRead([second], first.isRefused ? timeoutAfterRefusalMs : timeoutMs);
-    const hasWon = second.state === "succeeded" && this.#second === second;
-    if (hasWon) {
-      [this.#current, this.#second] = [second, first];
-      this.#failover.routerUrl = second.routerUrl;
-      this.switchCount += 1;
-    } else if (!second.isRefused) {
-      this.#hasUnansweredHedge = true;
+    const hedges = this.#hedges;
+    if (!hedges.length) return null;
+    const findWinner = () => hedges.find((hedge) => hedge.state === "succeeded");
+    await waitForAnyRead([first, ...hedges], timeoutMs);
+    if (first.state === "succeeded" && !findWinner()) return null;
+    if (first.state === "failed") {
+      const firstSuccess = startRead({ read: () => Promise.any(hedges.map((hedge) => hedge.result)) });
+      await waitForAnyRead([firstSuccess], first.isRefused ? timeoutAfterRefusalMs : timeoutMs);
     }
-    this.#discardSecond();
-    return hasWon ? second : null;
+    const winner = findWinner();
+    if (winner) {
+      [hedges[hedges.indexOf(winner)], this.#current] = [first, winner];
+      this.#failover.routerUrl = winner.routerUrl;
+      this.switchCount += 1;
+    }
+    this.#discardHedges(hedges.filter((hedge) => winner || hedge.state === "failed"));
+    return winner;
   }
 
-  #discardSecond() {
-    this.#second?.attempt.abort();
-    this.#second = null;
+  #startHedge(routerUrl) {
+    this.#hedges.push(startRead(this.#createAttempt(routerUrl), routerUrl));
+    return this.#hedges.at(-1);
+  }
+
+  #discardHedges(hedges) {
+    this.#hedges = this.#hedges.filter((hedge) => !hedges.includes(hedge));
+    for (const hedge of hedges) {
+      if (hedge.isRefused) this.#hasRefusedHedge = true;
+      else this.#hasUnansweredHedge = true;
+      hedge.attempt.abort();
+    }
   }
 }
 

@@ -15,7 +15,7 @@ from nobleflow.bench.load.native_api import build_resume_request
 from nobleflow.bench.load.reactor import TICK_SECONDS
 from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener
 from nobleflow.bench.settings import RouterEntry
-from nobleflow.client.failover import Failover, RouterPool
+from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, Failover, RouterPool
 
 if TYPE_CHECKING:
     from nobleflow.bench.load.client import Client
@@ -44,12 +44,12 @@ class Reader(ResponseListener):
         """The time of the last token of an earlier connection, unless the client left on purpose."""
         self._read_again_at = 0.0
         self._response: Response | None = None
-        self._hedge: Response | None = None
-        """A second connection whose status has not arrived."""
+        self._hedges: list[Response] = []
+        """Further connections whose status has not arrived."""
         self._is_moving = False
         """The second connection replaces the first even if that one delivers."""
         self._failover: Failover | None = None
-        self._hedge_plan: Iterator[tuple[str, float | None]] = iter(())
+        self._hedge_plan: Iterator[str] = iter(())
         self._hedged_silence_start = 0.0
         self._has_unanswered_hedge = False
         """A hedge timed out or failed, so its router may have accepted the request."""
@@ -68,13 +68,14 @@ class Reader(ResponseListener):
             self._response.finish("unfinished")
 
     def handle_success(self, response: Response) -> None:
-        if response is self._hedge:
+        if response in self._hedges:
             assert self._response is not None
             last_read_time = self._response.silent_since - self._context.start_time
             has_recovered = self._response.record.status == 200 and last_read_time > response.record.sent_at
-            (response if has_recovered and not self._is_moving else self._response).finish("superseded")
-        elif self._hedge is not None:
-            self._hedge.finish("superseded")
+            if self._is_moving or not has_recovered:
+                self._close_hedges(except_hedge=response)
+                self._response.finish("superseded")
+        self._close_hedges()
 
     def handle_receipt(self, receipt: str) -> None:
         self._context.counts["accepted"] += self._is_first
@@ -90,7 +91,7 @@ class Reader(ResponseListener):
 
     def handle_move(self, router_url: str) -> None:
         router = self._find_router(router_url)
-        if self._is_hedging and self._hedge is None and router is not None:
+        if self._is_hedging and not self._hedges and router is not None:
             assert self._response is not None
             self._timer.cancel()
             send_move = partial(self._send_hedge, router, self._response.next_offset, is_moving=True)
@@ -98,12 +99,10 @@ class Reader(ResponseListener):
 
     def handle_outcome(self, response: Response) -> None:
         client, record = self._client, response.record
-        self._timer.cancel()
-        if response is self._hedge:
-            self._hedge = None
-            if self._response is not None:
-                self._handle_lost_hedge(response)
+        if response is not self._response:
+            self._handle_lost_hedge(response)
             return
+        self._timer.cancel()
         repeated_count = self._next_offset - record.next_offset
         self._response, self._next_offset = None, max(response.next_offset, self._next_offset)
         if record.receipt or record.spans:
@@ -111,12 +110,13 @@ class Reader(ResponseListener):
         if self._is_first and record.spans:
             self._record_token_times(response, repeated_count)
         has_failed = record.outcome not in ("ended", "disconnected", "unfinished")
-        if self._hedge is not None and has_failed and (self._is_moving or self._hedge.next_offset == self._next_offset):
-            self._router, self._response, self._hedge = self._hedge.router, self._hedge, None
-            self._schedule_hedge(self._response.silent_since)
+        if self._hedges and has_failed and (self._is_moving or self._hedges[0].next_offset == self._next_offset):
+            self._response = self._hedges.pop(0)
+            self._router, self._hedged_silence_start = self._response.router, self._response.silent_since
+            next_hedge_time = [self._response, *self._hedges][-1].silent_since + HEDGE_INTERVAL_SECONDS
+            self._timer = self._context.timers.call_at(next_hedge_time, self._send_hedge_if_silent)
             return
-        if self._hedge is not None:
-            self._hedge.finish("superseded")
+        self._close_hedges()
         if record.outcome == "disconnected" and client.record.behaviour == "resume":
             self._last_token_times = []
             self._schedule_request(client.plan.delay_seconds)
@@ -203,33 +203,37 @@ class Reader(ResponseListener):
         response, hedge_after_seconds = self._response, self._context.settings.workload.clients.hedge_after_s
         assert response is not None and hedge_after_seconds is not None
         if time.monotonic() - response.silent_since < hedge_after_seconds + self._reaction_seconds - TICK_SECONDS:
+            self._close_hedges()
             self._schedule_hedge(response.silent_since)
             return
         if self._hedged_silence_start != response.silent_since:
+            self._close_hedges()
             failover = self._get_failover()
             failover.start_wait()
             self._hedged_silence_start, self._hedge_plan = response.silent_since, failover.plan_hedges()
-        url, timeout_seconds = next(self._hedge_plan, ("", None))
-        if router := self._find_router(url):
-            hedge = self._send_hedge(router, response.next_offset, is_moving=False)
-            if timeout_seconds is not None:
-                self._timer = self._context.timers.call_later(timeout_seconds, partial(hedge.finish, "superseded"))
-        else:
-            self._schedule_hedge(time.monotonic())
+        if router := self._find_router(next(self._hedge_plan, "")):
+            self._send_hedge(router, response.next_offset, is_moving=False)
+            self._get_failover().record_late_hedge(router.url, is_refused=False)  # A win replaces the Failover.
+        self._timer = self._context.timers.call_later(HEDGE_INTERVAL_SECONDS, self._send_hedge_if_silent)
 
-    def _send_hedge(self, router: RouterEntry, next_offset: int, *, is_moving: bool) -> Response:
+    def _send_hedge(self, router: RouterEntry, next_offset: int, *, is_moving: bool) -> None:
         self._context.counts["retries"] += 1
-        self._hedge, self._is_moving = self._open_response(router, next_offset), is_moving
-        return self._hedge
+        self._is_moving = is_moving
+        self._hedges.append(self._open_response(router, next_offset))
+
+    def _close_hedges(self, except_hedge: Response | None = None) -> None:
+        for hedge in [hedge for hedge in self._hedges if hedge is not except_hedge]:
+            hedge.finish("superseded")
 
     def _handle_lost_hedge(self, hedge: Response) -> None:
-        is_refused = not is_retryable(hedge.record.status)
-        self._has_unanswered_hedge |= not is_refused
-        if not self._is_moving and not self._get_failover().record_lost_hedge(hedge.router.url, is_refused=is_refused):
+        self._hedges.remove(hedge)
+        if is_retryable(hedge.record.status):
+            self._has_unanswered_hedge = True
+        else:
             self._hedge_plan = iter(())
-        # The timer of an abandoned hedge has already run for the reaction time.
-        delay_seconds = 0 if hedge.record.outcome == "superseded" else self._reaction_seconds
-        self._timer = self._context.timers.call_later(delay_seconds, self._send_hedge_if_silent)
+        if hedge.record.outcome != "superseded":
+            self._timer.cancel()
+            self._timer = self._context.timers.call_later(self._reaction_seconds, self._send_hedge_if_silent)
 
     def _trigger_behaviour(self) -> None:
         assert self._response is not None
