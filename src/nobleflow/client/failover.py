@@ -119,7 +119,7 @@ class Failover:
             min_seconds = _MIN_OVERLOAD_BACKOFF_SECONDS
         elif status < 500 or self._has_progressed:
             return False
-        elif self._unavailable_count < _IMMEDIATE_RETRY_COUNT:
+        elif not self._refusal_backoff_seconds and self._unavailable_count < _IMMEDIATE_RETRY_COUNT:
             self._unavailable_count += 1
             return False
         else:

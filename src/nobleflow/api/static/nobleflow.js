@@ -54,7 +54,7 @@ export class NobleflowClient {
   }
 
   /** Returns a stream that is requested on its first iteration. It is billed once, however often it retries. */
-  createStream(request, { idempotencyKey = generateKey(), signal, onAccept } = {}) {
+  createStream(request, { idempotencyKey, signal, onAccept } = {}) {
     return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, signal, onAccept });
   }
 
@@ -119,6 +119,8 @@ class Stream {
   #reader;
   #body;
   #idempotencyKey;
+  // Null for the caller's own key, which an earlier call may have sent.
+  #attemptCount;
   #onAccept;
 
   constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
@@ -127,7 +129,8 @@ class Stream {
     this.#failover = new Failover(pool, signal);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#body = body;
-    this.#idempotencyKey = idempotencyKey;
+    this.#idempotencyKey = idempotencyKey ?? generateKey();
+    this.#attemptCount = this.#idempotencyKey === idempotencyKey ? null : 0;
     this.#onAccept = onAccept;
   }
 
@@ -176,6 +179,7 @@ class Stream {
     if (this.receipt === null) {
       // The key makes every attempt name the same stream, even one whose answer was lost.
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
+      if (this.#attemptCount !== null) headers["Nobleflow-Attempt"] = this.#attemptCount++;
       const options = { method: "POST", headers, body: this.#body };
       return new EventAttempt(failover, routerUrl, "/v1/streams", options, RESPONSE_TIMEOUT_MS);
     }
@@ -317,7 +321,8 @@ export class Failover {
 
   /** Returns whether `status` starts or doubles the backoff. An accepted stream adds no load by resuming. */
   #recordRefusal(status) {
-    if (status !== 429 && (status < 500 || this.#hasProgressed || this.#unavailableCount++ < IMMEDIATE_RETRY_COUNT)) return false;
+    if (status !== 429 && (status < 500 || this.#hasProgressed)) return false;
+    if (status !== 429 && !this.#refusalBackoffMs && this.#unavailableCount++ < IMMEDIATE_RETRY_COUNT) return false;
     const minMs = status === 429 ? MIN_OVERLOAD_BACKOFF_MS : MIN_UNAVAILABLE_BACKOFF_MS;
     this.#refusalBackoffMs = Math.max(minMs, Math.min(2 * this.#refusalBackoffMs, MAX_REFUSAL_BACKOFF_MS));
     return true;

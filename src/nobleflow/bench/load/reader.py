@@ -189,6 +189,9 @@ class Reader(ResponseListener):
         request = client.create_request
         if self._receipt is not None:
             request = Request("resume", build_resume_request(client.api_key, self._receipt, next_offset), next_offset)
+        elif self._context.settings.api == "native":
+            header = b"\r\nNobleflow-Attempt: %d\r\n" % max(len(client.record.responses), not self._is_first)
+            request = request._replace(data=request.data.replace(b"\r\n", header, 1))
         response = Response(self._context, self, router, request, is_slow=self._is_slow, is_counted=self._is_first)
         client.record.responses.append(response.record)
         return response
