@@ -5,6 +5,10 @@
 The production cores run through a calm phase, a storm that drops 5% of the workers in 45 s, and the kill of a router
 in that storm. Each phase prints one line of JSON, whose rates are per process and second. The counts depend only on the
 seed. 280 workers carry about 540 streams. See journal/cells.md.
+
+That load takes about a CPU second for each process and simulated second. For larger clusters, use `--workers 10
+--emulated-workers 280`: each process then has the tick, the open segments and the resuming clients of the full load,
+which cause nearly all of its frames, but few of the other streams.
 """
 
 import argparse
@@ -14,7 +18,10 @@ import logging
 from collections import Counter
 from statistics import mean, quantiles
 
+from nobleflow.router import core as router_core
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core_load import compute_batching_share
+from nobleflow.streams import segment_allocator
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import SteadyLoad
 
@@ -33,6 +40,8 @@ class ScaleRun:
             config=CoreConfig(max_flush_interval_seconds=options.tick_seconds),
         ).start()
         self.load = SteadyLoad(self.cluster)
+        if options.emulated_workers:
+            self._emulate_load(options.emulated_workers / options.workers)
         self.load.add_workers(options.workers * options.routers * options.processes)
         self.affected_clients = []
         worker_count = len(self.cluster.workers)
@@ -90,6 +99,11 @@ class ScaleRun:
             client.longest_stall_seconds = 0.0
         return clients
 
+    def _emulate_load(self, factor):
+        self.load.resuming_client_share *= factor
+        router_core.compute_batching_share = lambda stream_count: compute_batching_share(factor * stream_count)
+        segment_allocator.STREAMS_PER_OPEN_SEGMENT = int(segment_allocator.STREAMS_PER_OPEN_SEGMENT / factor)
+
     def _compute_peak_frame_rates(self, seconds):
         """These count the received frames too."""
         counts = self.cluster.network.process_frame_counts
@@ -125,6 +139,7 @@ def main():
     parser.add_argument("--routers", type=int, default=16)
     parser.add_argument("--processes", type=int, default=4, help="per router")
     parser.add_argument("--workers", type=int, default=40, help="per process")
+    parser.add_argument("--emulated-workers", type=int, help="per process")
     parser.add_argument("--zones", type=int, default=1)
     parser.add_argument("--tick-seconds", type=float, default=CoreConfig().max_flush_interval_seconds)
     parser.add_argument("--seed", type=int, default=1)

@@ -30,6 +30,7 @@ class SteadyLoad:
         self.clients = {}
         """The accepted ones, by receipt."""
         self.requests_per_second = 0.0
+        self.resuming_client_share = RESUMING_CLIENT_SHARE
         self.wallet_ids = [f"wallet{index}" for index in range(WALLET_COUNT)]
         for wallet_id in self.wallet_ids:
             cluster.ledger.create_wallet(wallet_id, 10**10)
@@ -111,7 +112,7 @@ class StallClient:
         self._events = load.cluster.events
         self._request = request
         self._cursor = -1
-        is_resuming = load.random.random() < RESUMING_CLIENT_SHARE
+        is_resuming = load.random.random() < load.resuming_client_share
         self._leave_offset = load.random.randrange(request.answer_length) if is_resuming else None
         self._connect()
 
