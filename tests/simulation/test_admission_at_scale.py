@@ -72,7 +72,7 @@ class Process:
         self.info = SimpleNamespace(process_id=process_id)
         self.pool = WorkerPool(CONFIG, SIMULATED_MODEL, process_id)
         for index in range(worker_count):
-            worker = WorkerState(f"worker{index}", HELLO, WorkerHistory(), DEFAULT_MAX_SLOTS, CONFIG, WorkerRow(), 0)
+            worker = WorkerState(f"worker{index}", HELLO, WorkerHistory(), DEFAULT_MAX_SLOTS, WorkerRow(), 0)
             self.pool.add_worker(worker, -10)
         sessions = self.sessions = {worker.worker_id: Session(fleet, self.pool, worker) for worker in self.pool.workers}
         self.load = ProcessLoad(pools={POOL_KEY: self.pool.get_load(0)})

@@ -115,7 +115,9 @@ def settle_stream(cluster, client):
 
 
 def list_quarantined_ids(cluster):
-    return sorted({id_ for process in cluster.list_processes() for id_ in process.core.penalties.penalties})
+    return sorted(
+        {id_ for process in cluster.list_processes() for id_ in process.core.histories.find_quarantined_workers()}
+    )
 
 
 @pytest.mark.parametrize("has_messages", [False, True])

@@ -103,8 +103,10 @@ def run_stream(cluster, **fields):
 
 
 def list_quarantine_causes(cluster, worker):
-    penalties = (process.core.penalties.penalties.get(worker.worker_id) for process in cluster.list_processes())
-    return [penalty and penalty.cause for penalty in penalties]
+    histories = (
+        process.core.histories.find_quarantined_workers().get(worker.worker_id) for process in cluster.list_processes()
+    )
+    return [history and history.quarantine_cause for history in histories]
 
 
 @pytest.mark.parametrize(
@@ -221,7 +223,7 @@ def test_prompt_that_every_worker_refuses_fails_with_its_token_count(worker_coun
     end = cluster.query_stream(client.receipt).end
     assert (end.reason, end.token_count, end.prompt_token_count) == ("invalid_prompt", 0, 200_000)
     assert client.ended_at - started_at < max_seconds
-    assert not any(process.core.penalties.penalties for process in cluster.list_processes())
+    assert not any(process.core.histories.find_quarantined_workers() for process in cluster.list_processes())
 
 
 def test_one_refusal_does_not_fail_a_prompt_while_another_worker_is_busy():
@@ -241,7 +243,7 @@ def test_empty_answer_is_confirmed_without_a_penalty(worker_count):
     cluster.run_until(lambda: client.is_finished)
 
     assert (client.end.reason, client.token_ids) == ("stop", [])
-    assert not any(process.core.penalties.penalties for process in cluster.list_processes())
+    assert not any(process.core.histories.find_quarantined_workers() for process in cluster.list_processes())
 
 
 def test_long_prompts_go_to_idle_workers_of_other_routers():

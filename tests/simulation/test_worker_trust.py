@@ -118,8 +118,11 @@ def test_slow_network_quarantines_few_workers_at_a_time(delay_count, max_quarant
         for worker in cluster.workers:
             worker.round_trip_seconds = cluster.random.choice([0.04, 1.2, 1.2]) if index < delay_count else 0.04
         count_prompts(cluster, 20, 0.05, answer_length=400, max_tokens=400 if index < 2 else 1)
-        penalties = process.core.penalties.penalties.values()
-        assert sum(penalty.ends_at > process.machine.monotonic() for penalty in penalties) <= max_quarantined_count
+        histories = process.core.histories.find_quarantined_workers().values()
+        assert (
+            sum(history.quarantined_until > process.machine.monotonic() for history in histories)
+            <= max_quarantined_count
+        )
 
 
 def test_accepted_streams_take_declared_slots_beyond_the_limit_instead_of_being_interrupted():

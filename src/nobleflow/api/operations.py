@@ -122,7 +122,7 @@ class WorkerConnectionStatus(Struct):
 
 class QuarantineStatus(Struct):
     count: int
-    """Routers may forget it an hour after the last quarantine."""
+    """A router forgets it when it restarts."""
     remaining_seconds: float
     last_cause: str
 

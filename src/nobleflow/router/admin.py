@@ -36,7 +36,7 @@ from nobleflow.router.peer_calls import (
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 from nobleflow.router.segment_copies import SegmentCopy, SegmentFaults, find_segment_faults, select_best_copy
 from nobleflow.router.worker_list import build_worker_page
-from nobleflow.scheduling.workers.penalties import PenaltyTable
+from nobleflow.scheduling.workers.history import HistoryTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000
@@ -51,13 +51,13 @@ class AdminApi:
         context: ApiContext,
         membership: Membership,
         caller: PeerCaller,
-        penalties: PenaltyTable,
+        histories: HistoryTable,
         list_process_indexes: Callable[[], list[int]],
     ) -> None:
         self._context = context
         self._membership = membership
         self._caller = caller
-        self._penalties = penalties
+        self._histories = histories
         self._list_process_indexes = list_process_indexes
         self._local_statuses: asyncio.Task[dict[int, ProcessStatus | None]] | None = None
         self._local_statuses_time = 0.0
@@ -120,7 +120,9 @@ class AdminApi:
         query = ListWorkers(after or "", WORKER_PAGE_SIZE)
         process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
         answers = await self._caller.call_processes(process_ids, query)
-        return build_json_response(build_worker_page(query, accounts, answers, self._penalties.penalties))
+        return build_json_response(
+            build_worker_page(query, accounts, answers, self._histories.find_quarantined_workers())
+        )
 
     async def _drain_router(self, request: Request) -> Response:
         authorize_admin(request)

@@ -37,8 +37,8 @@ from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayR
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.own_health import STALL_SECONDS
-from nobleflow.scheduling.workers.penalties import PenaltyTable
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -134,9 +134,9 @@ class RouterCore:
         self._reader_registry = ReaderRegistry(
             clock, outbox, self._reachability, random, info.boot_id, self._ticks.request_replay
         )
-        self.penalties = penalties = PenaltyTable(outbox, membership)
+        self.histories = histories = HistoryTable(outbox, membership)
         self._sessions = SessionContext(
-            config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), penalties, Ingress(random)
+            config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), histories, Ingress(random)
         )
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
@@ -144,7 +144,7 @@ class RouterCore:
         directory, slots = self._registry.directory, self._registry.slots
         self._acquirer = SlotAcquirer(slots, directory, outbox, random)
         self._holds = SlotHolds(self._acquirer, directory, outbox)
-        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, penalties)
+        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, histories)
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
         self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
@@ -263,7 +263,7 @@ class RouterCore:
         return max(self._ticks.tick_seconds, TIMER_INTERVAL_SECONDS)
 
     def _check_timeouts(self, workers_read_at: float) -> None:
-        """Timers can run before pending input is read, so a peer is judged by the time of the previous call."""
+        """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
         self._congestion.check_timeouts(now)

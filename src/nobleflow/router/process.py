@@ -139,7 +139,7 @@ class RouterProcess:
             self._api_context,
             self._driver.membership,
             self._driver.caller,
-            self._core.penalties,
+            self._core.histories,
             lambda: self._process_indexes,
         )
         self._api_server = ApiServer(self._api_context, admin_api.list_routes())
@@ -318,7 +318,7 @@ class RouterProcess:
                 worker_rejection_count=self._worker_endpoint.rejection_count,
                 connection_drop_counts=dict(clients.drop_counts + workers.drop_counts),
                 excess_work_seconds=clients.excess_seconds + workers.excess_seconds,
-                quarantine_counts=dict(self._core.penalties.cause_counts),
+                quarantine_counts=dict(self._core.histories.quarantine_counts),
                 peer_link_count=self._driver.network.get_link_count(),
                 alive_peer_count=sum(peer.is_alive for peer in peers),
                 dead_peer_count=sum(not peer.is_alive for peer in peers),

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from nobleflow.api.operations import QuarantineStatus, WorkerConnectionStatus, WorkerPage, WorkerStatus
 from nobleflow.protocol.ledger import WorkerAccount
 from nobleflow.router.peer_calls import Answer, ConnectedWorkers, ListWorkers
-from nobleflow.scheduling.workers.penalties import Penalty
+from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.session import WorkerSession
 
 
@@ -27,7 +27,7 @@ def build_worker_page(
     request: ListWorkers,
     accounts: Sequence[WorkerAccount],
     answers: Sequence[Answer | None],
-    penalties: Mapping[str, Penalty],
+    histories: Mapping[str, WorkerHistory],
 ) -> WorkerPage:
     """`accounts` and each answer hold their first `request.limit` ids, so the first that many of all are complete."""
     accounts_by_id = {account.worker_id: account for account in accounts}
@@ -35,14 +35,14 @@ def build_worker_page(
     for answer in answers:
         if isinstance(answer, ConnectedWorkers):
             connections |= answer.workers
-    worker_ids = {*accounts_by_id, *connections, *(worker_id for worker_id in penalties if worker_id > request.after)}
+    worker_ids = {*accounts_by_id, *connections, *(worker_id for worker_id in histories if worker_id > request.after)}
     workers = []
     for worker_id in heapq.nsmallest(request.limit, worker_ids):
         status = WorkerStatus(*astuple(accounts_by_id.get(worker_id) or WorkerAccount(worker_id)))
         status.connection = connections.get(worker_id)
-        if penalty := penalties.get(worker_id):
-            remaining_seconds = round(max(0.0, penalty.ends_at - time.monotonic()), 1)
-            status.quarantine = QuarantineStatus(penalty.quarantine_count, remaining_seconds, penalty.cause)
+        if history := histories.get(worker_id):
+            remaining_seconds = round(max(0.0, history.quarantined_until - time.monotonic()), 1)
+            status.quarantine = QuarantineStatus(history.quarantine_count, remaining_seconds, history.quarantine_cause)
         workers.append(status)
     return WorkerPage(workers, answers.count(None))
 
@@ -51,7 +51,7 @@ def _describe_session(session: WorkerSession, router_id: str) -> WorkerConnectio
     worker, estimates = session.worker, session.worker.estimates
     return WorkerConnectionStatus(
         router_id=router_id,
-        model=worker.model,
+        model=session.pool.model.name,
         slot_count=worker.slot_count,
         used_slot_count=worker.used_slot_count,
         decode_tokens_per_second=round(1 / max(estimates.decode_step_seconds, 1e-9), 1),

@@ -11,7 +11,8 @@ class WorkerConnection(Protocol):
     max_slots: int
     """Of the worker's credential."""
 
-    def send_frame(self, frame: RouterFrame) -> None: ...
+    def send_frame(self, frame: RouterFrame) -> None:
+        """Does nothing after `close`."""
 
     def set_urgent(self, is_urgent: bool) -> None:
         """The frames of an urgent connection are passed on as they arrive, and not at the next tick."""

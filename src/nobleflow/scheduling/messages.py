@@ -85,29 +85,28 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     denial: Denial = "full"
 
 
-class PrepareJob(RelayMessage, tag="s_prepare"):
+class JobMessage(RelayMessage):
     receipt: str
     worker_id: str
+
+
+class PrepareJob(JobMessage, tag="s_prepare"):
     generation_request: bytes
     max_tokens: int
     prefix_token_ids: list[int]
 
 
-class ExtendJob(RelayMessage, tag="s_extend"):
+class ExtendJob(JobMessage, tag="s_extend"):
     """For a job without an epoch: the committed tokens from `prefix_offset` on, and whether it generates early."""
 
-    receipt: str
-    worker_id: str
     prefix_offset: int
     prefix_token_ids: list[int]
     decodes: bool
 
 
-class AssignJob(RelayMessage, tag="s_assign"):
+class AssignJob(JobMessage, tag="s_assign"):
     """Sent only for a committed epoch."""
 
-    receipt: str
-    worker_id: str
     epoch: int
     prefix_offset: int
     prefix_token_ids: list[int]
@@ -115,9 +114,7 @@ class AssignJob(RelayMessage, tag="s_assign"):
     writer_handle: int
 
 
-class RenewJob(RelayMessage, tag="s_renew"):
-    receipt: str
-    worker_id: str
+class RenewJob(JobMessage, tag="s_renew"):
     writer_handle: int
     """Where the job's tokens go; 0 unless it is the job of the current epoch."""
     granted_id: int = 0
@@ -131,18 +128,14 @@ class ConfirmJobGroup(RelayMessage, tag="s_confirm_group"):
     refused_ids: list[int]
 
 
-class ClassifyJob(RelayMessage, tag="s_classify"):
+class ClassifyJob(JobMessage, tag="s_classify"):
     """Repeated until the job's reports have that `priority`."""
 
-    receipt: str
-    worker_id: str
     wallet_id: str
     priority: Priority
 
 
-class StopJob(RelayMessage, tag="s_stop"):
-    receipt: str
-    worker_id: str
+class StopJob(JobMessage, tag="s_stop"):
     max_epoch: int
     """The registry ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
 
@@ -154,18 +147,13 @@ class ReportPayment(RelayMessage, tag="s_payment"):
     result: ClaimResult
 
 
-class ReleaseJob(RelayMessage, tag="s_release"):
+class ReleaseJob(JobMessage, tag="s_release"):
     """The sender no longer leads the stream."""
 
-    receipt: str
-    worker_id: str
 
-
-class JobReport(RelayMessage, tag="s_report"):
+class JobReport(JobMessage, tag="s_report"):
     """Sent on each change, and as the renewal of the job's lease."""
 
-    receipt: str
-    worker_id: str
     connection_number: int
     epoch: int
     condition: Condition

@@ -16,7 +16,7 @@ from nobleflow.scheduling.slots.acquisition import SlotAcquirer, SlotSeeker
 from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
-from nobleflow.scheduling.workers.penalties import PenaltyTable
+from nobleflow.scheduling.workers.history import HistoryTable
 
 MIN_GAIN_SECONDS = 0.1
 _MAX_DEMAND_FAILURES = 3
@@ -30,7 +30,7 @@ class HandoffContext:
     allocator: SlotAllocator
     acquirer: SlotAcquirer
     directory: PoolDirectory
-    penalties: PenaltyTable
+    histories: HistoryTable
     grants: GrantTable = field(default_factory=GrantTable)
 
 
@@ -83,7 +83,7 @@ class Candidates:
         elif refusal != "preempted":
             self.attempts.record_failure(job.worker_id)
         if job.condition == "invalid" and refusal is None:
-            self._context.penalties.start_quarantine(job.worker_id, "impossible_context", now)
+            self._context.histories.start_quarantine(job.worker_id, "impossible_context", now)
         elif cause := {"lost": "disconnected", "healthy": "no_progress"}.get(job.condition):
             job.send_timeout(cause)
 

@@ -4,6 +4,7 @@ The deadlines are set once, on the leader's clock. Nothing that the worker does 
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from math import inf
 from typing import Protocol, Self
 
@@ -84,76 +85,52 @@ class ManagedStream(Protocol):
     def read_token_ids(self, start_offset: int) -> list[int]: ...
 
 
+@dataclass(slots=True, eq=False)
 class JobProxy:
-    __slots__ = (
-        "_accept_deadline",
-        "_assigned_at",
-        "_assigned_connection_number",
-        "_grant",
-        "_outbox",
-        "_stream",
-        "condition",
-        "condition_since",
-        "deadline",
-        "decodes",
-        "decodes_since",
-        "detached_at",
-        "heard_at",
-        "is_failure_recorded",
-        "is_prepared",
-        "predicted_at",
-        "ready_at",
-        "refusal",
-        "registry_id",
-        "report",
-        "start_offset",
-        "was_warm_standby",
-        "worker_id",
-    )
+    _outbox: Outbox
+    _stream: ManagedStream
+    worker_id: str
+    registry_id: ProcessId | None
+    """None for the job of the last epoch that a new leader inherits, until that job reports."""
+    heard_at: float
+    predicted_at: float = -inf
+    """When the first token was predicted, at the offer and again at acceptance."""
+    was_warm_standby: bool = False
+    report: JobReport | None = None
+    refusal: JobRefusal | None = None
+    condition: Condition = "healthy"
+    condition_since: float = -inf
+    detached_at: float = -inf
+    """When the job last left its connection or its leader."""
+    ready_at: float = inf
+    """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
+    deadline: float = inf
+    """For acceptance, and then for the first token."""
+    is_prepared: bool = False
+    is_failure_recorded: bool = False
+    decodes: bool = False
+    decodes_since: float | None = None
+    """When it was first told to generate early."""
+    start_offset: int = 0
+    """Of its epoch, once it has one."""
+    _accept_deadline: float = inf
+    _assigned_at: float = -inf
+    _assigned_connection_number: int | None = None
+    _grant: Grant | None = None
 
-    def __init__(
-        self,
-        outbox: Outbox,
-        stream: ManagedStream,
-        worker_id: str,
-        registry_id: ProcessId | None,
-        now: float,
-        offer: OfferSlot | None = None,
-    ) -> None:
-        """`registry_id` is None for the job of the last epoch that a new leader inherits, until that job reports."""
-        self._outbox = outbox
-        self._stream = stream
-        self.worker_id = worker_id
-        self.registry_id = registry_id
-        self.report: JobReport | None = None
-        self.refusal: JobRefusal | None = None
-        self.condition: Condition = "detached" if registry_id is None else "healthy"
-        self.condition_since = self.heard_at = now
-        self.detached_at = now if registry_id is None else -inf
-        """When the job last left its connection or its leader."""
-        self.predicted_at = now + (offer.first_token_seconds if offer else 0.0)
-        """When the first token was predicted, at the offer and again at acceptance."""
-        self.ready_at = inf
-        """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
-        self._accept_deadline = inf
-        self.deadline = now if registry_id is None else inf
-        """For acceptance, and then for the first token."""
-        self.decodes = self.is_prepared = self.is_failure_recorded = False
-        self.was_warm_standby = offer is not None and offer.priority is Priority.STANDBY
-        self.decodes_since: float | None = None
-        """When it was first told to generate early."""
-        self.start_offset = stream.assignments[-1].start_offset if registry_id is None else 0
-        """Of its epoch, once it has one."""
-        self._assigned_at = -inf
-        self._grant: Grant | None = None
-        self._assigned_connection_number: int | None = None
+    def __post_init__(self) -> None:
+        self.condition_since = now = self.heard_at
+        if self.registry_id is None:
+            self.condition, self.start_offset = "detached", self._stream.assignments[-1].start_offset
+            self.detached_at = self.predicted_at = self.deadline = now
 
     @classmethod
     def from_offer(
         cls, outbox: Outbox, stream: ManagedStream, registry_id: ProcessId, offer: OfferSlot, now: float
     ) -> Self:
         assert offer.worker_id is not None
-        return cls(outbox, stream, offer.worker_id, registry_id, now, offer)
+        is_standby = offer.priority is Priority.STANDBY
+        return cls(outbox, stream, offer.worker_id, registry_id, now, now + offer.first_token_seconds, is_standby)
 
     @property
     def is_accepted(self) -> bool:

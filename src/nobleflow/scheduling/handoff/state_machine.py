@@ -138,7 +138,7 @@ class Handoff:
         if violation in EMPTY_OUTPUT_VIOLATIONS:
             attempts.record_suspect(primary.worker_id, violation)
         else:
-            self._context.penalties.start_quarantine(primary.worker_id, violation, now)
+            self._context.histories.start_quarantine(primary.worker_id, violation, now)
         attempts.record_failure(primary.worker_id)
         primary.mark_failure_recorded()
         primary.set_condition("invalid", now)
@@ -156,7 +156,7 @@ class Handoff:
             suspects = self._candidates.attempts.suspects
             if primary.has_written and primary.worker_id not in suspects:
                 for worker_id, cause in suspects.items():
-                    self._context.penalties.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
+                    self._context.histories.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
         self._last_writer, self._primary = primary, None
 
     def report_payment(self, amount: int) -> None:
@@ -387,7 +387,7 @@ class Handoff:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
             for worker_id, cause in self._candidates.attempts.record_progress().items():
-                self._context.penalties.start_quarantine(worker_id, cause, now)
+                self._context.histories.start_quarantine(worker_id, cause, now)
 
     def _review_primary(self, state: State, now: float) -> None:
         """A primary that never wrote is one more failed attempt."""
@@ -444,7 +444,7 @@ class Handoff:
         if self._primary and not self._primary.has_written and self._primary.refusal != "preempted":
             self._candidates.attempts.record_failure(self._primary.worker_id)
         if self._primary and self._has_full_context_claim:
-            self._context.penalties.start_quarantine(self._primary.worker_id, "false_length", now)
+            self._context.histories.start_quarantine(self._primary.worker_id, "false_length", now)
         self._candidates.remove_job(successor)
         self._candidates.cancel_search()
         self._replaced, self._primary = self._primary, successor

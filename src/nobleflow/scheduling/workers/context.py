@@ -10,9 +10,9 @@ from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.own_health import OwnHealth
-from nobleflow.scheduling.workers.penalties import PenaltyTable
 from nobleflow.scheduling.workers.run_history import RunHistory
 
 if TYPE_CHECKING:
@@ -25,7 +25,7 @@ class SessionContext:
     clock: Clock
     outbox: Outbox
     leases: LeaseTable[Job]
-    penalties: PenaltyTable
+    histories: HistoryTable
     ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth = field(default_factory=OwnHealth)
     run_history: RunHistory = field(default_factory=RunHistory)

@@ -1,4 +1,4 @@
-"""Failure detection for one worker connection.
+"""Failure detection for one worker connection: late reports, late steps, stalled jobs and slow decoding.
 
 Silence of tokens alone is a poor signal, because another stream's prefill blocks decoding. So reports and generator
 steps have separate deadlines, both derived from what was measured on this worker. The data plane moves them with each
@@ -7,22 +7,24 @@ report; this class decides what a missed one means.
 
 from math import inf
 
-from nobleflow.dataplane.liveness import MAX_MARGIN_SECONDS, WorkerRow, update_margin
-from nobleflow.dataplane.tables import RowField
+from nobleflow.dataplane.liveness import MAX_MARGIN_SECONDS, expect_report, expect_step, update_margin
 from nobleflow.protocol.worker import PING_INTERVAL_SECONDS
-from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, SchedulingConfig
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.job_table import JobTable
 
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
+_SLOW_PERIOD_SECONDS = 15.0
+_SLOW_REVIEW_COUNT = 4
 
 
 class FailureDetector:
-    __slots__ = ("is_overdue", "row", "suspected_at")
-
-    is_silent = RowField[bool]()
-
-    def __init__(self, config: SchedulingConfig, row: WorkerRow, now: float) -> None:
-        self.row = row
-        self.is_overdue, self.suspected_at = False, -inf
+    def __init__(self, config: SchedulingConfig, jobs: JobTable, now: float) -> None:
+        self._config = config
+        self._jobs = jobs
+        self._worker = jobs.worker
+        self._slow_review_count = 0
+        row = jobs.worker.row
         row.silence_timeout_seconds = 0.0 if config.speculative_standby else config.silence_timeout_seconds
         row.round_trip_seconds = row.deviation_seconds = _INITIAL_ROUND_TRIP_SECONDS
         update_margin(row)
@@ -33,35 +35,89 @@ class FailureDetector:
 
     def expect_reply(self, now: float) -> None:
         """A frame was sent at `now` that the worker answers at once."""
-        row = self.row
+        row = self._worker.row
         if not (row.silence_timeout_seconds or row.is_silent):
             row.report_deadline = min(row.report_deadline, now + row.round_trip_seconds + row.margin_seconds)
 
-    def postpone_deadlines(self, earliest_deadline: float) -> None:
-        self.row.report_deadline = max(self.row.report_deadline, earliest_deadline)
-        self.row.step_deadline = max(self.row.step_deadline, earliest_deadline)
+    def expect_first_step(self, now: float) -> None:
+        """Start the step deadline if the generator was idle until `now`."""
+        if not self._needs_steps():
+            expect_step(self._worker.row, self._worker.estimates.decode_step_seconds, now)
 
-    def raise_suspicion(self, read_at: float, *, needs_steps: bool) -> bool:
-        """A deadline passed before `read_at`. Return whether that changed the worker's condition."""
-        row = self.row
+    def finish_report(self, now: float, *, has_stepped: bool) -> None:
+        """Revise the deadlines after a report that had events, or that came from a watched worker."""
+        worker, row = self._worker, self._worker.row
+        is_false_alarm = row.is_silent or (worker.is_overdue and has_stepped)
+        row.is_silent = False
+        row.is_watched = worker.is_overdue = worker.is_overdue and not has_stepped
+        if is_false_alarm:
+            # It widens the margin, with a half-life of about a minute.
+            row.false_alarm_seconds = min(2 * row.false_alarm_seconds + 0.04, MAX_MARGIN_SECONDS)
+            update_margin(row)
+            self._jobs.publish_condition(now)
+        row.min_step_seconds = worker.predict_chunk_seconds()
+        if has_stepped:
+            expect_step(row, max(row.reported_step_seconds, row.min_step_seconds), now)
+        expect_report(row)
+
+    def expire_deadlines(self, read_at: float, now: float) -> None:
+        """A deadline passed before `read_at`."""
+        worker, row = self._worker, self._worker.row
         row.step_deadline = inf
         if read_at > row.report_deadline:
             row.report_deadline, row.is_silent = inf, True
-        elif needs_steps:
-            self.is_overdue = True
+        elif self._needs_steps():
+            worker.is_overdue = True
         else:
-            return False
-        row.is_watched, self.suspected_at = True, read_at
-        return True
+            return
+        row.is_watched, worker.suspected_at = True, read_at
+        self._jobs.publish_condition(now)
 
-    def clear_suspicion(self, *, has_stepped: bool) -> bool:
-        """Note a report, and return whether it changed the worker's condition. A false alarm widens the margin."""
-        row = self.row
-        is_false_alarm = row.is_silent or (self.is_overdue and has_stepped)
-        row.is_silent = False
-        row.is_watched = self.is_overdue = self.is_overdue and not has_stepped
-        if is_false_alarm:
-            # The increase has a half-life of about a minute.
-            row.false_alarm_seconds = min(2 * row.false_alarm_seconds + 0.04, MAX_MARGIN_SECONDS)
-            update_margin(row)
-        return is_false_alarm
+    def restart_deadlines(self, now: float) -> None:
+        """Discard the measurements in progress, which include a time when this process did not run."""
+        row = self._worker.row
+        row.report_deadline = max(row.report_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
+        row.step_deadline = max(row.step_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
+        row.pings_valid_since = row.prefill_progress_at = now
+        for job in self._worker.jobs.values():
+            job.progress_at = now
+
+    def review_worker(self, step_seconds: float | None, now: float) -> None:
+        """End expired suspensions, and check each job's progress and the last period's time per decode step."""
+        worker = self._worker
+        if -inf < worker.backoff_until < now:
+            worker.backoff_until = -inf
+            self._jobs.pool.update_free_slots(worker)
+        for job in worker.jobs.values():
+            if not job.is_stalled and self._has_stalled(job, now):
+                job.is_stalled = job.row.is_watched = True
+                self._jobs.send_report(job, now)
+            else:
+                self._jobs.report_idle_job(job, now)
+        self._review_decode_speed(step_seconds, now)
+        worker.row.needs_review = worker.backoff_until > -inf or worker.is_slow or self._slow_review_count > 0
+
+    def _needs_steps(self) -> bool:
+        return any(job.needs_steps for job in self._worker.jobs.values())
+
+    def _has_stalled(self, job: Job, now: float) -> bool:
+        worker = self._worker
+        # A job that waits in the prefill queue advances with the queue.
+        progress_at = max(job.progress_at, worker.prefill_progress_at) if job.is_prefilling else job.progress_at
+        late_seconds = now - progress_at - self._config.progress_timeout_seconds
+        if late_seconds <= 0 or not job.expects_progress:
+            return False
+        return not job.is_accepted or late_seconds > worker.predict_longest_step_seconds()
+
+    def _review_decode_speed(self, step_seconds: float | None, now: float) -> None:
+        worker, was_slow, slow_step_seconds = self._worker, self._worker.is_slow, self._jobs.pool.slow_step_seconds
+        if worker.slow_until < now or (step_seconds is not None and step_seconds < slow_step_seconds / 2):
+            worker.slow_until = -inf
+        if step_seconds is not None:
+            # A period has only one or two tokens of a slow worker, so a single sample can be too low by half.
+            is_slow = max(step_seconds, worker.estimates.decode_step_seconds) > slow_step_seconds
+            self._slow_review_count = self._slow_review_count + 1 if is_slow else 0
+            if self._slow_review_count >= _SLOW_REVIEW_COUNT:
+                worker.slow_until = now + _SLOW_PERIOD_SECONDS
+        if worker.is_slow != was_slow:
+            self._jobs.publish_condition(now)

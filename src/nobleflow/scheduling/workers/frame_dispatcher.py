@@ -25,8 +25,6 @@ class SessionOwner(Protocol):
 
     def close_session(self, session: WorkerSession, *, keeps_jobs: bool) -> None: ...
 
-    def answer_claim(self, session: WorkerSession, claim: Claim) -> None: ...
-
     def parse_reports(self) -> None: ...
 
 
@@ -35,9 +33,7 @@ class FrameDispatcher:
         self, owner: SessionOwner, context: SessionContext, worker_id: str, connection: WorkerConnection
     ) -> None:
         self._owner = owner
-        self._clock = context.clock
-        self._ingress = context.ingress
-        self._request_flush = context.outbox.request_flush
+        self._context = context
         self.worker_handle = 0
         self._worker_id = worker_id
         self._connection = connection
@@ -50,9 +46,9 @@ class FrameDispatcher:
         if not self.worker_handle or len(data) % 4:
             self._reject(Rejected("a report must follow Hello, and its size be a multiple of 4", is_permanent=False))
             return
-        if not self._ingress.reports:
-            self._request_flush()
-        self._ingress.reports.add_message(self.worker_handle, data)
+        if not self._context.ingress.reports:
+            self._context.outbox.request_flush()
+        self._context.ingress.reports.add_message(self.worker_handle, data)
 
     def receive_frame(self, frame: ControlFrame) -> None:
         self._parse_earlier_reports()
@@ -71,7 +67,7 @@ class FrameDispatcher:
             self._owner.close_session(self._session, keeps_jobs=False)
 
     def _parse_earlier_reports(self) -> None:
-        if self.worker_handle in self._ingress.reports:
+        if self.worker_handle in self._context.ingress.reports:
             self._owner.parse_reports()
 
     def _receive_hello(self, frame: ControlFrame) -> None:
@@ -90,7 +86,7 @@ class FrameDispatcher:
             self._session, self.worker_handle = result, result.worker.row.handle
 
     def _receive_control_frame(self, session: WorkerSession, frame: ControlFrame) -> None:
-        now = self._clock.monotonic()
+        now = self._context.clock.monotonic()
         match frame:
             case Accepted():
                 session.receive_accepted(frame, now)
@@ -99,7 +95,7 @@ class FrameDispatcher:
             case Claim():
                 _check_receipt(frame.receipt)
                 if self._admit_claim(now):
-                    self._owner.answer_claim(session, frame)
+                    self._context.answer_claim(self._worker_id, frame, self._connection.send_frame)
             case Notice():
                 if not session.worker.has_given_notice:
                     session.worker.has_given_notice = True

@@ -1,14 +1,27 @@
-"""What a process remembers of a worker across its connections, and the prompts that this lets it have.
+"""What a process remembers of a worker across its connections: its work, its losses and its quarantines.
 
 A declaration costs nothing, so a worker's share of users' prompts follows its enrolment and the answers that it has
-completed. See journal/worker-trust.md.
+completed. Every process is told of a quarantine, so reconnecting does not end it. See journal/worker-trust.md.
 """
 
+import logging
+from collections import Counter, OrderedDict
 from dataclasses import dataclass
 from math import inf
 
+from msgspec import msgpack
+
+from nobleflow.cluster.interface import MembershipView
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 
+logger = logging.getLogger(__name__)
+
+_TOPIC = "quarantine"
+_MAX_HISTORY_COUNT = 50_000
+_MIN_QUARANTINE_SECONDS = 2.0
+_MAX_QUARANTINE_SECONDS = 300.0
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
 MIN_IDLE_CONNECTION_SECONDS = 30.0
@@ -23,14 +36,23 @@ class WorkerHistory:
     counted_loss_at: float = -inf
     first_timeout_at: float = inf
     """Since its last completed answer."""
+    suspecting_wallet_id: str | None = None
+    quarantine_count: int = 0
+    doubling_count: int = 0
+    """The exponent of the next quarantine's length."""
+    quarantined_until: float = -inf
+    quarantine_cause: str = ""
 
     def record_job(self, *, is_standby: bool) -> None:
         self.recent_job_count += 1
         self.granted_standby_count += is_standby
 
-    def record_completed_job(self) -> None:
+    def record_completed_job(self, now: float) -> None:
+        """A job that ends during a quarantine does not shorten the next, because it may be the one that caused it."""
         self.completed_job_count += 1
         self.first_timeout_at = inf
+        if self.doubling_count and now > self.quarantined_until:
+            self.doubling_count -= 1
 
     def record_timeout(self, now: float) -> bool:
         """Return whether it repeats an earlier one. A single outage can make several jobs time out."""
@@ -53,3 +75,62 @@ class WorkerHistory:
         if is_counted := is_established and now - self.counted_loss_at > _LOSS_MEMORY_SECONDS:
             self.counted_loss_at = now
         return is_counted
+
+
+class HistoryTable:
+    def __init__(self, outbox: Outbox, membership: MembershipView) -> None:
+        self._outbox = outbox
+        self._membership = membership
+        self._histories: OrderedDict[str, WorkerHistory] = OrderedDict()
+        self.quarantine_counts: Counter[str] = Counter()
+        """By cause, the quarantines that this process started."""
+        membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
+
+    def get_history(self, worker_id: str) -> WorkerHistory:
+        history = self._histories.setdefault(worker_id, WorkerHistory())
+        self._histories.move_to_end(worker_id)
+        if len(self._histories) > _MAX_HISTORY_COUNT:
+            self._histories.popitem(last=False)
+        return history
+
+    def find_quarantined_workers(self) -> dict[str, WorkerHistory]:
+        """Include those whose quarantine has ended."""
+        return {worker_id: history for worker_id, history in self._histories.items() if history.quarantine_count}
+
+    def record_suspicion(self, worker_id: str, wallet_id: str, cause: str, now: float) -> None:
+        """A wallet can provoke this failure on a correct worker, so a quarantine takes the streams of two."""
+        history = self.get_history(worker_id)
+        if history.suspecting_wallet_id in (None, wallet_id):
+            history.suspecting_wallet_id = wallet_id
+        else:
+            history.suspecting_wallet_id = None
+            self.start_quarantine(worker_id, cause, now)
+
+    def start_quarantine(self, worker_id: str, cause: str, now: float) -> None:
+        """Failures during a quarantine do not extend it."""
+        history = self.get_history(worker_id)
+        if now < history.quarantined_until:
+            return
+        seconds = min(_MIN_QUARANTINE_SECONDS * (1 << history.doubling_count), _MAX_QUARANTINE_SECONDS)
+        doubling_count = history.doubling_count + (seconds < _MAX_QUARANTINE_SECONDS)
+        message = QuarantineWorker(worker_id, history.quarantine_count + 1, doubling_count, seconds, cause)
+        self.quarantine_counts[cause] += 1
+        logger.warning("worker quarantined", extra={"worker_id": worker_id, "reason": cause, "seconds": seconds})
+        self._outbox.send(self._outbox.local_id, message)
+        for peer in self._membership.list_neighbors():
+            self._outbox.send(peer.info.process_id, message)
+        self._membership.announce_to_peers(_TOPIC, msgpack.encode(message))
+        self.record_quarantine(message, now)
+
+    def _receive_announcement(self, data: bytes) -> None:
+        message = msgpack.decode(data, type=QuarantineWorker)
+        if self.get_history(message.worker_id).quarantine_count < message.quarantine_count:
+            self._outbox.send(self._outbox.local_id, message)
+
+    def record_quarantine(self, message: QuarantineWorker, now: float) -> None:
+        """Merge a quarantine that any process started."""
+        history = self.get_history(message.worker_id)
+        history.quarantine_count = max(history.quarantine_count, message.quarantine_count)
+        history.doubling_count = max(history.doubling_count, message.doubling_count)
+        history.quarantined_until = max(history.quarantined_until, now + message.seconds)
+        history.quarantine_cause = message.cause

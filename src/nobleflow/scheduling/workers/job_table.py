@@ -1,9 +1,9 @@
-"""One worker's jobs: their slots, their prefill queue, and the reports to their leaders."""
+"""One worker's jobs: their rows, their slots in the pool, and the reports to their leaders."""
 
-from bisect import insort
 from typing import Literal
 
 from nobleflow.dataplane.liveness import expect_report
+from nobleflow.dataplane.reviews import IDLE_JOB_SECONDS
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.messages import Condition, JobRefusal, JobReport, Priority
 from nobleflow.scheduling.slots.pool import WorkerPool
@@ -16,19 +16,17 @@ _FULL_RATE_SEARCH_COUNT = 8
 
 
 class JobTable:
-    __slots__ = ("_connection", "_context", "_pool", "_urgent_jobs", "_worker")
-
     def __init__(
         self, context: SessionContext, pool: WorkerPool, worker: WorkerState, connection: WorkerConnection
     ) -> None:
         self._context = context
-        self._pool = pool
-        self._worker = worker
+        self.pool = pool
+        self.worker = worker
         self._connection = connection
         self._urgent_jobs: set[Job] = set()
 
     def add_job(self, job: Job, now: float) -> None:
-        worker = self._worker
+        worker = self.worker
         job.row = self._context.ingress.add_job(job, job.row, worker.row)
         job.progress_at = now
         worker.jobs[job.receipt] = job
@@ -36,30 +34,28 @@ class JobTable:
             job.lease.search_slowdown = max(1, len(worker.jobs) / _FULL_RATE_SEARCH_COUNT)
         self._context.leases.add_lease(job.lease, job)
         if job.is_prefilling:
-            self.enqueue_prefill(job, now)
+            worker.enqueue_prefill(job, now)
         if job.holds_slot:
-            worker.used_slot_count += 1
-            worker.held_slot_count += not job.is_prepared
-            self._pool.add_job(job, worker)
+            self.pool.add_job(job, worker)
 
     def classify_job(self, job: Job, wallet_id: str, priority: Priority, now: float) -> None:
         if (wallet_id, priority) == (job.wallet_id, job.priority):
             return
         if job.holds_slot:
-            self._pool.remove_job(job, self._worker)
+            self.pool.remove_job(job, self.worker)
         job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now
         if job.holds_slot:
-            self._pool.add_job(job, self._worker)
-            self._sort_prefills(now)
+            self.pool.add_job(job, self.worker)
+            self.worker.sort_prefills(now)
 
     def mark_prepared(self, job: Job, now: float) -> None:
         """The held slot becomes firm, and its prefill moves ahead of those that are still only held."""
-        self._worker.prefilling_jobs.remove(job)
-        self._worker.held_slot_count -= 1
+        self.worker.prefilling_jobs.remove(job)
+        self.worker.held_slot_count -= 1
         job.is_prepared, job.prepared_at = True, now
-        self.enqueue_prefill(job, now)
+        self.worker.enqueue_prefill(job, now)
         if job.priority is Priority.ADMISSION and job.holds_slot:
-            self._pool.confirm_admission(job)
+            self.pool.confirm_admission(job)
             job.priority = Priority.HANDOFF
         elif not job.is_standby:
             self.classify_job(job, job.wallet_id, Priority.HANDOFF, now)
@@ -73,58 +69,41 @@ class JobTable:
     def remove_job(self, job: Job) -> None:
         self.set_urgent(job, is_urgent=False)
         if job.is_prepared and not job.is_accepted:
-            self._worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
+            self.worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
         self.release_slot(job)
-        del self._worker.jobs[job.receipt]
+        del self.worker.jobs[job.receipt]
         self._context.leases.remove_lease(job.lease)
         job.row = self._context.ingress.jobs.release_row(job.row)
 
     def release_slot(self, job: Job) -> None:
-        worker = self._worker
-        self.dequeue_prefill(job)
+        worker = self.worker
+        worker.dequeue_prefill(job)
         if job.holds_slot:
             job.holds_slot = False
-            worker.used_slot_count -= 1
-            worker.held_slot_count -= not job.is_prepared
-            self._pool.remove_job(job, self._worker)
-            if worker.used_slot_count == worker.held_slot_count and not worker.detector.is_silent:
+            self.pool.remove_job(job, worker)
+            if worker.used_slot_count == worker.held_slot_count and not worker.is_silent:
                 expect_report(worker.row)
 
     def abandon_jobs(self, condition: Literal["lost", "detached"], now: float) -> None:
-        for job in list(self._worker.jobs.values()):
+        for job in list(self.worker.jobs.values()):
             self.send_report(job, now, condition)
             self.remove_job(job)
 
-    def enqueue_prefill(self, job: Job, start_at: float) -> None:
-        if not self._worker.prefilling_jobs:
-            self._worker.prefill_progress_at = start_at
-        insort(self._worker.prefilling_jobs, job, key=_rank_prefill)
-        if self._worker.prefilling_jobs[0] is job and job.is_prepared:
-            self._worker.prefill_progress_at = start_at
-        job.row.is_watched = self._worker.row.is_watched = True
-
-    def _sort_prefills(self, start_at: float) -> None:
-        if jobs := self._worker.prefilling_jobs:
-            first_job = jobs[0]
-            jobs.sort(key=_rank_prefill)
-            if jobs[0] is not first_job and jobs[0].is_prepared:
-                self._worker.prefill_progress_at = start_at
-
-    def dequeue_prefill(self, job: Job) -> None:
-        if job.is_prefilling:
-            job.prefill_position = job.context_token_count
-            self._worker.prefilling_jobs.remove(job)
-            self._worker.row.is_watched = True
+    def report_idle_job(self, job: Job, now: float) -> None:
+        """A job that sends neither renewals nor tokens must still be compared with its stream."""
+        is_idle = now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped
+        if is_idle and not (job.is_standby and job.lease.is_local and not job.is_prefilling):
+            self.send_report(job, now)
 
     def publish_condition(self, now: float) -> None:
-        self._pool.update_free_slots(self._worker)
-        for job in self._worker.jobs.values():
+        self.pool.update_free_slots(self.worker)
+        for job in self.worker.jobs.values():
             self.send_report(job, now)
 
     def send_report(
         self, job: Job, now: float, condition: Condition | None = None, refusal: JobRefusal | None = None
     ) -> None:
-        worker = self._worker
+        worker = self.worker
         condition = condition or worker.get_condition(job)
         if condition in ("silent", "overdue", "lost") and not refusal and self._context.health.is_suspect(now):
             condition = "detached"
@@ -148,7 +127,7 @@ class JobTable:
             worker.estimates.predict_token_seconds(job.context_token_count),
             self._context.leases.start_renewal(job.lease),
             job.is_restored,
-            job.lease.is_local or job.lease.confirmed_at > worker.detector.suspected_at,
+            job.lease.is_local or job.lease.confirmed_at > worker.suspected_at,
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

@@ -1,7 +1,6 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
 from collections.abc import Mapping
-from functools import lru_cache
 from itertools import islice
 from random import Random
 
@@ -18,8 +17,6 @@ from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
     REPORT_INTERVAL_SECONDS,
-    Claim,
-    ClaimResult,
     Hello,
     Move,
     Rejected,
@@ -33,6 +30,7 @@ from nobleflow.scheduling.messages import (
     ClassifyJob,
     ConfirmJobGroup,
     ExtendJob,
+    JobMessage,
     PrepareJob,
     QuarantineWorker,
     RegistryMessage,
@@ -50,7 +48,6 @@ from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
-from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
 
@@ -61,10 +58,7 @@ _MOVE_AFTER_REPLAY_SECONDS = 8.0
 """The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
 _MOVE_INTERVAL_SECONDS = 1.0
 _MAX_IGNORED_MOVES = 6
-_RECENT_SESSION_SECONDS = 3.0
-"""A worker that has just arrived may have fled a partition to the same side, so it is sent to a member."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
-_MAX_HISTORY_COUNT = 20_000
 _MAX_UNUSABLE_SHARE = 0.1
 
 
@@ -94,8 +88,6 @@ class WorkerRegistry:
         }
         self.directory = PoolDirectory(self.pools, membership)
         self._router_urls = {name: RouterUrls(info, membership, key, random) for name, key in self._pool_keys.items()}
-        self._get_history = lru_cache(_MAX_HISTORY_COUNT)(lambda _worker_id: WorkerHistory())
-        self.penalties = context.penalties
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
@@ -110,14 +102,11 @@ class WorkerRegistry:
             return rejection
         if previous_session := self.sessions.get(worker_id):
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
-        now = self._context.clock.monotonic()
-        pool, history = self.pools[self._pool_keys[hello.model]], self._get_history(worker_id)
-        session = self.sessions[worker_id] = WorkerSession(
-            self._context, pool, worker_id, hello, history, connection, now
-        )
+        now, pool = self._context.clock.monotonic(), self.pools[self._pool_keys[hello.model]]
+        session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
-        if (penalty := self.penalties.penalties.get(worker_id)) and now < penalty.ends_at:
-            session.suspend_offers(penalty.ends_at)
+        if now < session.worker.history.quarantined_until:
+            session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)
         session.send_ping(compute_ping_sequence(now), PING_INTERVAL_SECONDS, now)
         # Workers that reconnect together must not be reviewed together ever after.
@@ -138,13 +127,6 @@ class WorkerRegistry:
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
 
-    def answer_claim(self, session: WorkerSession, claim: Claim) -> None:
-        def send_result(result: ClaimResult) -> None:
-            if not session.is_closed:
-                session.connection.send_frame(result)
-
-        self._context.answer_claim(session.worker.worker_id, claim, send_result)
-
     def move_worker(
         self, session: WorkerSession, router_url: str | None, now: float, *, prefers_spare: bool = False
     ) -> None:
@@ -162,7 +144,7 @@ class WorkerRegistry:
         self.slots.is_draining = True
         due_sessions = (session for session in self.sessions.values() if now >= session.next_move_at)
         for session in list(islice(due_sessions, max_count)):
-            urls = self._router_urls[session.worker.model].other_urls
+            urls = self._router_urls[session.pool.model.name].other_urls
             if urls and session.move_count >= _MAX_IGNORED_MOVES:
                 self.close_session(session, keeps_jobs=True)
             elif session.worker.jobs:
@@ -171,7 +153,7 @@ class WorkerRegistry:
                 self.close_session(session, keeps_jobs=False)
 
     def _send_welcome(self, session: WorkerSession) -> None:
-        urls = session.advertised_urls = self._router_urls[session.worker.model].select_urls(session.advertised_urls)
+        urls = session.advertised_urls = self._router_urls[session.pool.model.name].select_urls(session.advertised_urls)
         session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls))
 
     def _check_hello(self, hello: Hello) -> Rejected | None:
@@ -186,26 +168,23 @@ class WorkerRegistry:
     def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
         if isinstance(message, RequestSlot):
             self._context.outbox.send(sender_id, self.slots.grant_slot(message, sender_id, now))
-            return
-        if isinstance(message, ConfirmJobGroup):
+        elif isinstance(message, ConfirmJobGroup):
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
-            return
-        if isinstance(message, ReportTimeout):
+        elif isinstance(message, ReportTimeout):
             self._record_timeout(message, now)
-            return
-        session = self.sessions.get(message.worker_id)
-        if isinstance(message, QuarantineWorker):
-            ends_at = self.penalties.record_quarantine(message, now)
-            if session:
-                session.suspend_offers(ends_at)
-            return
-        if isinstance(message, ReportPayment):
-            if session:
+        elif isinstance(message, QuarantineWorker):
+            self._context.histories.record_quarantine(message, now)
+            if session := self.sessions.get(message.worker_id):
+                session.suspend_offers(now + message.seconds)
+        elif session := self.sessions.get(message.worker_id):
+            if isinstance(message, ReportPayment):
                 session.connection.send_frame(message.result)
-            return
-        job = session.worker.jobs.get(message.receipt) if session else None
-        if session is None or job is None:
-            return
+            elif job := session.worker.jobs.get(message.receipt):
+                self._apply_command(session, job, sender_id, message, now)
+
+    def _apply_command(
+        self, session: WorkerSession, job: Job, sender_id: ProcessId, message: JobMessage, now: float
+    ) -> None:
         if isinstance(message, StopJob):
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
@@ -231,13 +210,11 @@ class WorkerRegistry:
     def _record_timeout(self, report: ReportTimeout, now: float) -> None:
         """A slow router or network makes correct workers time out, many at once. That must not shrink the fleet."""
         is_late = self._context.outbox.timeout_factor > 2 or self._context.health.is_suspect(now)
-        if is_late or not self._get_history(report.worker_id).record_timeout(now):
+        if is_late or not self._context.histories.get_history(report.worker_id).record_timeout(now):
             return
         other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)
         if sum(not session.worker.is_usable for session in other_sessions) <= _MAX_UNUSABLE_SHARE * len(self.sessions):
-            ends_at = self.penalties.start_quarantine(report.worker_id, report.cause, now)
-            if session := self.sessions.get(report.worker_id):
-                session.suspend_offers(ends_at)
+            self._context.histories.start_quarantine(report.worker_id, report.cause, now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job in self._context.leases.list_holders(process_id):
@@ -275,14 +252,14 @@ class WorkerRegistry:
                     self._get_session(job).handle_job_event(kind, job, value, now)
             elif session := ingress.workers.find_owner(handle):
                 if kind == IngressEvent.REPORTED:
-                    session.finish_report(now, has_stepped=bool(value))
+                    session.detector.finish_report(now, has_stepped=bool(value))
                 else:
                     session.connection.send_frame(Rejected("a report is malformed", is_permanent=False))
                     self.close_session(session, keeps_jobs=False)
 
     def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
-        session.monitor.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
-        if self._router_urls[session.worker.model].is_outdated(session.advertised_urls):
+        session.detector.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
+        if self._router_urls[session.pool.model.name].is_outdated(session.advertised_urls):
             self._send_welcome(session)
         row = session.worker.row
         if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
@@ -302,7 +279,7 @@ class WorkerRegistry:
             if kind == ReviewEvent.PING:
                 session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
             elif kind == ReviewEvent.LATE:
-                session.monitor.expire_deadlines(read_at, now)
+                session.detector.expire_deadlines(read_at, now)
             else:
                 self._review_session(session, value, read_at, now)
         for job in self._context.leases.check_timeouts(now):
@@ -311,8 +288,7 @@ class WorkerRegistry:
     def handle_stall(self, now: float) -> None:
         """This process did not run for a while, so its workers' silence proves nothing."""
         for session in self.sessions.values():
-            session.worker.detector.postpone_deadlines(now + REATTACHMENT_TIMEOUT_SECONDS)
-            session.monitor.restart_reviews(now)
+            session.detector.restart_deadlines(now)
 
     def publish_conditions(self, now: float) -> None:
         for session in self.sessions.values():
@@ -339,6 +315,6 @@ class WorkerRegistry:
         if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             members = self._reachability.list_serving_routers(job.receipt)
             url = members[0].worker_url if members else None
-            self.move_worker(
-                session, url, now, prefers_spare=now - session.worker.connected_at > _RECENT_SESSION_SECONDS
-            )
+            # A worker that is still re-attaching may have left a partition to the same side, so it is sent to a member.
+            is_reattaching = now - session.worker.connected_at <= REATTACHMENT_TIMEOUT_SECONDS
+            self.move_worker(session, url, now, prefers_spare=not is_reattaching)

@@ -6,7 +6,7 @@ from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.router_urls import AdvertisedUrls
 from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
-from nobleflow.dataplane.liveness import expect_report, expect_step
+from nobleflow.dataplane.liveness import expect_report
 from nobleflow.protocol.worker import (
     MAX_RUN_TOKENS,
     Accepted,
@@ -33,10 +33,9 @@ from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.slots.prompt_caches import CacheScopes
 from nobleflow.scheduling.workers.context import SessionContext
-from nobleflow.scheduling.workers.history import WorkerHistory
+from nobleflow.scheduling.workers.detector import FailureDetector
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
-from nobleflow.scheduling.workers.monitor import WorkerMonitor
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
 INITIAL_HOLD_PERIOD_SECONDS = 30.0
@@ -50,45 +49,17 @@ class ProtocolError(Exception):
 
 
 class WorkerSession:
-    __slots__ = (
-        "_cache_scopes",
-        "_context",
-        "_initial_hold_seconds",
-        "advertised_urls",
-        "connection",
-        "is_closed",
-        "jobs",
-        "monitor",
-        "move_count",
-        "next_move_at",
-        "pool",
-        "worker",
-    )
-
     def __init__(
-        self,
-        context: SessionContext,
-        pool: WorkerPool,
-        worker_id: str,
-        hello: Hello,
-        history: WorkerHistory,
-        connection: WorkerConnection,
-        now: float,
+        self, context: SessionContext, pool: WorkerPool, worker_id: str, hello: Hello, connection: WorkerConnection
     ) -> None:
+        now, row = context.clock.monotonic(), context.ingress.workers.allocate_row(self)
+        history = context.histories.get_history(worker_id)
         self._context = context
         self.pool = pool
-        self.worker = worker = WorkerState(
-            worker_id,
-            hello,
-            history,
-            connection.max_slots,
-            context.config,
-            context.ingress.workers.allocate_row(self),
-            now,
-        )
         self.connection = connection
-        self.jobs = JobTable(context, pool, worker, connection)
-        self.monitor = WorkerMonitor(context, pool, worker, self.jobs)
+        self.worker = WorkerState(worker_id, hello, history, connection.max_slots, row, now)
+        self.jobs = JobTable(context, pool, self.worker, connection)
+        self.detector = FailureDetector(context.config, self.jobs, now)
         self._cache_scopes = CacheScopes(hello.slot_count)
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
@@ -117,16 +88,6 @@ class WorkerSession:
         else:
             self._record_early_run(job, *self._context.ingress.read_item(value), now)
 
-    def finish_report(self, now: float, *, has_stepped: bool) -> None:
-        """Revise the deadlines after a report that had events, or that came from a watched worker."""
-        worker, row = self.worker, self.worker.row
-        if worker.detector.clear_suspicion(has_stepped=has_stepped):
-            self.jobs.publish_condition(now)
-        row.min_step_seconds = worker.predict_chunk_seconds()
-        if has_stepped:
-            expect_step(row, max(row.reported_step_seconds, row.min_step_seconds), now)
-        expect_report(row)
-
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
         job = worker.jobs.get(accepted.receipt)
@@ -136,7 +97,7 @@ class WorkerSession:
             # The worker's own context may be larger than the model's entry allows.
             self.receive_refused(Refused(accepted.receipt, "invalid_prompt", accepted.prompt_token_count), now)
             return
-        self._expect_first_step(now)
+        self.detector.expect_first_step(now)
         self._context.ingress.bind_job(job.row, accepted.handle)
         job.is_accepted = True
         job.progress_at = now
@@ -226,7 +187,7 @@ class WorkerSession:
                 cache_scope=scope,
             )
         )
-        self.worker.detector.expect_reply(now)
+        self.detector.expect_reply(now)
 
     def extend_job(self, job: Job, command: ExtendJob, now: float) -> None:
         token_count = command.prefix_offset + len(command.prefix_token_ids)
@@ -236,7 +197,7 @@ class WorkerSession:
             new_token_ids = command.prefix_token_ids[job.prefix_token_count - command.prefix_offset :]
             self.connection.send_frame(Extend(job.receipt, job.prefix_token_count, new_token_ids, command.decodes))
             if job.is_accepted:
-                self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
+                self.detector.expect_first_step(now + self.worker.estimates.round_trip_seconds)
             self._extend_prefix(job, token_count, now)
             job.decodes = command.decodes
             self.jobs.set_urgent(job, is_urgent=not job.is_standby and not job.has_early_tokens)
@@ -245,7 +206,7 @@ class WorkerSession:
     def assign_job(self, job: Job, leader_id: int, command: AssignJob, now: float) -> None:
         if not job.is_accepted or job.epoch not in (0, command.epoch):
             return
-        self._expect_first_step(now + self.worker.estimates.round_trip_seconds)
+        self.detector.expect_first_step(now + self.worker.estimates.round_trip_seconds)
         start_offset = command.prefix_offset + len(command.prefix_token_ids)
         if not job.epoch:
             self._extend_prefix(job, start_offset, now)
@@ -275,21 +236,18 @@ class WorkerSession:
         return self._context.run_history.find_tokens(job.list_writers(), job.epoch, command.next_offset)
 
     def stop_job(self, job: Job, now: float) -> None:
-        detector = self.worker.detector
+        worker, outbox = self.worker, self._context.outbox
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
         self.jobs.remove_job(job)
-        if detector.is_overdue and self.worker.used_slot_count == self.worker.held_slot_count:
-            detector.is_overdue = False  # Its reports arrived without steps, which no network causes.
-            self.suspend_offers(self._context.penalties.start_quarantine(self.worker.worker_id, "no_progress", now))
+        if worker.is_overdue and worker.used_slot_count == worker.held_slot_count:
+            worker.is_overdue = False  # Its reports arrived without steps, which no network causes.
+            self._context.histories.start_quarantine(worker.worker_id, "no_progress", now)
         elif job.is_stalled:
-            self._context.outbox.send(
-                self._context.outbox.local_id, ReportTimeout(self.worker.worker_id, "no_progress")
-            )
+            outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
         elif job.has_sent_last_token:
-            self._context.penalties.record_finished_job(self.worker.worker_id, now)
-            self.worker.history.record_completed_job()
-            self.pool.update_free_slots(self.worker)
+            worker.history.record_completed_job(now)
+            self.pool.update_free_slots(worker)
 
     def suspend_offers(self, until: float) -> None:
         self.worker.backoff_until = max(self.worker.backoff_until, until)
@@ -300,7 +258,7 @@ class WorkerSession:
         """The worker prefills the added tokens, and discards its early ones."""
         if token_count > job.prefix_token_count:
             if not job.is_prefilling:
-                self.jobs.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
+                self.worker.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
                 job.progress_at = now
             job.context_token_count += token_count - job.prefix_token_count
             job.prefix_token_count = token_count
@@ -337,13 +295,7 @@ class WorkerSession:
 
     def _record_decoding(self, job: Job, now: float) -> None:
         """A token proves that the job's prefill is complete and that it is not stalled."""
-        self.jobs.dequeue_prefill(job)
+        self.worker.dequeue_prefill(job)
         was_stalled, job.is_stalled = job.is_stalled, False
         if was_stalled or job.awaits_assign:  # Otherwise its leader sees the token itself.
             self.jobs.send_report(job, now)
-
-    def _expect_first_step(self, now: float) -> None:
-        """Start the step deadline if the generator was idle until `now`."""
-        worker = self.worker
-        if not any(job.needs_steps for job in worker.jobs.values()):
-            expect_step(worker.row, worker.estimates.decode_step_seconds, now)

@@ -1,14 +1,13 @@
-"""A connected worker as placement sees it: its jobs, its condition and its predicted response time."""
+"""A connected worker as placement sees it: its slots, its prefill queue, its condition and its response time."""
 
+from bisect import insort
 from math import inf
 
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.tables import RowField
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
-from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Condition
-from nobleflow.scheduling.workers.detector import FailureDetector
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS, WorkerEstimates
 from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
@@ -23,6 +22,7 @@ _PING_ORDER_SECONDS = 0.05
 class WorkerState:
     """Implements WorkerView."""
 
+    is_silent = RowField[bool]()
     used_slot_count = RowField[int]()
     held_slot_count = RowField[int]()
     """The used slots whose job is not prepared, so that the worker does not know of it."""
@@ -30,18 +30,10 @@ class WorkerState:
     """When the running prefill chunk began, as seen from here."""
 
     def __init__(
-        self,
-        worker_id: str,
-        hello: Hello,
-        history: WorkerHistory,
-        max_slots: int,
-        config: SchedulingConfig,
-        row: WorkerRow,
-        now: float,
+        self, worker_id: str, hello: Hello, history: WorkerHistory, max_slots: int, row: WorkerRow, now: float
     ) -> None:
         self.row = row
         self.worker_id = worker_id
-        self.model = hello.model
         self.history = history
         self.max_slots = max_slots
         """Of its credential."""
@@ -49,7 +41,6 @@ class WorkerState:
         self.connection_number = hello.connection_number
         self._declared_slot_counts = hello.slot_count, hello.standby_slot_count
         self.estimates = WorkerEstimates(hello, row)
-        self.detector = FailureDetector(config, row, now)
         self.jobs: dict[str, Job] = {}
         self.prefilling_jobs: list[Job] = []
         """In the order in which the worker prefills: oldest first, and warm standbys last."""
@@ -68,11 +59,12 @@ class WorkerState:
         """An unused slot that it has declared beyond `slot_count`."""
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
-        self.has_given_notice = self.is_in_reserve = self.has_free_standby_slot = False
+        self.suspected_at = -inf
+        self.is_overdue = self.has_given_notice = self.is_in_reserve = self.has_free_standby_slot = False
         self._withdrawn_at: dict[str, float] = {}
 
     def detach_row(self, row: WorkerRow) -> None:
-        self.row = self.estimates.row = self.detector.row = row
+        self.row = self.estimates.row = row
 
     @property
     def is_slow(self) -> bool:
@@ -80,8 +72,7 @@ class WorkerState:
 
     @property
     def is_usable(self) -> bool:
-        detector = self.detector
-        return not (detector.is_silent or detector.is_overdue or self.has_given_notice or self.backoff_until > -inf)
+        return not (self.is_silent or self.is_overdue or self.has_given_notice or self.backoff_until > -inf)
 
     @property
     def decodes_quickly(self) -> bool:
@@ -91,6 +82,8 @@ class WorkerState:
         self.is_in_reserve = self.row.is_in_reserve = is_in_reserve
 
     def count_job(self, job: Job, sign: int) -> None:
+        self.used_slot_count += sign
+        self.held_slot_count += sign * (not job.is_prepared)
         self._standby_origin_count += sign * job.may_use_standby_slot
         if job.is_standby:
             self.standby_count += sign
@@ -109,6 +102,25 @@ class WorkerState:
         self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
         promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
         self.free_slot_count = max(0, unused_count + promoted_count) if self.is_usable else 0
+
+    def enqueue_prefill(self, job: Job, start_at: float) -> None:
+        insort(self.prefilling_jobs, job, key=_rank_prefill)
+        if self.prefilling_jobs[0] is job and (job.is_prepared or len(self.prefilling_jobs) == 1):
+            self.prefill_progress_at = start_at
+        job.row.is_watched = self.row.is_watched = True
+
+    def sort_prefills(self, start_at: float) -> None:
+        if jobs := self.prefilling_jobs:
+            first_job = jobs[0]
+            jobs.sort(key=_rank_prefill)
+            if jobs[0] is not first_job and jobs[0].is_prepared:
+                self.prefill_progress_at = start_at
+
+    def dequeue_prefill(self, job: Job) -> None:
+        if job.is_prefilling:
+            job.prefill_position = job.context_token_count
+            self.prefilling_jobs.remove(job)
+            self.row.is_watched = True
 
     def record_withdrawal(self, receipt: str, now: float) -> None:
         """A job was deleted before its acceptance arrived."""
@@ -140,13 +152,13 @@ class WorkerState:
         return compute_prefill_work(self.find_shortest_standby().context_token_count)
 
     def get_condition(self, job: Job) -> Condition:
-        if job.has_sent_last_token and not self.detector.is_silent:
-            return "healthy"
-        if self.detector.is_silent:
+        if self.is_silent:
             return "silent"
+        if job.has_sent_last_token:
+            return "healthy"
         if job.is_stalled:
             return "stalled"
-        if self.detector.is_overdue:
+        if self.is_overdue:
             return "overdue"
         if self.has_given_notice:
             return "notice"
@@ -216,3 +228,7 @@ class WorkerState:
         if job.priority is None:  # A worker can invent hundreds of these, so each must not scan the queue.
             return self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
         return self.predict_queue_seconds(now, job) - self.estimates.round_trip_seconds - _COMMIT_SECONDS
+
+
+def _rank_prefill(job: Job) -> tuple[bool, bool, float]:
+    return job.is_standby, not job.is_prepared, job.prepared_at
