@@ -2,9 +2,10 @@
 
 from math import inf
 
+from nobleflow.cluster.lease import RENEWAL_INTERVAL_SECONDS
 from nobleflow.router import core, core_pacing
 from nobleflow.router.core_config import CoreConfig
-from nobleflow.streams.messages import LiveTokens, Subscribe
+from nobleflow.streams.messages import DelayEcho, LiveTokens, RenewReaderGroup, Subscribe
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -41,6 +42,7 @@ def test_leader_with_60_remote_readers_sends_a_bounded_number_of_frames_and_keep
 
     assert frame_counts[LiveTokens] < 500
     assert frame_counts[Subscribe] == 0
+    assert frame_counts[RenewReaderGroup] + frame_counts[DelayEcho] <= 60 / RENEWAL_INTERVAL_SECONDS
     assert longest_stall_seconds < 0.25
 
 

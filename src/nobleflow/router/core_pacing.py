@@ -10,6 +10,7 @@ from math import inf
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView
+from nobleflow.cluster.lease import RENEWAL_INTERVAL_SECONDS
 from nobleflow.journal.messages import Heartbeat, HeartbeatReply
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.router.core_ticks import NoRuns
@@ -20,6 +21,8 @@ TOKEN_FRAMES_PER_SECOND = 300
 """To all peers that are not neighbors. The usual few never wait."""
 MAX_WAIT_SECONDS = 0.15
 """With a tick and the interval of renewals, it must stay well below a lease's timeout."""
+_ECHO_WAIT_SECONDS = 2 * RENEWAL_INTERVAL_SECONDS
+"""Only a process that renews readers is probed, so the echo can share the frame of its next renewal."""
 
 _TOKEN_TYPES = frozenset({LiveTokens, RelayRuns, NoRuns})
 _SAME_TICK_TYPES = frozenset({Heartbeat, HeartbeatReply, RenewJob})
@@ -68,7 +71,7 @@ class FramePacer:
     def _defer_batch(self, process_id: ProcessId, added_types: set[type[Struct]]) -> bool:
         if not added_types <= _DEFERRABLE_TYPES:
             return False
-        due_time = self._tick_started_at + MAX_WAIT_SECONDS
+        due_time = self._tick_started_at + (_ECHO_WAIT_SECONDS if added_types == {DelayEcho} else MAX_WAIT_SECONDS)
         if not added_types <= _PIGGYBACKED_TYPES:
             allowed_time = self._token_times.get(process_id, -inf) + self._token_interval_seconds
             if allowed_time <= self._tick_started_at:
