@@ -67,9 +67,9 @@ def configure_server_process() -> None:
         raise ConfigError("python -O and PYTHONOPTIMIZE remove the invariant assertions; start the server without them")
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    # aiofastnet allocates 256 KiB for each read. Above glibc's default thresholds, each would cost system calls.
+    # Above glibc's default thresholds, aiofastnet's 256 KiB for each read from PostgreSQL would cost system calls.
     libc = ctypes.CDLL(None)
     libc.mallopt(_M_MMAP_THRESHOLD, 4 << 20)
-    libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+    libc.mallopt(_M_TRIM_THRESHOLD, 4 << 20)
     gc.freeze()
     gc.set_threshold(20_000, 5, 100)

@@ -34,6 +34,8 @@ _TLS_BUFFER_BYTES = 2 * ((16 << 10) + 64)
 _NONCE_BYTES = 32
 _PROOF_BYTES = 32
 _HEADER = struct.Struct(">I")
+_READ_BUFFER = memoryview(bytearray(256 << 10))
+"""Shared by all links. The transport would allocate as much for each read and shrink it, which fragments the heap."""
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +63,7 @@ HandlerFactory = Callable[["Link"], LinkHandler]
 """Called when the handshake completes. It may send frames."""
 
 
-class Link(asyncio.Protocol):
+class Link(asyncio.BufferedProtocol):
     def __init__(self, options: LinkOptions, create_handler: HandlerFactory, *, is_server: bool) -> None:
         self._options = options
         self._create_handler = create_handler
@@ -115,6 +117,12 @@ class Link(asyncio.Protocol):
 
     def pause_writing(self) -> None:
         self.abort(f"write buffer exceeds max_write_buffer_bytes={self._options.max_write_buffer_bytes}")
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _READ_BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(_READ_BUFFER[:nbytes].tobytes())
 
     def data_received(self, data: bytes) -> None:
         if self._partial_chunks:
