@@ -1,6 +1,7 @@
 """Once a router serves, its event loop never waits for a file."""
 
 from tests.integration.probe import ENDLESS, ProbeFactory
+from tests.support import wait_until
 
 TRACER_MODULE = """
 import os, sys, threading, traceback
@@ -35,6 +36,10 @@ async def test_serving_router_touches_no_file_on_its_event_loop(start_probe: Pro
     await finished.wait_for_end()
     await probe.wait_for_segment_phase(finished, "closed")
     running = await probe.start_stream(ENDLESS)
+    await wait_until(lambda: all("certificates loaded" in router.read_log() for router in routers))
+    with (cluster.directory.tls_directory / "ca.pem").open("a") as ca_file:
+        ca_file.write("\n")
+    await wait_until(lambda: all(router.read_log().count("certificates loaded") == 2 for router in routers))
     await running.wait_for_new_tokens(150)
     await cluster.restart(replaced, disk="empty")
     await probe.wait_for_segment_phase(finished, "closed")

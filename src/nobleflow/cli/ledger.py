@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import signal
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -88,9 +87,7 @@ def run_service(
     async def reload_certificate() -> None:
         if tls_context and tls_cert_file and tls_key_file:
             files = tls_cert_file, tls_key_file
-            installer = CertificateInstaller(tls_context, *files)
-            check_files = partial(create_server_context, *files)
-            await watch_certificates(files, check_files, lambda _: installer.install_certificate())
+            await watch_certificates(files, CertificateInstaller(tls_context, *files).load_files)
 
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
         service_task = asyncio.create_task(serve_ledger(storage, address, options, retention, writers))

@@ -5,8 +5,9 @@ import contextlib
 import logging
 import ssl
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from tempfile import TemporaryFile
 
 from cryptography import x509
 
@@ -15,15 +16,14 @@ from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
 from nobleflow.network.secrets_file import RELOAD_INTERVAL_SECONDS
 
-LoadedT = TypeVar("LoadedT")
-
 logger = logging.getLogger(__name__)
 
 
-async def watch_certificates(
-    files: Sequence[str | Path | None], load_files: Callable[[], LoadedT], apply_result: Callable[[LoadedT], None]
-) -> None:
-    """Load `files` after each change, until cancelled. A ConfigError, as for half of a new pair, changes nothing."""
+async def watch_certificates(files: Sequence[str | Path | None], load_files: Callable[[], Callable[[], None]]) -> None:
+    """Load `files` after each change, until cancelled. A ConfigError, as for half of a new pair, changes nothing.
+
+    `load_files` runs in a thread. It returns the function that applies the result on the event loop.
+    """
     paths = [Path(file) for file in files if file]
     known_contents: list[bytes] = []
     reported_error = ""
@@ -32,7 +32,7 @@ async def watch_certificates(
         # The first round loads them again, because they may have changed since the start.
         if (contents := await asyncio.to_thread(_read_files, paths)) != known_contents:
             try:
-                apply_result(await asyncio.to_thread(load_files))
+                (await asyncio.to_thread(load_files))()
             except ConfigError as error:
                 # The attempt is repeated, because a new certificate may not be valid yet by this machine's clock.
                 known_contents = []
@@ -53,15 +53,26 @@ class CertificateInstaller:
         self._key_file = key_file
         self._key_algorithm = _read_certificate(cert_file).public_key_algorithm_oid
 
-    def install_certificate(self) -> None:
-        """The files must have loaded into another context just before, because a failure leaves this one unusable."""
+    def load_files(self) -> Callable[[], None]:
+        """Return a function that installs the files' present content without reading them again."""
+        contents = _read_files([Path(self._cert_file), Path(self._key_file)])
         # OpenSSL keeps one certificate for each algorithm, so it would go on serving the old one.
         if _read_certificate(self._cert_file).public_key_algorithm_oid != self._key_algorithm:
             raise ConfigError(f"tls_cert_file={self._cert_file} has another key algorithm, which needs a restart")
+        self._load_contents(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), contents)  # A failure leaves a context unusable.
+        return partial(self._load_contents, self._context, contents)
+
+    def _load_contents(self, context: ssl.SSLContext, contents: list[bytes]) -> None:
+        """The `ssl` module accepts only paths, so it gets those of two unlinked files in memory."""
         try:
-            self._context.load_cert_chain(self._cert_file, self._key_file)
+            with TemporaryFile(dir="/dev/shm") as cert_copy, TemporaryFile(dir="/dev/shm") as key_copy:
+                cert_path, key_path = (Path(f"/proc/self/fd/{file.fileno()}") for file in (cert_copy, key_copy))
+                for path, content in zip((cert_path, key_path), contents, strict=False):
+                    path.write_bytes(content)
+                context.load_cert_chain(cert_path, key_path)
         except OSError as error:
-            raise ConfigError(f"tls_cert_file={self._cert_file} changed while it was loaded: {error}") from error
+            files = f"tls_cert_file={self._cert_file} with tls_key_file={self._key_file}"
+            raise ConfigError(f"cannot load {files}: {error}") from error
 
 
 def read_expiry_time(cert_file: str | Path) -> float:

@@ -39,9 +39,12 @@ async def reload_certificates(config: RouterConfig, security: Security, handle_r
     context = security.peer_server_context
     installer = CertificateInstaller(context, config.tls_cert_file, config.tls_key_file) if context else None
 
-    def apply_certificates(loaded: Security) -> None:
-        if installer:
-            installer.install_certificate()
+    def load_files() -> Callable[[], None]:
+        install_certificate = installer.load_files() if installer else lambda: None
+        return partial(apply_certificates, install_certificate, _load_certificates(config, security.secrets))
+
+    def apply_certificates(install_certificate: Callable[[], None], loaded: Security) -> None:
+        install_certificate()
         security.public_server_context = loaded.public_server_context
         security.expiry_times |= loaded.expiry_times
         if security.link_client_context and loaded.link_client_context:
@@ -51,7 +54,7 @@ async def reload_certificates(config: RouterConfig, security: Security, handle_r
 
     files = [config.tls_cert_file, config.tls_key_file, config.tls_ca_file]
     files += [config.public_tls_cert_file, config.public_tls_key_file]
-    await watch_certificates(files, partial(_load_certificates, config, security.secrets), apply_certificates)
+    await watch_certificates(files, load_files)
 
 
 async def monitor_ledger_certificates(config: RouterConfig, security: Security) -> None:
