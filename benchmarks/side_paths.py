@@ -256,15 +256,13 @@ async def measure_handshakes(directory: Path, options: argparse.Namespace) -> No
         await asyncio.sleep(3)
         print(f"handshakes, {STORM_CONNECTION_COUNT} at once on each port, ms; idle {format_observed_gap(load)}")
         urls = (cluster.router_urls + cluster.worker_urls) * STORM_CONNECTION_COUNT
-        for group_name in ("X25519", "secp384r1"):
-            client_hello, cells = build_client_hello(group_name), []
-            for _ in range(3):
-                started_at = time.monotonic()
-                answers = await asyncio.gather(*(start_handshake(url, client_hello) for url in urls))
-                seconds = time.monotonic() - started_at
-                await asyncio.sleep(2)
-                cells.append(f"{sum(answers)} answered in {1000 * seconds:.0f} {format_observed_gap(load)}")
-            print(f"  {group_name}: {'; '.join(cells)}")
+        client_hello = build_client_hello("X25519")
+        for _ in range(3):
+            started_at = time.monotonic()
+            answers = await asyncio.gather(*(start_handshake(url, client_hello) for url in urls))
+            seconds = time.monotonic() - started_at
+            await asyncio.sleep(2)
+            print(f"  {sum(answers)} answered in {1000 * seconds:.0f} {format_observed_gap(load)}")
 
 
 async def measure_empty_disk(directory: Path, options: argparse.Namespace) -> None:

@@ -26,5 +26,18 @@ is noticed only by TCP's keepalives or by the next write.
 ## A wrong guess
 The first version treated a TLS `close_notify` within 0.5 s of the request as a half-close too. An existing test then hung:
 aiofastnet closes by sending that alert, and discards its input until the server's alert arrives. No probe is ever reset, so
-it would have paid for an answer that it never saw. A request that can be billed now needs a FIN within 30 ms of the alert.
-So a TLS client that half-closes with the alert alone gets a response only to requests that cost nothing.
+it would have paid for an answer that it never saw.
+
+## `close_notify` without a FIN
+In TLS 1.3 that alert closes only one direction, and no probe tells a client that reads from one that discards. Only what precedes it can.
+
+| A request that can be billed is served | Verdict |
+|---|---|
+| Only with a FIN within 30 ms of the alert | The second version. A client that sent the alert alone got no response at all. |
+| Also if the alert directly follows the request | A pooled client that cancels at once, as the loser of a hedged request does, would be charged. |
+| **Also if it follows within 0.1 s, before the response, and the request has `Connection: close` or HTTP/1.0** | Chosen. Any other request that has not started gets a 400 which says so. |
+
+A paused router reads a request and the alert of its timeout together. So the delay is measured from the last poll that did not find the
+request to the kernel's time of the last data, and a stalled router refuses in doubt.
+
+**The price:** a client that sends such a request, closes within 0.1 s and then discards its input is charged until it closes its socket.

@@ -55,9 +55,28 @@ The last row includes a fix of quadratic work in the scheduler. The read queue a
 kept `long-queries` at 0.3 s in three runs on a busy host and 1.6 s in a fourth, but accepted only 3 to 19 of 20 requests from
 the flood's address.
 
-**Not solved:** handshakes from one address cannot be told apart. In the TLS flood, a new connection from that address waited
-for 1.4 to 1.9 s at the median, and one from another for 0.12 s. A larger flood would reach the queue's timeout, so a load
-balancer must limit each client's new connections.
+## Users who share an address with a TLS flood
+An outside test ran 1,500 looping handshakes, and users of the same address lost 4 of 20 connections. Those had waited for the queue's
+4 s. The flood's OpenSSL preferred P-384, which [costs the router eleven times as much](connection-table.md) as X25519.
+
+One process, whose flood sends a ClientHello, waits for the answer and reconnects. The machine's load average was about 100.
+
+| Connections of the flood | Accepted of 20, from its address | Their median wait, s | From another address |
+|---|---|---|---|
+| 1,500 with P-384 | 17, 15, 16 | 3.8, 4.1, 3.6 | 20, 20, 20 |
+| 1,500 with X25519 | 20, 20, 20 | 1.3, 2.3, 2.5 | 20, 20, 20 |
+| 5,000 with X25519 | 6 | | 20 |
+| 15,000 with X25519 | 15 | | 14 |
+
+| Option | Verdict |
+|---|---|
+| **Stop offering P-384** | Chosen. TLS 1.3 requires P-256, so a client that prefers P-384 loses one round trip. |
+| Newest first | Not built. Every order that cannot tell users from the flood loses the same share of both, and this one lets old connections expire even in a small flood. |
+| No timeout for handshakes | Not built. A request must be answered in about 4 s, and the reset sends its client to another router. |
+| A share for each kind of ClientHello | Not built. A flood that varies its hello would precede every popular browser. |
+
+**The limit remains:** a handshake has no credential yet. If one address keeps more of them waiting than a process completes in 4 s,
+its users are reset in proportion, and must try another router. So a load balancer must limit each client's new connections.
 
 ## What failed
 - **Batches as long as the other work.** Each port took the other port's batch for other work, so both grew to their limit.
@@ -66,4 +85,8 @@ balancer must limit each client's new connections.
 - **Evicting only connections for which the server was waiting.** Pipelined requests, or requests for an unknown receipt,
   kept every connection waiting for the server: 16 and 7 of 20 other requests were reset. Now only an accepted stream protects one.
 - **Accepting faster than reading.** A burst filled the table with unread connections, and the oldest of them, which were
-  about to be read, were evicted. A full table now reads its new connections before it accepts another.
+  about to be read, were evicted. A full table then read all its new connections before it accepted another.
+  But idle connections can fill it, and other addresses then waited in the kernel's backlog behind the flood. It now stops accepting only
+  while half of its connections are unread.
+- **A Python loop over a header's elements.** A head with 29,000 options in `Connection` took milliseconds before its sender was known, and
+  a flood of those made another request fail.

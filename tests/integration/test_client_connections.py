@@ -1,12 +1,16 @@
 """Half-closes, closes and address families, on real routers."""
 
 import asyncio
+import contextlib
 import json
 import re
+import socket
+import ssl
 
 from benchmarks.flood_senders import build_request
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory
 from tests.support import wait_until
+from tests.unit.connections.support import MemoryTlsClient
 
 
 async def send_request(probe: Probe, path: str, body: dict) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
@@ -50,6 +54,28 @@ async def test_half_close_gets_the_answer_and_a_close_pauses_billing(probe: Prob
     await asyncio.sleep(1)
     assert (await probe.send_request("POST", f"/v1/streams/{receipt}/cancel")).status == 200
     await probe.verify_balance(50)
+
+
+async def test_close_notify_directly_after_the_last_request_gets_the_answer(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1, tls=True)
+    router, headers = probe.cluster.routers[0], f"Authorization: Bearer {probe.wallet.api_key}\r\nConnection: close"
+
+    async def is_answered() -> bool:
+        """A router that was stalled cannot know when the request arrived, and refuses it at no charge."""
+        with socket.create_connection((router.host, router.port)) as client_socket:
+            client, response = MemoryTlsClient(client_socket, probe.cluster.tls_context), b""
+            await client.run_operation(client.session.do_handshake)
+            client.session.write(build_request("POST /v1/streams", headers, json.dumps(probe.build_body(20)).encode()))
+            with contextlib.suppress(ssl.SSLWantReadError):
+                client.session.unwrap()
+            with contextlib.suppress(ssl.SSLZeroReturnError):
+                while True:
+                    response += await client.run_operation(client.session.read)
+        assert b"event: done" in response or response.startswith(b"HTTP/1.1 400")
+        return b"event: done" in response
+
+    await wait_until(is_answered)
+    await probe.verify_balance(20)
 
 
 async def test_one_host_serves_both_families_and_an_origin_may_end_in_a_slash(start_probe: ProbeFactory) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import struct
 import time
 from collections.abc import Callable, Coroutine, Generator
 from errno import ECONNRESET, ESHUTDOWN
@@ -17,6 +18,8 @@ from nobleflow.dataplane.tables import Table
 
 _SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 _TCP_ESTABLISHED = 1
+_LAST_DATA_AGE = struct.Struct("52xI")
+"""The field tcpi_last_data_recv of Linux's struct tcp_info."""
 
 
 class ConnectionProtocol(Protocol):
@@ -75,6 +78,8 @@ class Connection:
         "_unsent_bytes",
         "_urgent_mask",
         "cause",
+        "earliest_data_time",
+        "earliest_input_time",
         "handle",
         "has_buffered_input",
         "has_received_fin",
@@ -101,6 +106,8 @@ class Connection:
         self.read_count = 0
         self.used_seconds = 0.0
         """The CPU time since its handshake or its last authentication."""
+        self.earliest_input_time = self.earliest_data_time = 0.0
+        """Lower bounds for the arrival of the unread input, and of the last data that the protocol received."""
         self.max_unsent_bytes = 64 << 10
         """Beyond it the protocol is told to pause."""
         self.has_buffered_input = self.has_received_fin = False
@@ -143,6 +150,12 @@ class Connection:
     def is_established(self) -> bool:
         """Return False once the kernel has received a FIN or a reset, even behind unread data."""
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED
+
+    def measure_alert_delay(self) -> float:
+        """Return an upper bound for the seconds between the arrivals of the last data and of close_notify."""
+        tcp_info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_AGE.size)
+        age_milliseconds: int = _LAST_DATA_AGE.unpack(tcp_info)[0]
+        return abs(time.monotonic() - age_milliseconds / 1000 - self.earliest_data_time)
 
     def get_write_buffer_size(self) -> int:
         """Return the number of bytes that the socket has refused."""

@@ -94,7 +94,7 @@ class ConnectionTable:
         self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
         self._is_flush_scheduled = self._is_batch_scheduled = False
         self._may_have_evictable_connection = True
-        self._other_seconds = self._task_seconds = 0.0
+        self._other_seconds = self._task_seconds = self._polled_at = 0.0
         self._batch_size = 1
         self._loop.add_reader(self.urgent_epoll_fd, self._poll_urgent_connections)
         self.set_deferred(False)
@@ -181,6 +181,7 @@ class ConnectionTable:
             self._worker_input.handle_urgent_input()
 
     def _poll_connections(self, epoll_fd: int, *, accepts: bool = True) -> None:
+        previous_poll_time, self._polled_at = self._polled_at, time.monotonic()
         handles, others = self._find_ready_connections(epoll_fd)
         if accepts and _LISTENER_HANDLE in others and self._accept_connections():
             # The first bytes have usually arrived with a connection.
@@ -196,6 +197,7 @@ class ConnectionTable:
         readable_connections = []
         for handle, mask in others.items():
             if (connection := self.rows.find_owner(handle)) and connection.handle_poll_result(mask):
+                connection.earliest_input_time = previous_poll_time
                 self._queue_connection(connection)
                 readable_connections.append(connection)
         if self._read_queue and not self._is_batch_scheduled:
@@ -231,6 +233,8 @@ class ConnectionTable:
             elif kind == SocketEvent.MORE_INPUT:
                 self._queue_connection(connection)
             elif not connection.is_closing():
+                if start < end:
+                    connection.earliest_data_time = connection.earliest_input_time
                 connection.protocol.data_received(data[start:end].tobytes())
         except Exception as error:
             context = {"message": "protocol failed", "exception": error, "protocol": connection.protocol}
@@ -329,8 +333,8 @@ class ConnectionTable:
     def _accept_connections(self) -> bool:
         """Return whether there was any. The listener limits their number."""
         accepted_count = 0
-        # A full table reads its new connections first, or it would evict them before they can authenticate.
-        while len(self._connections) < self._max_connections or not self._queued_new_connections:
+        # A full table of mostly new connections reads those first, or it would evict them before they authenticate.
+        while len(self) < self._max_connections or len(self._queued_new_connections) + accepted_count < len(self) / 2:
             try:
                 accepted_socket, address = self._listener.accept()
             except ConnectionAbortedError:

@@ -19,8 +19,8 @@ _MODE_RELEASE_BUFFERS = 0x10
 _FILETYPE_PEM = 1
 
 _HAS_POST_QUANTUM_GROUP = bind_function("OpenSSL_version_num", Long)() >= 0x30500000
-_GROUPS = _HAS_POST_QUANTUM_GROUP * b"X25519MLKEM768:" + b"X25519:P-256:P-384"
-"""The client selects the group, and one of the default finite-field groups would cost as much as 100 handshakes."""
+_GROUPS = _HAS_POST_QUANTUM_GROUP * b"X25519MLKEM768:" + b"X25519:P-256"
+"""The client selects the group, and P-384 would cost as much as 10 handshakes. TLS 1.3 requires P-256."""
 
 _get_server_method = bind_function("TLS_server_method", Pointer)
 _create_context = bind_function("SSL_CTX_new", Pointer, Pointer)

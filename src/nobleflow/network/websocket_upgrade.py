@@ -106,4 +106,5 @@ def _normalize_response_head(head: bytes) -> bytes:
 
 
 def has_token(header_value: str, token: str) -> bool:
-    return any(element.strip().lower() == token for element in header_value.split(","))
+    """No Python code runs for each element, because a sender without a credential can list 30,000."""
+    return f",{token}," in f",{header_value},".lower().replace(" ", "").replace("\t", "")

@@ -95,8 +95,8 @@ class Driver:
         self.membership.check_timeouts()
         clients = self.client_connections
         clients.set_deferred(self.worker_connections.is_deferred and len(clients) >= MIN_DEFERRED_CLIENT_COUNT)
+        clients.poll()  # Even if it finds nothing, it bounds the age of later input.
         if clients.is_deferred:
-            clients.poll()
             # The requests that follow these handshakes are read together too, in time for the next tick.
             self._loop.call_later(delay_seconds / 4, clients.poll_without_accepting)
 

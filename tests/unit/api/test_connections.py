@@ -7,13 +7,14 @@ import re
 import socket
 import ssl
 import struct
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
 import aiohttp
 import pytest
 
-from nobleflow.api.http.connection import HALF_CLOSE_SECONDS
+from nobleflow.api.http.connection import HALF_CLOSE_SECONDS, MAX_ALERT_DELAY_SECONDS
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES
 from nobleflow.client import AsyncClient, ClusterUnreachableError
 from nobleflow.connections.tls_context import TlsContext
@@ -131,15 +132,30 @@ async def test_request_of_a_client_that_has_left_opens_no_stream(api: Api) -> No
     assert (api.stream_service.streams, api.server.connection_count) == ([], 0)
 
 
-@pytest.mark.parametrize("sends_fin", [False, True])
-async def test_close_notify_is_a_half_close_only_with_a_fin(tmp_path: Path, sends_fin: bool) -> None:
+@pytest.mark.parametrize(
+    ("option", "sends_fin", "alert_delay_seconds", "is_answered"),
+    [
+        ("keep-alive", True, 0, True),
+        ("keep-alive", False, 0, False),
+        ("close", False, 0, True),
+        ("close", False, 2 * MAX_ALERT_DELAY_SECONDS, False),
+    ],
+)
+async def test_close_notify_is_a_half_close_with_a_fin_or_directly_after_the_last_request(
+    tmp_path, monkeypatch, option, sends_fin, alert_delay_seconds, is_answered
+):
+    """The server reads the request and the alert together, as after a pause."""
+    if not alert_delay_seconds:
+        monkeypatch.setattr("nobleflow.api.http.connection.MAX_ALERT_DELAY_SECONDS", 60)
     ca_file, cert_file, key_file = create_certificates(tmp_path)
     async with serve_api(tls_context=TlsContext(cert_file, key_file)) as api:
         with await connect_socket(api) as client_socket:
             client = MemoryTlsClient(client_socket, create_client_context(ca_file))
             await client.run_operation(client.session.do_handshake)
-            client.session.write(build_request())
+            client.session.write(build_request().replace(b"Host:", f"Connection: {option}\r\nHost:".encode()))
+            client_socket.send(client.output.read())
             api.stream_service.set_answer("a")
+            time.sleep(alert_delay_seconds)
             with pytest.raises(ssl.SSLWantReadError):
                 client.session.unwrap()
             client_socket.send(client.output.read())
@@ -150,7 +166,8 @@ async def test_close_notify_is_a_half_close_only_with_a_fin(tmp_path: Path, send
         with pytest.raises(ssl.SSLZeroReturnError):
             while True:
                 data += client.session.read()
-        assert (b"event: done" in data) == bool(api.stream_service.streams) == sends_fin
+        assert data.startswith(b"HTTP/1.1 200" if is_answered else b"HTTP/1.1 400")
+        assert (b"event: done" in data) == bool(api.stream_service.streams) == is_answered
 
 
 async def test_end_of_a_response_raises_nothing_after_an_unread_close(api: Api) -> None:

@@ -212,10 +212,21 @@ async def test_independent_client_may_limit_the_record_size(tls_server):
     await client.communicate()
 
 
+@pytest.mark.parametrize("version", ["1.2", "1.3"])
+async def test_client_that_prefers_an_expensive_group_gets_a_cheap_one(tls_server, version):
+    priority = f"--priority=NORMAL:-VERS-ALL:+VERS-TLS{version}:-GROUP-ALL:+GROUP-SECP384R1:+GROUP-SECP256R1"
+    client = await start_gnutls_client(tls_server, priority, "--debug=4")
+    output, log = await client.communicate(b"line\n")
+    assert output == b"line\n" and b"Selected group SECP256R1" in log
+
+
 @pytest.mark.parametrize(
     "options",
-    [["--priority=NORMAL:-GROUP-ALL:+GROUP-FFDHE8192"], ["--priority=NORMAL:-VERS-TLS1.3", "--rehandshake"]],
-    ids=["finite_field_group", "renegotiation"],
+    [
+        ["--priority=NORMAL:-GROUP-ALL:+GROUP-FFDHE8192:+GROUP-SECP384R1:+GROUP-SECP521R1"],
+        ["--priority=NORMAL:-VERS-TLS1.3", "--rehandshake"],
+    ],
+    ids=["groups", "renegotiation"],
 )
 async def test_expensive_handshake_is_refused(tls_server, options):
     client = await start_gnutls_client(tls_server, *options)

@@ -182,6 +182,17 @@ async def test_burst_beyond_the_limit_evicts_no_connection_before_its_first_read
         assert server.table.drop_counts["evicted"] == 200
 
 
+async def test_queued_flood_does_not_delay_accepts_while_idle_connections_fill_the_table(cpu_clock):
+    async with serve_echo(max_connections=400) as server:
+        reads = record_reads(server, cpu_clock, 0.003)
+        await connect_sockets(server, 400)
+        for _ in range(150):
+            server.connect_socket().send(b"flood")
+        server.connect_socket("127.0.0.2").send(b"other cause")
+        await wait_until(lambda: len(reads) == 151)
+        assert reads.index(b"other cause") < 20
+
+
 async def test_full_table_evicts_the_oldest_unused_connection_of_the_largest_cause():
     async with serve_echo(max_connections=5) as server:
         await connect_sockets(server, 1, "127.0.0.2")

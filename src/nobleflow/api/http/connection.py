@@ -17,6 +17,8 @@ LINGER_SECONDS = 2.0
 """The time for which unread input is discarded. Closing would reset the connection and could destroy the response."""
 HALF_CLOSE_SECONDS = 0.5
 """After its end of input, a client that has not answered a write with a reset in this time is still reading."""
+MAX_ALERT_DELAY_SECONDS = 0.1
+"""A later close_notify is a timeout or a cancellation. The measurement includes up to one tick."""
 
 _PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0, 20.0)
 """A TCP proxy passes a reset on only after further writes."""
@@ -27,6 +29,7 @@ _MAX_WAITING_BYTES = 64 << 10
 _UNKNOWN_SIZE = sys.maxsize
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _GRACEFUL_CLOSE = struct.pack("ii", 0, 0)
+_AMBIGUOUS_ALERT_MESSAGE = "close_notify needs a FIN, unless it directly follows a request with Connection: close"
 _MALFORMED_HEAD = RequestHead("", "", {}, {}, True, False, None, False)
 
 
@@ -320,9 +323,14 @@ class ClientConnection:
         """Only a write tells a close from a half-close: a closed socket answers with a reset."""
         if head is not self._head or self.transport.is_closing():
             return
+        # After close_notify without a FIN, some clients discard their input while they wait for the same alert.
+        if self._awaits_fin and not (head.keeps_connection or self._keepalive):
+            self._awaits_fin = self.transport.measure_alert_delay() > MAX_ALERT_DELAY_SECONDS
         may_be_billed = self.observer is not None or head.method == "POST"
         if probe_index and may_be_billed and self._awaits_fin and self.transport.is_established():
-            # After close_notify without a FIN, some clients discard their input while they wait for the same alert.
+            if self.observer is None and self._task is not None:
+                self._task.cancel()
+                self.send_response(self._owner.build_error_response(HttpError(400, _AMBIGUOUS_ALERT_MESSAGE)))
             self._report_disconnect(is_by_client=True)
             self.transport.close()
         elif self._keepalive:
