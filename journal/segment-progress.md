@@ -35,9 +35,22 @@ under the restart rules. The proposer leads the first term without an election, 
 The old generation is sealed: both retained voters hold all committed entries before the proposal, and nothing commits
 after it. Any two members can then decide the change, and elections need no special rule. That removed three rules and added two.
 
-Two voters remain a trade. If the leader of three dies just as it removes a voter that has been down for 30 s, the others
-complete the removal and wait for it, as they would have a moment later. Either of two voters may restart with any disk
-only because the third can never help.
+## Removing a voter without a replacement
+Of three routers, C has been absent for 30 s, and the leader A removes it, so that A or B can then crash and return.
+If A dies instead and C returns, B and C wait for A. No rule among the members avoids both waits:
+
+1. Suppose that B and C may advance without A. They commit an entry, C is cut off again, and B returns with an older disk.
+2. To A and B, that looks exactly like a plain crash of B. If they may advance, they lose the entry, with one lost disk.
+
+So B must give up C before A can rely on it, and A can die just after that. The rules only choose the moment.
+
+| Option | Verdict |
+|---|---|
+| Never remove a voter | While C is down, which can be days, any crash of A or B hangs every open stream. |
+| B holds every committed entry, so let it add C again alone | The weakening `last_voter_adds_members`: two configurations in one generation, after 13 steps and one lost disk. |
+| Let the ledger arbitrate, as in Vertical Paxos | Not built. It would avoid both waits, on paper, but the journal's safety would depend on the ledger never returning to a backup. |
+| Propose at once, as before | B gave up C even if A and B could no longer commit: a hung disk in a quiet segment, or lost replies. If A then died, the removal was completed for nobody's benefit. |
+| First commit a no-op on A and B | Chosen. The proposal follows in the same step as that commit, so a fault must begin within one round trip to leave it pending. To the model, the no-op is data, and the rules are the same. |
 
 ## Disks that fail or hang
 | Decision | Alternative |
@@ -59,8 +72,18 @@ With one router silent, nobody knows which of two will be back first.
 
 Just before it exits, a member promises its leaders never to vote again. No election can then be won without the leader,
 whose term is therefore the latest, and who may say so in place of the missing term report. The promise lives in the
-leader's memory, so a restored backup cannot use it twice, which was our objection to a proof on the disk. The price: if
-the leader also restarts while the silent router has been gone for under 30 s, the segment waits for that router.
+leader's memory, so a restored backup cannot use it twice, which was our objection to a proof on the disk. The price is that
+the promise dies with the leader. Release 0.2.0 survived overlapping restarts of both remaining routers, and this at first did not.
+
+| While the third has been absent for under 30 s | Now |
+|---|---|
+| Both drain at the same time | They remove the third at once. That costs nothing, because it cannot advance with one restarted member. |
+| One drains while the other is down after a graceful stop | The drain waits up to 10 s for the other to return and recover. Without that limit, stopping a cluster one router at a time would end in a drain timeout. |
+| The second crashes, or exits, before the first is back | The segment waits for the third. |
+
+For a crash, the last row follows from the argument above: the leader may have advanced with the third. For two graceful
+stops, matching records of a clean stop on both disks would do, since at most one can be a restored backup. We did not build that:
+a member would have to erase its record before it answers anyone, so one that cannot write could no longer help another to recover.
 
 ## The model
 `tests/model/check` searches `segment.h`, and tests `progress.h` in every state for every set of processes. It runs one
@@ -82,7 +105,7 @@ Four processes with a log of two did not fit in 20 GB. The last two rows ran und
 member that had not decided its removal could lose its disk at any time. With two faults that fails, in 22 steps, so the model
 counts all former members, as the manual does.
 
-Each of the 16 weakenings has a counterexample, and a test in `test_journal_configurations.py` or `test_journal_progress.py`
+Each of the 17 weakenings has a counterexample, and a test in `test_journal_configurations.py` or `test_journal_progress.py`
 whose docstring names it. Five violate progress in one to four steps, and four of those five are the earlier rules.
 
 **The model corrected the design once,** in 26 steps, after the code had passed all its tests. We had ended a resignation when

@@ -69,6 +69,27 @@ async def test_one_of_two_remaining_routers_restarts(start_probe: ProbeFactory, 
     await probe.verify_streams(stream)
 
 
+@pytest.mark.parametrize("is_simultaneous", [True, False], ids=["together", "while the first is down"])
+async def test_both_remaining_routers_restart_gracefully(start_probe: ProbeFactory, is_simultaneous: bool) -> None:
+    probe = await start_probe(worker_count=2)
+    cluster = probe.cluster
+    stream = await probe.start_stream(ENDLESS)
+    first, second, lost = await list_replicas(probe, stream)
+    await cluster.kill([lost])
+    first.send_signal(signal.SIGTERM)
+    if not is_simultaneous:
+        await first.wait_for_exit()
+    second.send_signal(signal.SIGTERM)
+    await wait_until(lambda: "drain started" in second.read_log())
+    for router in (first, second):
+        assert await router.wait_for_exit() == 0
+        await cluster.restart(router)
+    await cluster.wait_until_ready([first, second])
+    await stream.wait_for_new_tokens(50)
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+
+
 async def test_retiring_a_router_fails_while_its_segments_have_no_quorum(start_probe: ProbeFactory) -> None:
     probe = await start_probe(router_count=5, worker_count=1)
     stream = await probe.start_stream(ENDLESS)

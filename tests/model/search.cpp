@@ -79,6 +79,7 @@ void add_actions(std::vector<Action>& actions, int index) {
     return state.processes[index].term % TERMS_PER_GENERATION + 1 < max_term_count && start_campaign(state, index);
   });
   add_action("learns that its term is the latest", [=](State& state) { return receive_confirmed_term(state, index); });
+  add_action("adds the removed member alone", [=](State& state) { return add_removed_member(state, index); });
   add_action("wins", [=](State& state) { return win_election(state, index); });
   add_action("loses its disk", [=](State& state) { return lose_disk(state, index); });
   add_action("can write again", [=](State& state) { return repair_disk(state, index); });

@@ -21,6 +21,7 @@ constexpr int TERMS_PER_GENERATION = 16;
   X(any_boot_is_named)                  \
   X(forget_departure)                   \
   X(former_members_may_forget)          \
+  X(last_voter_adds_members)            \
   X(volatile_vote_is_durable)           \
   X(resigned_member_votes)              \
   X(resignation_covers_later_boots)     \
@@ -202,6 +203,22 @@ inline void decide_configuration(State& state, int index) {
     state.violation = TWO_CONFIGURATIONS;
   }
   adopt_configuration(state, index, leader.generation + 1);
+}
+
+// One of two voters holds every committed entry, so it seems able to go on with the removed member. Only the one that
+// did not propose the removal may, so that the two cannot compete.
+inline bool add_removed_member(State& state, int index) {
+  const Process& process = state.processes[index];
+  if (weakening != Weakening::last_voter_adds_members || !process.has_copy || process.is_recovering) return false;
+  if (process.generation != 1 || std::popcount(state.get_members(index)) != 2) return false;
+  if (find_appends(state, state.configurations[1].term)->sender == index) return false;
+  if (process.find_pending_configuration() >= 0 || state.configurations[2].members) return false;
+  state.configurations[2] = {process.term, state.configurations[0].members};
+  for (int peer = 0; peer < process_count; peer++)
+    if (peer == index || !contains(state.get_members(index), peer))
+      state.processes[peer].naming_terms[2] |= 1 << process.term % TERMS_PER_GENERATION;
+  adopt_configuration(state, index, 2);
+  return true;
 }
 
 // Return the members that the leader knows to hold `length` entries durably.

@@ -259,6 +259,35 @@ def test_segment_advances_after_a_loss_at_any_step_of_a_change(
     cluster.assert_progress(*(node for node in cluster.nodes if node.is_up and node.process_id in member_ids))
 
 
+@pytest.mark.parametrize("fault", ["hung leader", "hung follower", "lost replies"])
+def test_removal_that_the_two_voters_cannot_commit_leaves_a_quorum_without_the_leader(
+    cluster: ConfigurationCluster, fault: str
+) -> None:
+    a, b, c, *_ = cluster.nodes
+    cut_off = [c, a] if fault == "lost replies" else [c]
+    cluster.is_dropped = lambda packet: packet.receiver in cut_off
+    if fault != "lost replies":
+        (a if fault == "hung leader" else b).stalled_queues.add("log")
+    cluster.propose_configuration(a, b)
+    cluster.advance_time(0.3)
+    a.crash()
+    b.stalled_queues.clear()
+    cut_off.clear()
+    cluster.assert_progress(b, c)
+
+
+def test_one_of_two_voters_does_not_advance_with_the_removed_member(cluster: ConfigurationCluster) -> None:
+    """last_voter_adds_members"""
+    a, b, c, *_ = cluster.nodes
+    cluster.change_configuration((a, b))
+    cluster.isolate(a)
+    cluster.advance_time(10)
+    assert cluster.get_leader(cluster.segment_id) is None
+    cluster.isolate(c)
+    b.restart(MemoryDisk())
+    cluster.assert_progress(a, b)
+
+
 def test_removed_member_gets_no_vote_and_cannot_raise_the_term(cluster: ConfigurationCluster) -> None:
     a, b, c, *_ = cluster.nodes
     cluster.isolate(c)

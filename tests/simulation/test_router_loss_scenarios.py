@@ -76,6 +76,33 @@ def test_graceful_restart_just_after_a_silent_loss_hangs_no_stream(drained_index
     assert_progress(cluster, client)
 
 
+def restart_gracefully(cluster, router, downtime_seconds):
+    """Unlike `drain_router`, return at once."""
+    [core] = [process.core for process in router.processes]
+    core.start_drain()
+    if core.is_drained():
+        core.journal.resign()
+        cluster.events.schedule(0.1, router.kill)
+        cluster.events.schedule(downtime_seconds, router.start)
+    else:
+        cluster.events.schedule(0.05, restart_gracefully, cluster, router, downtime_seconds)
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 0.3, 1, 1.4, 1.5, 1.6, 2, 3, 4.5, 4.6, 5])
+@pytest.mark.parametrize("first_index", [0, 1], ids=["leader first", "follower first"])
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_overlapping_graceful_restarts_after_a_loss_hang_no_stream(is_power_loss, first_index, delay_seconds):
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    cluster.lose_router(members.pop(), is_power_loss=is_power_loss)
+    old_cores = [router.processes[0].core for router in members]
+    restart_gracefully(cluster, members[first_index], 3)
+    cluster.events.schedule(delay_seconds, restart_gracefully, cluster, members[1 - first_index], 3)
+    cluster.run_until(lambda: sum(process.core not in old_cores for process in cluster.list_processes()) == 2, 20)
+    client.connect(members[0])
+    assert_progress(cluster, client)
+
+
 @pytest.mark.parametrize("router_count", [3, 5])
 def test_routine_restart_changes_no_configuration(router_count):
     cluster, client, members = start_stream(router_count)

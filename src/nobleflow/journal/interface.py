@@ -105,6 +105,9 @@ class JournalPort(Protocol):
     def is_repairing(self) -> bool:
         """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
 
+    def would_restart_lose_quorum(self, draining_ids: set[ProcessId]) -> bool:
+        """Return whether one voter of a segment is absent, and the other drains or has not recovered from a drain."""
+
     def list_election_peers(self) -> set[ProcessId]:
         """Return the other members of the leaderless segments in which a restart would weaken this process's vote."""
 

@@ -28,7 +28,12 @@ from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
 from nobleflow.journal.startup import read_catalog
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
-from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
+from nobleflow.journal.voter_configuration import (
+    REPLICA_COUNT,
+    VoterConfiguration,
+    build_first_configuration,
+    list_holders,
+)
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
@@ -254,6 +259,16 @@ class Journal:
             0 < replica.count_serving_members() < len(replica.log.configuration.member_ids)
             for replica in self._replicas.values()
         )
+
+    def would_restart_lose_quorum(self, draining_ids: set[ProcessId]) -> bool:
+        for replica in self._replicas.values():
+            serving_count, leadership = replica.count_serving_members(), replica.leadership
+            if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT:
+                continue
+            is_peer_stopped = leadership is not None and serving_count == leadership.count_resigned_followers() == 1
+            if is_peer_stopped or len(draining_ids.intersection(replica.peer_ids)) == 1:
+                return True
+        return False
 
     def list_election_peers(self) -> set[ProcessId]:
         leaderless = (item for item in self._replicas.values() if item.leader_id is None and not item.is_recovering())

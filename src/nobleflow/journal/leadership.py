@@ -71,6 +71,8 @@ class Leadership:
         self._log = replica.log
         self._commit_time = replica.context.clock.now
         """Since when the uncommitted entries have waited without any commit."""
+        self._prepared_removal: tuple[int, ProcessId] | None = None
+        """The index of a no-op, and the voter that remains with this leader if it commits that entry."""
         self._proposal_times: deque[tuple[int, float]] = deque()
         self._followers: dict[ProcessId, Progress] = {}
         self._update_followers()
@@ -91,7 +93,7 @@ class Leadership:
         Both must hold every committed entry, because the added member votes with an empty log.
         """
         commit_index = self._replica.commit_index
-        is_free = self.is_announced and not (self.is_closing or self._replica.is_forced())
+        is_free = self.is_announced and not (self.is_closing or self._prepared_removal or self._replica.is_forced())
         has_log = self._context.storage.can_write_log() and self._log.get_durable_index() >= commit_index
         if not (is_free and has_log) or self._log.get_pending_configuration():
             return []
@@ -102,14 +104,13 @@ class Leadership:
         ]
 
     def propose_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
+        """A follower that holds a removal can never advance without this leader, so the two first commit a no-op."""
         assert retained_id in self.list_retainable_voters(), f"{retained_id=} cannot be retained now"
-        replica = self._replica
-        retained = (
-            Member(replica.process_id, replica.boot_id),
-            Member(retained_id, self._followers[retained_id].boot_id),
-        )
-        self.proposed_configuration = self._log.configuration.build_successor(replica.segment_id, retained, added)
-        self.append_entry(EntryKind.CONFIGURATION, encode_configuration(self.proposed_configuration))
+        if added is None:
+            self.append_entry(EntryKind.NO_OP)
+            self._prepared_removal = self._log.last_index, retained_id
+        else:
+            self._append_configuration(retained_id, added)
 
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
         if self._replica.commit_index == self._log.last_index:
@@ -134,6 +135,10 @@ class Leadership:
         self._replica.commit_index, self._commit_time = commit_index, self._context.clock.now
         while self._proposal_times and self._proposal_times[0][0] <= commit_index:
             self._context.commit_durations.record_duration(self._context.clock.now - self._proposal_times.popleft()[1])
+        if self._prepared_removal and self._prepared_removal[0] <= commit_index:
+            (_, retained_id), self._prepared_removal = self._prepared_removal, None
+            if retained_id in self.list_retainable_voters():
+                self._append_configuration(retained_id, None)
 
     def get_quorum_silence_seconds(self) -> float:
         """A leader that cannot write needs both followers."""
@@ -230,8 +235,7 @@ class Leadership:
                 self.suspect_follower(peer_id)
         has_quorum = self.get_quorum_silence_seconds() < 1.5 * timeout_seconds or self._replica.is_forced()
         # A restarted follower may have no other way to recover than this leader's word that its term is the latest.
-        is_needed = any(progress.has_resigned or progress.is_latest_term for progress in self._followers.values())
-        if not (has_quorum or is_needed):
+        if not (has_quorum or self.count_resigned_followers()):
             self._replica.step_down("no quorum")
         elif self.is_announced and (self.is_stalled() or not has_quorum):
             self._suspend_service()
@@ -246,6 +250,10 @@ class Leadership:
     def count_serving_members(self) -> int:
         return 1 + sum(progress.is_serving for progress in self._followers.values())
 
+    def count_resigned_followers(self) -> int:
+        """A follower counts until its next boot has recovered."""
+        return sum(progress.has_resigned or progress.is_latest_term for progress in self._followers.values())
+
     def suspect_follower(self, peer_id: ProcessId) -> None:
         progress = self._followers[peer_id]
         progress.is_probing = True
@@ -258,6 +266,11 @@ class Leadership:
             peer_id: self._followers.get(peer_id) or Progress(last_index + 1, last_index, now, now)
             for peer_id in self._replica.peer_ids
         }
+
+    def _append_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
+        retained = self._context.member, Member(retained_id, self._followers[retained_id].boot_id)
+        self.proposed_configuration = self._log.configuration.build_successor(self._log.segment_id, retained, added)
+        self.append_entry(EntryKind.CONFIGURATION, encode_configuration(self.proposed_configuration))
 
     def _suspend_service(self) -> None:
         """Release the streams but keep the term, because a recovering follower could not elect a leader again."""

@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from nobleflow.cluster.interface import Peer
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.scheduling.workers.registry import WorkerRegistry
@@ -23,6 +24,8 @@ _FAILURE_DETECTION_SECONDS = 1.5
 """A member that fell silent just before the drain has been noticed by then, at any election_timeout_seconds."""
 _SETTLING_SECONDS = 0.3
 """A follower learns of a member's failure only with its leader's next heartbeat."""
+_PEER_RESTART_SECONDS = 10.0
+"""The longest wait for another router's graceful restart, which cannot be told from a shutdown."""
 
 
 class Drain:
@@ -41,13 +44,13 @@ class Drain:
         self._started_at = now
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
+        self._may_await_restart = True
         self._dismissal_times: dict[Reader, float] = {}
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
-        # A peer whose disk is unhealthy accepts no segments either, but it still advertises its pools.
-        if not any(peer.load.accepts_segments or peer.load.pools for peer in self._reachability.list_remote_peers()):
-            return True  # All routers stop together, so none can take anything over.
+        if not self._count_remaining_routers():
+            return not self._awaits_other_restart()  # All routers stop together, so none can take anything over.
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
@@ -57,7 +60,8 @@ class Drain:
             self._needed_until = max(self._needed_until, now + _SETTLING_SECONDS)
         self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
-        if elapsed_seconds > _TRANSFER_AFTER_SECONDS:
+        self._may_await_restart = elapsed_seconds < _PEER_RESTART_SECONDS
+        if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._count_remaining_routers():
             # If no other router takes new streams until this one is back, the drain must be short.
             has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
             is_urgent = not has_serving_peer or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
@@ -71,10 +75,19 @@ class Drain:
     def _is_needed_by_segment(self) -> bool:
         """Return whether a segment can still elect a leader or replace a member, which it could not after this exit."""
         journal, peers = self._table.journal, self._reachability.list_remote_peers()
+        if self._awaits_other_restart():
+            return True
         if journal.list_election_peers().intersection(peer.info.process_id for peer in peers):
             return True
-        holder_count = len({peer.info.router_id for peer in peers if peer.load.accepts_segments or peer.load.pools})
-        return journal.is_repairing() and holder_count >= REPLICA_COUNT - 1
+        return journal.is_repairing() and self._count_remaining_routers() >= REPLICA_COUNT - 1
+
+    def _awaits_other_restart(self) -> bool:
+        """With a third member absent, the other one must be back, or the two must have removed the third."""
+        draining_ids = {peer.info.process_id for peer in self._reachability.list_remote_peers() if _is_draining(peer)}
+        return self._may_await_restart and self._table.journal.would_restart_lose_quorum(draining_ids)
+
+    def _count_remaining_routers(self) -> int:
+        return len({peer.info.router_id for peer in self._reachability.list_remote_peers() if not _is_draining(peer)})
 
     def _move_readers(self, now: float) -> None:
         readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
@@ -85,3 +98,8 @@ class Drain:
         for reader in readers:
             if not reader.is_started or now > times.get(reader, now):
                 reader.dismiss("this router is draining; resume on another")
+
+
+def _is_draining(peer: Peer) -> bool:
+    """A peer whose disk is unhealthy accepts no segments either, but it still advertises its pools."""
+    return not (peer.load.accepts_segments or peer.load.pools)

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from math import inf
 
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.cluster.topology import list_nearest_peers
@@ -79,13 +80,13 @@ class RedundancyController:
         kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
         # With the third member down, the segment would wait for the restart of a second one.
-        is_urgent = is_draining or not retained_voter.load.accepts_segments
-        if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
+        leaving_count = is_draining + (not retained_voter.load.accepts_segments)
+        if removed_id is not None and not self._has_failed(removed_id, 0 if leaving_count else REPLACE_AFTER_SECONDS):
             return
         added = self._select_holder(segment_id, [self._info, retained_voter.info], self._info.process_id)
-        # Two voters, of which one is about to leave, could not use the third if it returned first.
-        may_vacate = removed_id is not None and not is_urgent and self._has_failed(removed_id, VACATE_AFTER_SECONDS)
-        if added or may_vacate:
+        # If one voter leaves, the other holds its resignation and can use the third. If both do, the third is no help.
+        vacate_after_seconds = (VACATE_AFTER_SECONDS, inf, 0)[leaving_count]
+        if added or (removed_id is not None and self._has_failed(removed_id, vacate_after_seconds)):
             fields = {"segment_id": segment_id.hex(), "removed_id": removed_id, "added_id": added and added.process_id}
             logger.info("segment changes its members", extra=fields)
             self._journal.propose_configuration(segment_id, retained_voter.info.process_id, added)
