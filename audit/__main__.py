@@ -10,7 +10,7 @@ from audit.doctored import check_doctored_records
 from audit.load import LoadOptions, run_load
 from audit.local import run_in_namespaces, run_local_cluster
 from audit.records import read_records
-from audit.report import judge_records, print_report
+from audit.report import check_records, print_report
 from audit.scenarios.runner import run_scenario, run_scenarios
 from audit.tokens import export_models
 
@@ -21,8 +21,8 @@ def parse_arguments() -> argparse.Namespace:
 
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    local = commands.add_parser("local", help="start a cluster, inject faults under load, and judge; needs root")
-    load = commands.add_parser("load", help="generate load on a running cluster, and judge this host's record")
+    local = commands.add_parser("local", help="start a cluster, inject faults under load, and check; needs root")
+    load = commands.add_parser("load", help="generate load on a running cluster, and check this host's record")
     for command in (local, load):
         command.add_argument("--seed", type=int, required=True, help="the same on all hosts, and new for each run")
         command.add_argument("--duration", type=float, default=120, help="seconds of new requests, at most 400")
@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--resume-window-seconds", type=float, default=30, help="the routers' setting")
     load.add_argument("--record-only", action="store_true")
     for name, description in [
-        ("judge", "judge the records of all hosts together"),
+        ("check", "check the records of all hosts together"),
         ("doctor", "show that each check fails on a doctored copy of a passing record"),
     ]:
         commands.add_parser(name, help=description).add_argument("directories", type=Path, nargs="+")
@@ -80,8 +80,8 @@ def run_main() -> int:
         asyncio.run(run_load(LoadOptions(**values)))
         if options.record_only:
             return 0
-    hosts, faults = read_records(options.directories if options.command == "judge" else [options.output_directory])
-    verdict = judge_records(hosts, faults)
+    hosts, faults = read_records(options.directories if options.command == "check" else [options.output_directory])
+    verdict = check_records(hosts, faults)
     print_report(hosts, faults, verdict)
     return 1 if verdict.violations else 0
 

@@ -1,10 +1,10 @@
-"""Shows that the judge can fail: each mutation of a real record must add a violation of the check that it names."""
+"""Shows that the checker can fail: each mutation of a real record must add a violation of the check that it names."""
 
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from audit.records import SCARCE_MODEL, Absence, FaultRecord, HostRecord, Request, read_records
-from audit.report import judge_records
+from audit.report import check_records
 from audit.tokens import FORBIDDEN_BIT
 
 Mutation = tuple[str, object, str | int, object]  # The check, then the target, its attribute or key, and the new value.
@@ -109,11 +109,11 @@ def swap_value(target: object, key: str | int, value: object) -> object:
 def check_doctored_records(directories: list[Path]) -> bool:
     """Return whether every mutation is detected. The record must come from `local --no-node-faults`."""
     hosts, faults = read_records(directories)
-    baseline = judge_records(hosts, faults).violations
+    baseline = check_records(hosts, faults).violations
     results = []
     for check, target, key, value in [*list_safety_mutations(hosts), *list_timing_mutations(hosts, faults)]:
         original = swap_value(target, key, value)
-        results.append(len(judge_records(hosts, faults).violations[check]) > len(baseline[check]))
+        results.append(len(check_records(hosts, faults).violations[check]) > len(baseline[check]))
         swap_value(target, key, original)
         print(f"{'detected' if results[-1] else 'MISSED  '} {check}: changed {key} of a {type(target).__name__}")
     print(f"{sum(results)} of {len(results)} mutations detected")

@@ -1,18 +1,18 @@
-"""Judges records and prints what was exercised and what was violated."""
+"""Checks records and prints what was exercised and what was violated."""
 
 from collections import Counter
 
-from audit.judge import SafetyJudge, Verdict
 from audit.records import FaultRecord, HostRecord
-from audit.timing_judge import TimingJudge
+from audit.safety_checker import SafetyChecker, Verdict
+from audit.timing_checker import TimingChecker
 
 EXAMPLE_COUNT = 4
 
 
-def judge_records(hosts: list[HostRecord], faults: FaultRecord | None) -> Verdict:
+def check_records(hosts: list[HostRecord], faults: FaultRecord | None) -> Verdict:
     verdict = Verdict()
-    SafetyJudge(hosts, faults, verdict).check_all()
-    TimingJudge(hosts, faults, verdict).check_all()
+    SafetyChecker(hosts, faults, verdict).check_all()
+    TimingChecker(hosts, faults, verdict).check_all()
     return verdict
 
 

@@ -15,8 +15,8 @@ from random import Random
 from audit.certificates import issue_certificate
 from audit.cluster import STATE_DIRECTORY
 from audit.http_api import record_event
-from audit.judge import list_token_ids
 from audit.records import MAIN_MODEL, Reading
+from audit.safety_checker import list_token_ids
 from audit.scenarios.cluster_testbed import ClusterTestbed
 from audit.scenarios.testbed import ROUTER_HOSTS, Testbed, build_body, build_headers
 from audit.tokens import build_text, build_token_id, extend_checksum

@@ -3,8 +3,8 @@
 import asyncio
 import json
 
-from audit.judge import list_token_ids
 from audit.records import CHANGING_MODEL, MAIN_MODEL, OTHER_FINGERPRINT, Reading
+from audit.safety_checker import list_token_ids
 from audit.scenarios.cluster_testbed import ClusterTestbed
 from audit.scenarios.testbed import build_body, describe_outcome, is_complete
 from audit.tokens import CONTEXT_TOKENS, build_text

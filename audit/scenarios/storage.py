@@ -6,8 +6,8 @@ import signal
 from collections import Counter
 
 from audit.commands import NOBLEFLOW, run_command
-from audit.judge import list_token_ids
 from audit.records import Reading
+from audit.safety_checker import list_token_ids
 from audit.scenarios.testbed import LEDGER_ADDRESS, ROUTER_URLS, Testbed, build_body, describe_outcome, is_complete
 
 SEGMENT_SECONDS = 30

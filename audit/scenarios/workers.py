@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 from collections import Counter
 
-from audit.judge import list_token_ids
 from audit.records import MAIN_MODEL, Reading
+from audit.safety_checker import list_token_ids
 from audit.scenarios.hostile_workers import DeclaresSlowPrefill, HostileWorker, OverstatesPrompt
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,

@@ -1,4 +1,4 @@
-"""Fixtures of the tests that judge a cluster from outside."""
+"""Fixtures of the tests that check a cluster from outside."""
 
 from collections.abc import AsyncIterator
 from typing import Any

@@ -41,7 +41,7 @@ async def send_request(probe: Probe, index: int, max_tokens: int, *, until: byte
 
 
 async def start_full_fleet(start_probe: ProbeFactory) -> Probe:
-    """Return when no worker has moved lately, or will: a pool that one joins keeps a further slot for newcomers."""
+    """Return when no worker has moved lately, or will: a pool that one joins keeps a further slot for new wallets."""
     probe = await start_probe(worker_count=WORKER_COUNT)
 
     async def list_worker_counts() -> list[int]:

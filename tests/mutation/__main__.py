@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 1200
 
 
 def run_tests(mutant, first_test_file=None):
-    """Return the first test that fails with `mutant`, if any. Raise ValueError if the tests cannot judge it."""
+    """Return the first test that fails with `mutant`, if any. Raise ValueError if the tests cannot evaluate it."""
     with tempfile.TemporaryDirectory(prefix="nobleflow-mutant-") as directory:
         package_copy = Path(shutil.copytree(PACKAGE_DIRECTORY, Path(directory) / "nobleflow"))
         if mutant:
@@ -60,7 +60,7 @@ def run_module(*arguments, **environment):
     )
 
 
-def judge_mutant(mutant, first_test_file):
+def evaluate_mutant(mutant, first_test_file):
     """Return the outcome, in capitals if it fails the check, and its detail."""
     try:
         failed_test = run_tests(mutant, first_test_file)
@@ -97,7 +97,8 @@ def main():
     with ThreadPoolExecutor(options.processes) as executor:
         baseline = executor.submit(run_tests, None)
         names = {
-            executor.submit(judge_mutant, mutant, first_test_files.get(name)): name for name, mutant in selected.items()
+            executor.submit(evaluate_mutant, mutant, first_test_files.get(name)): name
+            for name, mutant in selected.items()
         }
         if failed_test := baseline.result():
             executor.shutdown(cancel_futures=True)

@@ -162,7 +162,7 @@ def test_flooding_wallet_does_not_shut_out_another(answer_length, floods_one_rou
 
 @pytest.mark.parametrize("router_index", range(3))
 @pytest.mark.parametrize("change", ["join", "move"])
-def test_slot_for_a_newcomer_survives_changes_of_the_pools(change, router_index):
+def test_slot_for_a_new_wallet_survives_changes_of_the_pools(change, router_index):
     cluster = create_cluster()
     flood = RequestLoops(cluster, 60, pause_seconds=0.1, **ENDLESS)
     cluster.advance_time(1)

@@ -46,12 +46,12 @@ def run_streams(stream_count):
     cluster.advance_time(MEASURED_SECONDS)
     counts = count_work(router, clients) - earlier_counts
     cluster.run_until(lambda: not cluster.describe_remaining_work())
-    latencies, judged_count = [], 0
+    latencies, checked_count = [], 0
     for stream in cluster.checker.check_final_state():
-        judged_count += check_latency(cluster, stream)
+        checked_count += check_latency(cluster, stream)
         emissions = list_emissions(cluster, stream)
         latencies += [time - emissions[count - 1].time for time, count in stream.clients[0].response.arrivals]
-    assert judged_count > stream_count * ANSWER_TOKENS / 2
+    assert checked_count > stream_count * ANSWER_TOKENS / 2
     return latencies, counts["tokens"] / counts["events"], counts["writes"] / MEASURED_SECONDS
 
 

@@ -1,4 +1,4 @@
-"""`nobleflow check`: judges a recorded history."""
+"""`nobleflow check`: checks a recorded history."""
 
 from pathlib import Path
 from typing import Annotated

@@ -53,7 +53,7 @@ class PeerHealth:
 
 
 class MonitoredStorage:
-    """Keeps one batch in flight per queue, delays retries after an error, and judges the disk's health."""
+    """Keeps one batch in flight per queue, delays retries after an error, and tracks the disk's health."""
 
     def __init__(self, storage: Storage, config: JournalConfig, clock: RunningClock) -> None:
         self.read_file = storage.read_file

@@ -18,7 +18,7 @@ class LivenessMonitor:
     def __init__(self, cluster):
         self._cluster = cluster
         self._free_since = {}
-        self._judged_clients = set()
+        self._checked_clients = set()
         self._check_streams()
 
     def _check_streams(self):
@@ -35,10 +35,10 @@ class LivenessMonitor:
         max_stall_seconds = MAX_STALL_SECONDS * (len(faulty_workers) + 1)
         for client in cluster.clients:
             response = client.response
-            if not response.is_event_stream or response.paused_at < inf or client in self._judged_clients:
+            if not response.is_event_stream or response.paused_at < inf or client in self._checked_clients:
                 continue
             if client.end:
-                self._judged_clients.add(client)
+                self._checked_clients.add(client)
                 # Only a response that waited for the end tells when it came.
                 if client.end.reason == "no_replacement" and client.ended_at > response.started_at + 1:
                     self._check_interruption(client, calm_since)

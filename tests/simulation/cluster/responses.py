@@ -29,7 +29,7 @@ class Error(NamedTuple):
 
 
 class Response:
-    """One connection. It goes on parsing after `close`, because the checker also judges what was in flight."""
+    """One connection. It goes on parsing after `close`, because the checker also checks what was in flight."""
 
     def __init__(self, process, request_data, *, handle_update, cursor=-1):
         self.process = process

@@ -107,7 +107,7 @@ def run_workers(random):
         start_client = partial(start_random_client, cluster, answer_length=random.randint(1, 20), is_streaming=True)
         cluster.events.schedule(random.uniform(0, LOAD_SECONDS), start_client)
     cluster.advance_time(LOAD_SECONDS)
-    # A worker may keep a stream for long by being slow, so the monitor judges the stalls and not this timeout.
+    # A worker may keep a stream for long by being slow, so the monitor checks the stalls and not this timeout.
     deadline = cluster.events.now + MAX_STALL_SECONDS * (len(faulty_workers) + 2)
     cluster.run_until(lambda: cluster.events.now > deadline or not _count_waiting_clients(cluster), inf, 0.5)
     for worker, fault in zip(faulty_workers, faults, strict=True):

@@ -151,8 +151,8 @@ class History:
     def add_silence(self):
         self.create.longest_silence_seconds, self.create.longest_silence_ended_at = 1.6, 2.5
 
-    def add_spare_worker(self):
-        worker = replace(self.old_worker, worker_id="spare", sessions=[WorkerSession("r2", -1)])
+    def add_idle_worker(self):
+        worker = replace(self.old_worker, worker_id="idle", sessions=[WorkerSession("r2", -1)])
         self.global_records.append(worker)
 
     def add_duplicate(self, **fields):
@@ -285,13 +285,13 @@ LEGAL_CHANGES = {
     "late interruption during a router fault": lambda h: (h.interrupt(25), h.add_fault("router_kill", "r2", 8)),
     "acceptance held by an outage": lambda h: (
         h.interrupt(15),
-        h.records.append(build_job("spare", 0, 8, ANSWER, [])),
-        h.add_fault("worker_outage", "spare", 8),
+        h.records.append(build_job("idle", 0, 8, ANSWER, [])),
+        h.add_fault("worker_outage", "idle", 8),
     ),
     "interruption beside a busy worker": lambda h: (
         h.interrupt(15),
-        h.add_spare_worker(),
-        h.records.append(replace(build_job("spare", 1, 0, [], []), receipt="nf_other")),
+        h.add_idle_worker(),
+        h.records.append(replace(build_job("idle", 1, 0, [], []), receipt="nf_other")),
     ),
     "abandoned stream": lambda h: h.abandon(8),
     "token before the disconnect was detected": lambda h: (h.abandon(8), update(h.new_job, emit_times=EMIT_TIMES)),
@@ -366,9 +366,9 @@ ILLEGAL_CHANGES = [
     ("wrong_end_reason", lambda h: h.abandon(8, "abandoned", 200)),
     ("early_interruption", lambda h: h.interrupt(14)),
     ("early_interruption", lambda h: (h.interrupt(11), h.add_fault("router_kill", "r2", 4))),
-    ("early_interruption", lambda h: (h.interrupt(15), h.records.append(build_job("spare", 0, 8, ANSWER, [])))),
+    ("early_interruption", lambda h: (h.interrupt(15), h.records.append(build_job("idle", 0, 8, ANSWER, [])))),
     ("late_interruption", lambda h: h.interrupt(20)),
-    ("interruption_with_free_slot", lambda h: (h.interrupt(15), h.add_spare_worker())),
+    ("interruption_with_free_slot", lambda h: (h.interrupt(15), h.add_idle_worker())),
     ("accepted_without_capacity", lambda h: h.add_unserved_stream("nf_2")),
     ("accepted_without_capacity", lambda h: (h.add_unserved_stream("nf_2"), h.add_fault("worker_drop", "old", 9))),
     ("accepted_without_capacity", lambda h: (h.add_unserved_stream("nf_2"), h.add_fault("ledger_kill", "l0", 19))),

@@ -120,10 +120,10 @@ def test_router_id_with_a_colliding_hash_is_refused() -> None:
     cluster = start_converged_cluster(3)
     cluster.start_process("plumless")
     cluster.advance_time(2)
-    newcomer = cluster.start_process("buckeroo")
+    new_process = cluster.start_process("buckeroo")
     cluster.advance_time(5)
-    assert newcomer.refusals == {"router_id='buckeroo' has the same CRC-32 as 'plumless'; choose another id"}
-    assert not newcomer.membership.list_peers()
+    assert new_process.refusals == {"router_id='buckeroo' has the same CRC-32 as 'plumless'; choose another id"}
+    assert not new_process.membership.list_peers()
     del cluster.processes["buckeroo:0"]
     assert cluster.is_converged()
 

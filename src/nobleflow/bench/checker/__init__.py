@@ -1,4 +1,4 @@
-"""Judges a recorded history against the promises. It uses no code of the router, the ledger or the worker."""
+"""Checks a recorded history against the promises. It uses no code of the router, the ledger or the worker."""
 
 from nobleflow.bench.checker.results import CheckResult, Violation
 from nobleflow.bench.checker.runner import check_history

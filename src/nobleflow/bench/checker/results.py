@@ -9,7 +9,7 @@ Key = TypeVar("Key")
 MAX_VIOLATIONS_PER_RULE = 20
 
 PROMISES = {
-    0: "The history is complete enough to judge",
+    0: "The history is complete enough to check",
     1: "Tokens are neither repeated nor skipped",
     2: "Every stream ends, and is interrupted only after 10 s",
     3: "Each receipt is charged once, for its delivered tokens",

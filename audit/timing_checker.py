@@ -6,7 +6,6 @@ process itself was stalled for as long, or if the faults are unknown.
 
 import itertools
 
-from audit.judge import Verdict
 from audit.records import (
     MAIN_MODEL,
     Assignment,
@@ -18,6 +17,7 @@ from audit.records import (
     JsonObject,
     Request,
 )
+from audit.safety_checker import Verdict
 from audit.tokens import get_answer_length
 
 SEARCH_SECONDS = 10
@@ -36,7 +36,7 @@ def measure_overlap(intervals: list[Interval], start_time: float, end_time: floa
     return [max(0, min(end, end_time) - max(start, start_time)) for start, end in intervals]
 
 
-class TimingJudge:
+class TimingChecker:
     def __init__(self, hosts: list[HostRecord], faults: FaultRecord | None, verdict: Verdict) -> None:
         self.hosts = hosts
         self.are_faults_known = faults is not None

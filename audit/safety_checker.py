@@ -55,7 +55,7 @@ def merge_resumed_epochs(assignments: list[JsonObject]) -> list[JsonObject]:
     ]
 
 
-class SafetyJudge:
+class SafetyChecker:
     def __init__(self, hosts: list[HostRecord], faults: FaultRecord | None, verdict: Verdict) -> None:
         self.hosts = hosts
         self.faults = faults
