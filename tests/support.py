@@ -20,3 +20,8 @@ async def wait_until(
             return value
         assert time.monotonic() < deadline, f"{predicate.__qualname__} is still {value!r} after {timeout_seconds=}"
         await asyncio.sleep(interval_seconds)
+
+
+def get_token_bytes(vocabulary, token_id: int) -> bytes:
+    boundaries = memoryview(vocabulary.boundaries).cast("I")
+    return vocabulary.data[boundaries[token_id] : boundaries[token_id + 1]]

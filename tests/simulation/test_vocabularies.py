@@ -4,6 +4,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.support import get_token_bytes
 
 
 def test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a_takeover():
@@ -23,7 +24,7 @@ def test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a
     cluster.run_until(lambda: client.is_finished)
 
     vocabulary = get_simulated_vocabulary()
-    assert client.texts == [vocabulary.get_token_bytes(token_id).decode() for token_id in client.token_ids]
+    assert client.texts == [get_token_bytes(vocabulary, token_id).decode() for token_id in client.token_ids]
     assert len(client.texts) == 100
 
 

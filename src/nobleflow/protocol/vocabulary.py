@@ -42,10 +42,6 @@ class Vocabulary(Struct, array_like=True, frozen=True, dict=True):
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()[:16]
 
-    def get_token_bytes(self, token_id: int) -> bytes:
-        boundaries = memoryview(self.boundaries).cast("I")
-        return self.data[boundaries[token_id] : boundaries[token_id + 1]]
-
 
 def pack_vocabulary(tokens: Sequence[bytes]) -> Vocabulary:
     return Vocabulary(b"".join(tokens), array("I", accumulate(map(len, tokens), initial=0)).tobytes())

@@ -10,6 +10,7 @@ from nobleflow.protocol.streams import StreamSummary
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.cluster.responses import End, NativeResponse, ResponsesApiResponse
+from tests.support import get_token_bytes
 
 REPLACEMENT_SECONDS = 10.0
 
@@ -102,7 +103,7 @@ def _check_replacement_time(client):
 
 def render_texts(token_ids):
     vocabulary, decoder = get_simulated_vocabulary(), codecs.getincrementaldecoder("utf-8")(errors="replace")
-    return [decoder.decode(vocabulary.get_token_bytes(token_id)) for token_id in token_ids]
+    return [decoder.decode(get_token_bytes(vocabulary, token_id)) for token_id in token_ids]
 
 
 def _find_stop(text, stop_strings):

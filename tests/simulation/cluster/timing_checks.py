@@ -24,7 +24,7 @@ COMMIT_SECONDS = 0.008
 SLOW_STEP_SECONDS = 0.1
 """A worker whose steps take longer when all its slots are used may be replaced, although it has no fault."""
 READER_LEASE_SECONDS = 2.5
-"""How much later than its edge a remote leader may notice that a reader has left."""
+"""How much later than the reader's process a remote leader may notice that the reader has left."""
 
 
 class Emission(NamedTuple):

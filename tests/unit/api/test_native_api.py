@@ -59,7 +59,7 @@ async def test_worker_text_cannot_forge_an_event(api: Api) -> None:
     assert marker["data"]["error"]["code"] == "no_replacement"
 
 
-async def test_request_fields_reach_the_gateway(api: Api) -> None:
+async def test_request_fields_reach_the_stream_service(api: Api) -> None:
     sampling = {"temperature": 0.5, "top_p": 0.9, "top_k": 40, "seed": 3, "ignore_eos": True}
     stream = await api.create_stream(messages=None, prompt_token_ids=[5, 6], background=True, stop="END", **sampling)
     request = stream.request

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from nobleflow.protocol.vocabulary import VocabularyFile, parse_vocabulary_file
+from tests.support import get_token_bytes
 
 TOKENS = [b"<s>", b" tide", b"\xf0\x9f", b""]
 
@@ -15,7 +16,7 @@ def encode_file(**changes):
 @pytest.mark.parametrize("prefix", [b"", codecs.BOM_UTF8])
 def test_file_gives_each_id_its_bytes_and_control_tokens_none(prefix):
     vocabulary = parse_vocabulary_file(prefix + encode_file(), "hash")
-    assert [vocabulary.get_token_bytes(id_) for id_ in range(vocabulary.token_count)] == [b"", *TOKENS[1:]]
+    assert [get_token_bytes(vocabulary, id_) for id_ in range(vocabulary.token_count)] == [b"", *TOKENS[1:]]
 
 
 def test_digest_covers_the_boundaries_between_tokens():

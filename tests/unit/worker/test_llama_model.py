@@ -10,6 +10,7 @@ from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.router.vocabulary_files import read_model_vocabulary
 from nobleflow.worker.llama_model import identify_model
 from tests.integration.commands import run_command
+from tests.support import get_token_bytes
 
 
 async def get_fingerprint(client, model_file=None):
@@ -57,5 +58,5 @@ async def test_routers_can_load_the_printed_entry(server, reasoning, writes_spec
     [model] = msgspec.convert(tomllib.loads(result.stdout)["models"], list[ModelConfig])
     assert model.reasoning == reasoning
     vocabulary = read_model_vocabulary(model)
-    tokens = [vocabulary.get_token_bytes(token_id) for token_id in range(vocabulary.token_count)]
+    tokens = [get_token_bytes(vocabulary, token_id) for token_id in range(vocabulary.token_count)]
     assert tokens == [*(bytes([byte]) for byte in range(256)), b"", b"</think>" if reasoning else b""]
