@@ -197,7 +197,7 @@ class Connection:
         return not (self._is_closing or self._is_reading_paused or self._is_writing_paused or self._is_input_ended)
 
     def set_queued(self, is_queued: bool) -> None:
-        """Polls skip a connection that waits in the read queue."""
+        """Further polls skip a connection that has waited in the read queue since an earlier one."""
         if is_queued != self._is_queued:
             self._is_queued = is_queued
             self.update_registration()

@@ -1,6 +1,5 @@
 """The order in which readable connections are served. See journal/work-accounting.md."""
 
-from collections import OrderedDict
 from collections.abc import Iterator
 from heapq import heappop, heappush, heapreplace
 from itertools import count, takewhile
@@ -20,7 +19,7 @@ class ReadQueue(Generic[Item]):
     def __init__(self, *, serves_newest_first: bool) -> None:
         """`serves_newest_first` orders equal ranks. It suits dialers whose timeout would end during a long wait."""
         self._sequence_numbers = count(0, -1 if serves_newest_first else 1)
-        self._queued_times: OrderedDict[Item, float] = OrderedDict()
+        self._queued_times: dict[Item, float] = {}
         self._items: dict[int, list[tuple[float, int, Item]]] = {}
         """A heap for each cause's handle. Removed items stay until they are reached."""
         self._causes: list[tuple[float, int, CauseRow]] = []

@@ -89,6 +89,7 @@ class ConnectionTable:
         self._epolls = select.epoll(), select.epoll()
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
         self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
+        self._single_handle = np.zeros(1, np.int64)
         self._bios = create_bio(), create_bio()
         self._input_buffer = np.frombuffer(reserve_memory(loops.INPUT_BUFFER_BYTES), np.uint8)
         self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
@@ -194,15 +195,17 @@ class ConnectionTable:
                 start_cpu_seconds = time.thread_time()
                 if connection := self._handle_event(self._plaintext_buffer, *event):
                     self._charge_connection(connection, time.thread_time() - start_cpu_seconds)
-        readable_connections = []
+        waiting_connections = []
         for handle, mask in others.items():
             if (connection := self.rows.find_owner(handle)) and connection.handle_poll_result(mask):
-                connection.earliest_input_time = previous_poll_time
-                self._queue_connection(connection)
-                readable_connections.append(connection)
+                if connection in self._read_queue:
+                    waiting_connections.append(connection)
+                else:
+                    connection.earliest_input_time = previous_poll_time
+                    self._queue_connection(connection)
         if self._read_queue and not self._is_batch_scheduled:
             self._serve_batch()
-        for connection in readable_connections:
+        for connection in waiting_connections:
             connection.set_queued(connection in self._read_queue)
 
     def _find_ready_connections(self, epoll_fd: int) -> tuple[Integers, dict[int, int]]:
@@ -303,9 +306,10 @@ class ConnectionTable:
                 connection.abort()  # The client has stopped waiting.
                 return
             connection.row.session = create_session(self.tls_context.pointer, *self._bios)
+        self._single_handle[0] = connection.handle
         # With the second read, a request's handler knows from its start that the client may have left.
         for _ in range(1 + connection.has_received_fin):
-            for event in self._read_sockets(np.array([connection.handle]), 0.0) if connection.is_reading() else ():
+            for event in self._read_sockets(self._single_handle, 0.0) if connection.is_reading() else ():
                 self._handle_event(self._plaintext_buffer, *event)
         if self._worker_input is not None and is_over_share(connection.cause, time.monotonic()):
             self._worker_input.parse_reports()
