@@ -34,22 +34,25 @@ class BodyLimiter:
         self._decode_lock = asyncio.Lock()
         self._decode_budget = TimeBudget()
 
-    @contextlib.contextmanager
-    def reserve_bytes(self, wallet_id: str, body_bytes: int) -> Iterator[None]:
-        """Reserve memory for a body, or raise RequestError.
+    def check_capacity(self, wallet_id: str, body_bytes: int) -> None:
+        """Raise RequestError unless the body fits.
 
         A wallet may hold as much as remains free, so N wallets that upload without end leave 1 / (N + 1) of the
         limit to the others.
         """
-        wallet = self._wallets.get(wallet_id) or _WalletBodies()
-        body_bytes = max(body_bytes, 1)  # The wallet's entry lasts while it has reserved bytes.
-        if wallet.reserved_bytes + body_bytes > self._free_bytes:
+        reserved_bytes = self._wallets[wallet_id].reserved_bytes if wallet_id in self._wallets else 0
+        if reserved_bytes + body_bytes > self._free_bytes:
             raise RequestError(
                 "overloaded",
                 f"too many request bodies are in flight: {body_bytes=} plus the wallet's "
-                f"reserved_bytes={wallet.reserved_bytes} exceeds free_bytes={self._free_bytes}",
+                f"{reserved_bytes=} exceeds free_bytes={self._free_bytes}",
             )
-        self._wallets[wallet_id] = wallet
+
+    @contextlib.contextmanager
+    def reserve_bytes(self, wallet_id: str, body_bytes: int) -> Iterator[None]:
+        body_bytes = max(body_bytes, 1)  # The wallet's entry lasts while it has reserved bytes.
+        self.check_capacity(wallet_id, body_bytes)
+        wallet = self._wallets[wallet_id] = self._wallets.get(wallet_id) or _WalletBodies()
         wallet.reserved_bytes += body_bytes
         self._free_bytes -= body_bytes
         try:

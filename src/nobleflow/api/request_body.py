@@ -8,6 +8,7 @@ from typing import Protocol, TypeVar
 import msgspec
 import numpy as np
 
+from nobleflow.api.body_limiter import SMALL_BODY_BYTES
 from nobleflow.api.http.chunk_parser import check_body_size
 from nobleflow.api.routing import Request
 from nobleflow.protocol.errors import RequestError
@@ -31,22 +32,27 @@ async def read_json_body(request: Request, wallet_id: str, decoder: BodyDecoder[
     check_body_size(body_bytes, context.max_request_bytes)
     if head.headers.get("content-encoding", "identity") != "identity":
         raise RequestError("invalid", "the body must not have a Content-Encoding")
+    if (body := request.connection.take_buffered_body(SMALL_BODY_BYTES)) is not None:
+        context.body_limiter.check_capacity(wallet_id, body_bytes)
+        return _decode_json(request, decoder, body)
     with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
         body = await request.connection.read_body(context.max_request_bytes)
-        request.body_bytes = len(body)
-        if body.startswith(codecs.BOM_UTF8):
-            raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
-        try:
-            return await context.body_limiter.decode_body(wallet_id, partial(_decode_json, decoder), body)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
+        return await context.body_limiter.decode_body(wallet_id, partial(_decode_json, request, decoder), body)
 
 
-def _decode_json(decoder: BodyDecoder[BodyT_co], body: bytes) -> BodyT_co:
+def _decode_json(request: Request, decoder: BodyDecoder[BodyT_co], body: bytes) -> BodyT_co:
     """The decoder's own limit on nesting is the interpreter's, which depends on its version and its stack size."""
-    if body.count(b"[") + body.count(b"{") > MAX_JSON_DEPTH and (depth := _measure_depth(body)) > MAX_JSON_DEPTH:
+    request.body_bytes = len(body)
+    if body.startswith(codecs.BOM_UTF8):
+        raise RequestError("invalid", "the body must be UTF-8 without a byte order mark")
+    # Unlike `count`, `replace` searches with memchr.
+    bracket_count = len(body) - len(body.replace(b"[", b"", MAX_JSON_DEPTH + 1).replace(b"{", b"", MAX_JSON_DEPTH + 1))
+    if bracket_count > MAX_JSON_DEPTH and (depth := _measure_depth(body)) > MAX_JSON_DEPTH:
         raise RequestError("invalid", f"invalid request body: the nesting {depth=} exceeds {MAX_JSON_DEPTH}")
-    return decoder.decode(body)
+    try:
+        return decoder.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise RequestError("invalid", f"invalid request body: {error}", _find_parameter(str(error))) from None
 
 
 def _measure_depth(body: bytes) -> int:

@@ -29,12 +29,14 @@ class StreamService:
         self._context = context
         self._reader_registry = reader_registry
         self._dispatcher = dispatcher
+        self._model_fields = {
+            model.name: (model.compute_fingerprint_digest(), model.context_tokens) for model in context.config.models
+        }
         self.admission = Admission(context, holds, allocator, check_process, self._attach_reader)
 
     def create_stream(self, request: NewStream, sink: StreamSink) -> Reader:
-        model = next(model for model in self._context.config.models if model.name == request.model)
         request.vocabulary_digest = self._context.vocabularies.get_digest(request.model)
-        request.fingerprint_digest, request.context_tokens = model.compute_fingerprint_digest(), model.context_tokens
+        request.fingerprint_digest, request.context_tokens = self._model_fields[request.model]
         reader = self._create_caller_reader(request, sink)
         self.admission.admit_request(request, reader)
         return reader

@@ -1,5 +1,6 @@
 """Parses one request head with llhttp, which checks its syntax and that its framing is unambiguous."""
 
+import functools
 import re
 from urllib.parse import parse_qsl
 
@@ -17,6 +18,7 @@ MAX_QUERY_PARTS = 256
 _HEAD_END = b"\r\n\r\n"
 _REQUEST_LINE_PATTERN = re.compile(rb"[-!#$%&'*+.^`|~\w]+ \S+ HTTP/1\.\d\r\n")
 _HOST_PATTERN = re.compile(r"(\[[-\w.:%~]+\]|[-\w.~%!$&'()*+,;=]*)(:\d*)?", re.ASCII)
+_match_host = functools.lru_cache(maxsize=8)(_HOST_PATTERN.fullmatch)
 
 
 class HeadParser:
@@ -61,7 +63,7 @@ class HeadParser:
         if not version.startswith("1."):
             raise HttpError(400 if version == "0.9" else 505, f"the request's {version=} must be 1.0 or 1.1")
         is_http_1_1, is_chunked = version != "1.0", "transfer-encoding" in headers
-        if (is_http_1_1 and "host" not in headers) or not _HOST_PATTERN.fullmatch(headers.get("host", "")):
+        if (is_http_1_1 and "host" not in headers) or not _match_host(headers.get("host", "")):
             raise _build_syntax_error("the header Host must occur once, with a host and an optional port")
         if is_chunked:
             *other_codings, last_coding = headers["transfer-encoding"].lower().replace(",", " ").split() or [""]
