@@ -30,7 +30,7 @@ from nobleflow.dataplane.kernels import (
     compile_kernel,
     copy_items,
 )
-from nobleflow.dataplane.tables import Int32, TableRow, define_row, find_row
+from nobleflow.dataplane.tables import Int32, TableRow, define_row, find_row, prefetch_row
 from nobleflow.protocol.worker import REPORT_TAG
 
 READ_BYTES = 32 << 10
@@ -182,6 +182,8 @@ def _join_messages(
 ) -> tuple[Integers, Integers, Bytes]:
     """Return one message for each open connection: the handles, the ends and the bytes."""
     joined_handles, ends = np.empty(len(handles), np.int64), np.zeros(len(handles), np.int64)
+    for handle in handles:
+        prefetch_row(rows, handle)
     count = 0
     for index in range(len(handles)):
         row = find_row(rows, handles[index])

@@ -26,9 +26,19 @@ from nobleflow.dataplane.kernels import (
     copy_items,
     get_item,
 )
+from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
 from nobleflow.dataplane.message_queue import MessageQueue
-from nobleflow.dataplane.tables import INDEX_MASK, Int32, Table, TableRow, define_row, find_row, reserve_memory
+from nobleflow.dataplane.tables import (
+    INDEX_MASK,
+    Int32,
+    Table,
+    TableRow,
+    define_row,
+    find_row,
+    prefetch_row,
+    reserve_memory,
+)
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.worker import (
     EARLY_TOKENS_KIND,
@@ -88,7 +98,7 @@ class Ingress(Generic[Worker, Job]):
         self.workers: Table[WorkerRow, Worker] = Table(WorkerRow, random)
         self.jobs: Table[JobRow, Job] = Table(JobRow, random)
         self._job_indexes = np.frombuffer(reserve_memory(4 * MAX_WORKERS * MAX_JOBS), np.uint32)
-        """By the worker's index and its handle for the job."""
+        """By a worker's handle for the job, then by the worker's index. Handles are small, so few pages are used."""
         self.reports = MessageQueue()
         """By the handles of their workers. A report's size must be a multiple of 4."""
         self.read_interval_seconds = 0.0
@@ -101,7 +111,7 @@ class Ingress(Generic[Worker, Job]):
 
     def bind_job(self, job: JobRow, worker_handle: int) -> None:
         job.worker_handle = worker_handle
-        self._job_indexes[job.worker_index * MAX_JOBS + worker_handle] = job.handle & INDEX_MASK
+        self._job_indexes[worker_handle * MAX_WORKERS + job.worker_index] = job.handle & INDEX_MASK
 
     def parse_reports(self, now: float) -> tuple[Iterator[tuple[ProcessId, RunBatch]], list[tuple[int, int, int]]]:
         """Empty the queue. Return the runs by leader, and the events."""
@@ -171,6 +181,26 @@ def _gather_token_ids(words: Words, runs: Sequence[Run], items: Integers) -> Wor
     return token_ids
 
 
+@compile_helper
+def _prefetch_rows(
+    words: Words,
+    handles: Integers,
+    sizes: Integers,
+    workers: Sequence[WorkerRow],
+    jobs: Sequence[JobRow],
+    job_indexes: Words,
+) -> None:
+    for handle in handles:
+        prefetch_row(workers, handle)
+    end = 0
+    for index in range(len(handles)):
+        position, end = end + _REPORT_HEADER_WORDS, end + sizes[index] // 4
+        while position < end:
+            worker_handle, _, _, token_count = _read_item_header(words, position)
+            prefetch_item(jobs, get_item(job_indexes, worker_handle * MAX_WORKERS + (handles[index] & INDEX_MASK)))
+            position += _ITEM_HEADER_WORDS + token_count
+
+
 @compile_kernel
 def _parse_reports(
     words: Words,
@@ -183,6 +213,7 @@ def _parse_reports(
     now: float,
 ) -> tuple[Integers, Any, Words, Any]:
     """A job's consecutive items become one run, which is one record in the journal and one write to each reader."""
+    _prefetch_rows(words, handles, sizes, workers, jobs, job_indexes)
     max_item_count = len(words) // _ITEM_HEADER_WORDS
     leader_ids, runs = np.empty(max_item_count, np.int64), create_runs(max_item_count)
     items, events = np.empty((max_item_count, 3), np.int64), create_events(2 * max_item_count + len(handles))
@@ -203,7 +234,7 @@ def _parse_reports(
             worker_handle, kind, finish_code, token_count = _read_item_header(words, start)
             end = start + _ITEM_HEADER_WORDS + token_count
             epoch, offset = get_item(words, start + 1), get_item(words, start + 2)
-            job = jobs[job_indexes[worker_index * MAX_JOBS + worker_handle]]
+            job = jobs[job_indexes[worker_handle * MAX_WORKERS + worker_index]]
             if job.worker_index != worker_index or job.worker_handle != worker_handle:
                 continue
             if kind == PREFILL_KIND:

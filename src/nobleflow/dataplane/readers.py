@@ -13,7 +13,7 @@ from nobleflow.dataplane.batches import Run, TextBatch, append_event, create_eve
 from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
-from nobleflow.dataplane.tables import Arena, Int32, Table, TableRow, define_row, find_row
+from nobleflow.dataplane.tables import Arena, Int32, Table, TableRow, define_row, find_row, prefetch_row
 from nobleflow.dataplane.templates import (
     MAX_ESCAPED_BYTES_PER_BYTE,
     append_event_bytes,
@@ -309,6 +309,8 @@ def _render_runs(
 
     Then return the reader's handle, the start and the end of each message that has no connection, and the events.
     """
+    for run in runs:
+        prefetch_row(readers, run.target)
     max_size = MAX_ESCAPED_BYTES_PER_BYTE * len(text)
     for run in runs:
         reader = find_row(readers, run.target)

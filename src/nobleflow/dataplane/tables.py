@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from nobleflow.dataplane.kernels import compile_helper
+from nobleflow.dataplane.kernels.prefetching import prefetch_item
 
 Int32 = Annotated[int, "32 bits"]
 
@@ -59,6 +60,11 @@ def find_row(rows: Sequence[TableRowType], handle: int) -> TableRowType:
     """Return the row of `handle`, or the unused row 0 if it is stale."""
     index = handle & INDEX_MASK
     return rows[index if index < len(rows) and rows[index].handle == handle else 0]
+
+
+@compile_helper
+def prefetch_row(rows: Sequence[TableRow], handle: int) -> None:
+    prefetch_item(rows, handle & INDEX_MASK)
 
 
 class _OpaqueProperty(property):

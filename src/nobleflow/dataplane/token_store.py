@@ -10,6 +10,7 @@ import numpy as np
 from nobleflow.dataplane.batches import RUN_BYTES, Run, RunBatch, TextBatch, create_runs, list_distinct_values, set_run
 from nobleflow.dataplane.decoding import MAX_PENDING_BYTES, VocabularyTable, decode_entry, get_entry_size
 from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Row, Table, TableRow, define_row, view_rows
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -184,6 +185,10 @@ def _append_runs(
     unix_time: float,
 ) -> int:
     """Append `runs[first_index:]`. Return the index of the first run that does not fit its log's region, or -1."""
+    for run in runs[first_index:]:
+        prefetch_item(logs, log_indexes[run.target])
+    for run in runs[first_index:]:
+        prefetch_item(arena, logs[log_indexes[run.target]].start + run.offset)
     start = 0
     for index in range(len(runs)):
         run = runs[index]
@@ -236,11 +241,26 @@ def _find_context_offset(span: Span, token_ids: Words, boundaries: Words) -> int
     return offset
 
 
+@compile_helper
+def _prefetch_entries(spans: Sequence[Span], token_ids: Words, boundaries: Words, data: Bytes) -> None:
+    """A span's context is usually the one token before it."""
+    for has_boundaries in (False, True):
+        for index in range(len(spans)):
+            span = spans[index]
+            for offset in range(max(span.offset - 1, span.first_decoded_offset), span.offset + span.token_count):
+                entry = span.first_entry + get_item(token_ids, span.stream_start + offset)
+                if has_boundaries:
+                    prefetch_item(data, get_item(boundaries, entry))
+                else:
+                    prefetch_item(boundaries, entry)
+
+
 @compile_kernel
 def _decode_spans(
     spans: Sequence[Span], token_ids: Words, boundaries: Words, data: Bytes
 ) -> tuple[Integers, Bytes, Words, Words, Bytes]:
     """Return the fields of each process's TextBatch, concatenated, after a row with each process's id and its ends."""
+    _prefetch_entries(spans, token_ids, boundaries, data)
     process_ids, token_count, byte_count = np.empty(len(spans), np.int64), 0, 0
     for index, span in enumerate(spans):
         process_ids[index], token_count = span.process_id, token_count + span.token_count

@@ -28,8 +28,19 @@ from nobleflow.dataplane.kernels import (
     copy_items,
     get_item,
 )
+from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
-from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Owner, Table, TableRow, define_row, find_row
+from nobleflow.dataplane.tables import (
+    INDEX_MASK,
+    Arena,
+    Int32,
+    Owner,
+    Table,
+    TableRow,
+    define_row,
+    find_row,
+    prefetch_row,
+)
 from nobleflow.protocol.vocabulary import Vocabulary
 
 BURST_TOKENS = 256
@@ -195,6 +206,17 @@ def _replay_answer(
     return _find_stop_token(writer, token_ids, 0, len(token_ids), boundaries, data, patterns) >= 0
 
 
+@compile_helper
+def _prefetch_rows(runs: Sequence[Run], token_ids: Words, writers: Sequence[WriterRow], boundaries: Words) -> None:
+    for index in range(len(runs)):
+        prefetch_row(writers, runs[index].target)
+    end = 0
+    for index in range(len(runs)):
+        writer, start, end = find_row(writers, runs[index].target), end, end + int(runs[index].token_count)
+        for position in range(start, end):
+            prefetch_item(boundaries, writer.first_entry + get_item(token_ids, position))
+
+
 @compile_kernel
 def _accept_runs(
     runs: Sequence[Run],
@@ -205,6 +227,7 @@ def _accept_runs(
     patterns: Words,
     now: float,
 ) -> tuple[Integers, Any, Words, Any]:
+    _prefetch_rows(runs, token_ids, writers, boundaries)
     segment_numbers, accepted_runs = np.empty(len(runs), np.int64), create_runs(len(runs))
     accepted_ids, events = np.empty(len(token_ids), np.uint32), create_events(len(runs))
     run_count = id_count = event_count = run_end = 0

@@ -62,7 +62,13 @@ def get_item(array: NDArray[Any], index: int) -> int:
 
 @compile_helper
 def copy_items(target: NDArray[Any], position: int, source: NDArray[Any], start: int, end: int) -> int:
-    """Copy `source[start:end]` to `target[position:]` and return the next position. Slices would cost more."""
-    for index in range(start, end):
-        target[position + index - start] = source[index]
+    """Copy `source[start:end]` to `target[position:]` and return the next position.
+
+    With the bounds checked once, the loop is vectorized. Numba's slice assignment would cost more.
+    """
+    target, source = target[position : position + end - start], source[start:end]
+    if not len(target) == len(source) == end - start:
+        raise IndexError("the items must lie within both arrays")
+    for index in range(len(source)):
+        target[index] = source[index]
     return position + end - start
