@@ -35,6 +35,7 @@ class _Clocks(NamedTuple):
     cpu_seconds: float
     collection_seconds: float
     run_queue_seconds: float
+    """Runnable, but without a CPU."""
 
 
 class LoopMonitor:
@@ -44,6 +45,7 @@ class LoopMonitor:
         self._stacks: Counter[tuple[str, ...]] = Counter()
         self._was_stopped = False
         self._collection_seconds = 0.0
+        self._statistics_fd = _open_scheduler_statistics()
         self._clocks = self._read_clocks()
         self._steal_seconds = _read_steal_seconds()
         self._steal_read_at = self._clocks.wall_seconds
@@ -109,7 +111,9 @@ class LoopMonitor:
         self._collection_seconds += time.thread_time() if phase == "stop" else -time.thread_time()
 
     def _read_clocks(self) -> _Clocks:
-        return _Clocks(time.monotonic(), time.thread_time(), self._collection_seconds, _read_run_queue_seconds())
+        fd = self._statistics_fd
+        run_queue_seconds = 0.0 if fd is None else int(os.pread(fd, 128, 0).split()[1]) / 1e9
+        return _Clocks(time.monotonic(), time.thread_time(), self._collection_seconds, run_queue_seconds)
 
     def _measure_steal(self) -> float:
         """Return the longest time since the last call for which the hypervisor did not run one of our CPUs."""
@@ -118,13 +122,12 @@ class LoopMonitor:
         return max((value - previous.get(cpu, value) for cpu, value in self._steal_seconds.items()), default=0.0)
 
 
-def _read_run_queue_seconds() -> float:
-    """Return the time for which this thread was runnable without a CPU. Sandboxes such as gVisor do not report it."""
+def _open_scheduler_statistics() -> int | None:
+    """Sandboxes such as gVisor do not report them."""
     try:
-        with open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-            return int(file.read(128).split()[1]) / 1e9
+        return os.open("/proc/thread-self/schedstat", os.O_RDONLY)
     except OSError:
-        return 0.0
+        return None
 
 
 def _read_steal_seconds() -> dict[bytes, float]:
