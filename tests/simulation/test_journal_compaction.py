@@ -45,6 +45,24 @@ def test_segment_that_keeps_writing_keeps_no_old_log_file(cluster: JournalCluste
     assert all(node.read_archive(segment_id) == cluster.committed[segment_id] for node in cluster.nodes)
 
 
+@pytest.mark.parametrize("restart_seconds", [3, LOG_LIFE_SECONDS])
+def test_busy_process_appends_to_archives_only_for_a_snapshot_and_loses_no_item(restart_seconds: float) -> None:
+    cluster = JournalCluster(config=JournalConfig(journal_buffer_bytes=64 << 10))
+    leader, *followers = cluster.nodes
+    payloads = {leader.open_segment(*followers): b"<item %d>" % index * 80 for index in range(8)}
+    for segment_id, payload in payloads.items():
+        cluster.commit_entry(segment_id, payload)
+    cluster.advance_time(restart_seconds)
+
+    for node in cluster.nodes:
+        has_archive = any(name.endswith(".archive") for name in node.disk.files)
+        assert has_archive == (restart_seconds == LOG_LIFE_SECONDS) != has_log_payload(node, b"<item")
+        node.restart()
+    for segment_id, payload in payloads.items():
+        cluster.assert_convergence(segment_id)
+        assert all(node.read_item(segment_id, 0) == payload for node in cluster.nodes)
+
+
 def test_idle_segment_keeps_its_term_and_log_without_any_log_file(cluster: JournalCluster) -> None:
     segment_id, node = fill_segment(cluster), cluster.nodes[0]
     node.journal.transfer_leadership(segment_id)

@@ -197,6 +197,9 @@ class Archive:
             self.missing_indexes.pop(item_index, None)
         self._has_obsolete_tail = file_bytes > size_bytes > 0
 
+    def has_obsolete_bytes(self) -> bool:
+        return self._has_obsolete_tail or bool(self._obsolete_ranges)
+
     def build_operations(self) -> list[StorageOperation]:
         """Return what makes the buffer durable. Call `finish_write` once it has succeeded."""
         operations: list[StorageOperation] = []

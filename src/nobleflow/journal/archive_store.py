@@ -223,9 +223,13 @@ class ArchiveStore:
             for segment_id in [key for key, marker in self.catalog.markers.items() if not marker.remaining_seconds]:
                 self.delete_segment(segment_id)
             self.writer.delete_files(self._write_ahead_log.remove_unused_files())
-        is_filling = self._buffered_bytes >= self._context.config.journal_buffer_bytes // 8
+        buffer_bytes = self._context.config.journal_buffer_bytes
+        is_filling = self._buffered_bytes >= buffer_bytes // 4
         if is_due or is_filling or self.writer.has_urgent_write():
-            self.writer.start_write(self.archives.values())
+            # Only a busy process has syncs to save, and only a write that succeeds makes a failed disk healthy again.
+            min_append_bytes = buffer_bytes // 64
+            is_collecting = self._buffered_bytes >= min_append_bytes and self._context.storage.is_healthy()
+            self.writer.start_write(self.archives.values(), min_append_bytes if is_collecting and not is_filling else 0)
 
     def finish_write(self, *, is_successful: bool) -> None:
         self.writer.finish_write(is_successful=is_successful)

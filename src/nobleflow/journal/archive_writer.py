@@ -59,11 +59,13 @@ class ArchiveWriter:
     def has_urgent_write(self) -> bool:
         return self._pending.has_catalog or bool(self._pending.snapshots)
 
-    def start_write(self, archives: Iterable[Archive]) -> None:
+    def start_write(self, archives: Iterable[Archive], min_append_bytes: int) -> None:
         """Deletions go first, so that they work on a full disk.
 
         Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
         catalog that lists them as erased or names their new index, or the next boot would take them for corrupt.
+
+        Each file costs a sync, so an open segment, whose log has the same items, collects `min_append_bytes` first.
         """
         if not self._storage.can_submit("archive"):
             return
@@ -71,11 +73,13 @@ class ArchiveWriter:
         operations: list[StorageOperation] = [DeleteFile(name) for name in dict.fromkeys(batch.deleted_names)]
         erasing_operations: list[StorageOperation] = []
         for archive in archives:
-            appends, erasures = archive.build_operations(), archive.build_erasing_operations()
-            if appends or erasures:
-                operations += appends
-                erasing_operations += erasures
-                batch.writes.append((archive, len(archive.buffer), len(erasures)))
+            is_referenced = archive.segment_id in self._catalog.markers or archive.segment_id in batch.snapshots
+            if len(archive.buffer) <= (0 if is_referenced else min_append_bytes) and not archive.has_obsolete_bytes():
+                continue
+            erasures = archive.build_erasing_operations()
+            operations += archive.build_operations()
+            erasing_operations += erasures
+            batch.writes.append((archive, len(archive.buffer), len(erasures)))
         operations += [operation for operation, _ in batch.snapshots.values()]
         if batch.has_catalog:
             batch.erasures, content = dict(self._catalog.erasures), encode_catalog(self._catalog)
