@@ -376,8 +376,6 @@ class RouterCore:
             return RequestError("unavailable", "this router's disk is slow or full")
         if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
             return RequestError("unavailable", "the ledger is unreachable")
-        if self._ledger.is_overloaded():
-            return RequestError("unavailable", "the ledger is overloaded")
         if len(self._reader_registry.readers) > self._shedder.stream_limit:
             return RequestError("overloaded", "this router is at its CPU limit")
         return None
