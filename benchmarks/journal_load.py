@@ -85,7 +85,7 @@ class Process:
         if segment_id == self.segment_id:
             self.segment_id = None
 
-    def start_leading(self, segment_id: bytes) -> None:
+    def start_leading(self, segment_id: bytes, leaderless_seconds: float) -> None:
         pass
 
     release_segment = start_leading

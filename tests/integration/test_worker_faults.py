@@ -71,6 +71,20 @@ async def test_stream_continues_when_the_worker_fails(probe: Probe, fault: str) 
     assert stream.failures == []
 
 
+async def test_stream_continues_when_the_worker_goes_silent_with_its_leader(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    leader = await probe.find_leader(stream)
+    replacement = await probe.add_scripted_worker(next(node for node in probe.cluster.routers if node is not leader))
+
+    leader.pause()
+    worker.is_frozen = True
+    await wait_for_author(stream, replacement)
+    leader.resume()
+
+    await verify_handoff(probe, stream, worker.worker_id, replacement)
+
+
 @pytest.mark.parametrize("router_index", [0, 1], ids=["same_router", "other_router"])
 async def test_replaced_worker_that_wakes_with_tokens_and_a_claim_is_fenced(probe: Probe, router_index: int) -> None:
     worker = await probe.add_scripted_worker()

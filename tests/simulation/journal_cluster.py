@@ -134,7 +134,7 @@ class Node:
         applied.append(payload)
         self.cluster.record_commit(segment_id, len(applied) - 1, payload)
 
-    def start_leading(self, segment_id: SegmentId) -> None:
+    def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         assert segment_id not in self.led_segment_ids
         self.led_segment_ids.append(segment_id)
         self.cluster.takeover_count += 1

@@ -227,15 +227,29 @@ def test_hang_during_a_short_prefill_chunk_is_noticed_soon_after_its_predicted_e
     assert other_worker.agent.jobs
 
 
-def test_replacement_prefills_while_a_detached_worker_may_return():
+def fail_router_of_worker(router_index, token_count, *, is_power_loss):
+    """Router 0 leads the stream. Return the cluster, the client and the worker."""
     cluster = create_cluster(worker_count=0, warm_standbys="never")
-    worker = cluster.add_worker(router=cluster.routers[1])
+    worker = cluster.add_worker(router=cluster.routers[router_index])
     cluster.advance_time(1)
     client, _ = start_stream(cluster, prompt_length=2000)
-    cluster.add_worker(router=cluster.routers[0])
-    cluster.advance_time(1)
+    cluster.add_worker(router=cluster.routers[2])
+    client.disconnect()
+    client.connect(cluster.routers[2])
+    cluster.run_until(lambda: len(client.token_ids) >= token_count, step_seconds=0.01)
+    cluster.lose_router(cluster.routers[router_index], is_power_loss=is_power_loss)
+    return cluster, client, worker
+
+
+@pytest.mark.parametrize("token_count", range(100, 110, 2))
+@pytest.mark.parametrize("is_power_loss", [False, True])
+@pytest.mark.parametrize("router_index", [0, 1], ids=["leader", "registry"])
+def test_replacement_prefills_while_a_detached_worker_may_return(router_index, is_power_loss, token_count):
+    cluster, client, worker = fail_router_of_worker(router_index, token_count, is_power_loss=is_power_loss)
     worker.drop(is_silent=True)
-    cluster.routers[1].kill()
+    cluster.advance_time(2.99)
+    assert not any(job.epoch for job in cluster.workers[1].agent.jobs.values())
+
     cluster.run_until(lambda: client.is_finished)
 
     assert 3 < client.get_longest_stall() < 3.2

@@ -43,10 +43,11 @@ class JournalObserver(Protocol):
     def fetch_dependencies(self) -> int:
         """Continue those fetches, and return how many are incomplete. It is called periodically."""
 
-    def start_leading(self, segment_id: SegmentId) -> None:
+    def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         """This process took the segment over, or can commit again, and every earlier entry has been applied.
 
-        Not called for the term that `open_segment` starts.
+        Not called for the term that `open_segment` starts. `leaderless_seconds` have passed since the previous
+        leader's next heartbeat was due; infinite if this member has heard no leader.
         """
 
     def stop_leading(self, segment_id: SegmentId) -> None:

@@ -46,6 +46,7 @@ class Replica:
         self.boot_id = context.member.boot_id
         self._update_peers()
         self.leader_id: ProcessId | None = None
+        self._leader_heard_at = -inf
         self.leadership: Leadership | None = None
         self.election = Election(self)
         self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
@@ -96,6 +97,7 @@ class Replica:
         state = self.leader_id, self.log.term, self.commit_index, self._serving_count
         if state != (leader_id, term, commit_index, len(self.peer_ids) + 1) or self.has_resigned or not self.is_idle():
             return False
+        self._leader_heard_at = self.context.clock.now
         self.election.reset_timer()
         return True
 
@@ -304,7 +306,8 @@ class Replica:
             self.close_position = LogPosition(entry.term, self.applied_index)
         elif (leadership := self.leadership) and leadership.announcement_index == self.applied_index:
             leadership.announcement_index = None
-            self.context.observer.start_leading(self.segment_id)
+            due_time = self._leader_heard_at + _HEARTBEAT_SILENCE_SHARE * self.context.config.election_timeout_seconds
+            self.context.observer.start_leading(self.segment_id, self.context.clock.now - due_time)
 
     def _restore_state(self) -> None:
         if self.unrestored_state is not None:
@@ -328,6 +331,7 @@ class Replica:
         if message.term == log.term:
             assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
             self.leader_id, self._serving_count = sender, message.serving_count
+            self._leader_heard_at = self.context.clock.now
             self.election.abandon_campaign()
             if self._serving_index == inf:
                 self._serving_index = message.commit_index

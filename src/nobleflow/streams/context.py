@@ -25,6 +25,7 @@ class RecordSink(Protocol):
     number: int
     is_forced: bool
     """An operator closes the segment, whose journal may have lost committed entries."""
+    missed_heartbeat_at: float
 
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
 

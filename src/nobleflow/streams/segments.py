@@ -57,6 +57,7 @@ class Segment:
         self.searcher_ids: set[ProcessId] = set()
         """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
+        self.missed_heartbeat_at = -inf
         self._lost_leadership_count = 0
         self.is_forced = False
         self.accepts_streams = False
@@ -150,8 +151,9 @@ class Segment:
             else:
                 close_segment()
 
-    def start_leading(self) -> None:
+    def start_leading(self, leaderless_seconds: float) -> None:
         self.is_leading, context = True, self._table.context
+        self.missed_heartbeat_at = context.clock.monotonic() - leaderless_seconds
         self._delay_cause = StallCause.LEADER_CHANGE
         for index, stream in self.streams.items():
             if stream.info is None:
@@ -312,11 +314,11 @@ class SegmentTable:
         self.context.vocabularies.check_timeouts(self.journal)
         return self.context.vocabularies.count_missing_vocabularies()
 
-    def start_leading(self, segment_id: SegmentId) -> None:
+    def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         segment = self.get_segment(segment_id)
         self.context.metrics.takeover_count += 1
         logger.info("took over a segment", extra={"segment_id": segment_id.hex(), "streams": len(segment.streams)})
-        segment.start_leading()
+        segment.start_leading(leaderless_seconds)
 
     def stop_leading(self, segment_id: SegmentId) -> None:
         segment = self.get_segment(segment_id)

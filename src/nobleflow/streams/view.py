@@ -30,6 +30,10 @@ class StreamView:
         return self.row.handle
 
     @property
+    def missed_heartbeat_at(self) -> float:
+        return self._segment.missed_heartbeat_at
+
+    @property
     def is_accepted(self) -> bool:
         return self._state.info is not None
 

@@ -103,7 +103,7 @@ class Process:
     def fetch_dependencies(self) -> int:
         return 0
 
-    def start_leading(self, segment_id: SegmentId) -> None:
+    def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         pass
 
     stop_leading = release_segment = start_leading

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import Protocol, Self
 
+from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
@@ -58,6 +59,10 @@ class ManagedStream(Protocol):
     @property
     def last_token_at(self) -> float:
         """0 until there is a token."""
+
+    @property
+    def missed_heartbeat_at(self) -> float:
+        """When the previous leader's next heartbeat was due, or -inf."""
 
     # The committed state.
 
@@ -123,6 +128,7 @@ class JobProxy:
         if self.registry_id is None:
             self.condition, self.start_offset = "detached", self._stream.assignments[-1].start_offset
             self.detached_at = self.predicted_at = self.deadline = now
+            self.condition_since = _bound_failure_time(self._stream.missed_heartbeat_at, now)
 
     @classmethod
     def from_offer(
@@ -203,6 +209,8 @@ class JobProxy:
         if condition != self.condition and self.condition != "invalid":
             self.condition = condition
             self.condition_since = now
+            if condition == "detached":
+                self.condition_since = _bound_failure_time(self.heard_at + RENEWAL_INTERVAL_SECONDS, now)
 
     def apply_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
         previous = self.report
@@ -308,3 +316,11 @@ class JobProxy:
         self._revoke_grant()
         if self.registry_id is not None and self.refusal is None:
             self._outbox.send(self.registry_id, command)
+
+
+def _bound_failure_time(message_due_at: float, now: float) -> float:
+    """Return by when a silent router had failed. Its workers are awaited from then on, so its detection adds no stall.
+
+    A far longer silence is an outage or congestion, which has delayed the workers too, so their time starts `now`.
+    """
+    return message_due_at if 0 < now - message_due_at < 2 * LEASE_TIMEOUT_SECONDS else now
