@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from nobleflow.router import core, core_pacing
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ROUND_TRIP_SECONDS = 0.3
@@ -81,6 +82,27 @@ def test_reader_that_returns_does_not_wait_for_the_worker():
     finish_stream(cluster, client)
 
 
+def test_first_tokens_of_a_returning_reader_wait_for_neither_a_tick_nor_the_pacer(monkeypatch):
+    monkeypatch.setattr(core, "compute_batching_share", lambda stream_count: 1.0)
+    monkeypatch.setattr(core_pacing, "TOKEN_FRAMES_PER_SECOND", 1)
+    cluster = SimulatedCluster(router_count=9).start()
+    leader = cluster.routers[0]
+    neighbor_ids = {peer.info.router_id for peer in leader.processes[0].core._membership.list_neighbors()}
+    remote = next(router for router in cluster.routers[1:] if router.router_id not in neighbor_ids)
+    cluster.add_worker(router=leader, decode_tokens_per_second=40)
+    cluster.advance_time(1.5)
+    clients = [cluster.open_stream(router=leader, answer_length=800, max_tokens=800) for _ in range(2)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    for index in range(12):
+        client = clients[index % 2]
+        client.disconnect()
+        cluster.advance_time(0.5 + 0.007 * index)
+        token_count = len(client.token_ids)
+        client.connect(remote)
+        cluster.advance_time(0.04)
+        assert len(client.token_ids) > token_count
+
+
 def test_routers_that_drain_together_do_not_wait_for_each_other():
     cluster, client, _ = start_stream()
     for process in cluster.list_processes():
@@ -104,8 +126,8 @@ def test_full_segment_is_transferred_late_unless_admission_waits_for_the_restart
     cluster.advance_time(3)
     clients = [cluster.open_stream(router=router, answer_length=400, max_tokens=400) for _ in range(110)]
     cluster.run_until(lambda: all(client.token_ids for client in clients))
-    core = router.processes[0].core
-    core.start_drain()
+    [process] = router.processes
+    process.core.start_drain()
     cluster.advance_time(3)
-    assert bool(core.get_load().stream_count) == is_deferred
-    cluster.run_until(core.is_drained, 15)
+    assert bool(process.core.get_load().stream_count) == is_deferred
+    cluster.run_until(process.core.is_drained, 15)

@@ -76,6 +76,36 @@ def test_cut_off_routers_spread_their_readers_over_the_other_side():
     assert len(first_urls) > 3 and first_urls <= {router.url for router in majority}
 
 
+def test_isolated_leader_sends_its_reader_away_as_soon_as_it_steps_down():
+    cluster, client, _ = start_stream()
+    response, core = client.response, cluster.routers[0].processes[0].core
+    cluster.isolate_router(cluster.routers[0])
+    cluster.run_until(lambda: not core.get_load().stream_count, step_seconds=0.01)
+    cluster.advance_time(0.07)
+    assert response.error
+
+
+def test_worker_does_not_use_a_spare_connection_on_the_wrong_side():
+    cluster = SimulatedCluster(router_count=7).start()
+    leader = cluster.routers[0]
+    workers = [cluster.add_worker(router=leader, slot_count=1, decode_tokens_per_second=40) for _ in range(4)]
+    cluster.run_until(lambda: all(worker.spare_routers for worker in workers), 20)
+    clients = [cluster.open_stream(router=leader, answer_length=400, max_tokens=400) for _ in workers]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    member_ids = get_segment_members(parse_receipt(clients[0].receipt).segment_id)
+    followers = [cluster.network.processes[member_id].router for member_id in member_ids[1:]]
+    others = [router for router in cluster.routers[1:] if router not in followers]
+    assert any(worker.spare_routers[-1] in others for worker in workers)
+    for router in followers:
+        cluster.isolate_router(router, [leader, *others])
+
+    def have_workers_moved():
+        assert not any(worker.link.process.router in others for worker in workers)
+        return all(worker.link.process.router in followers for worker in workers)
+
+    cluster.run_until(have_workers_moved, 1.5, step_seconds=0.01)
+
+
 def test_election_after_a_silent_loss_keeps_the_reader_on_its_router():
     cluster, client, followers = start_stream()
     client.disconnect()

@@ -37,6 +37,9 @@ class Reachability:
         self._unanswered_since: dict[ProcessId, float] = {}
         self._surveyed_peers: list[ProcessInfo] = []
         """One process of each of the next routers that were alive when a partition was first suspected."""
+        self._answered_ids: set[ProcessId] = set()
+        """Those that have replied since then."""
+        self._failing_ids: set[ProcessId] = set()
         self._read_at = self._next_probe_at = self._survey_until = -inf
 
     def watch_members(self, receipt: str) -> None:
@@ -69,11 +72,19 @@ class Reachability:
         first_choices = members
         if is_cut_off:
             self._extend_survey()
-            first_choices = [info for info in self._surveyed_peers if self._is_unreachable(info.process_id)] or members
+            first_choices = [
+                info
+                for info in self._surveyed_peers
+                if self._is_unreachable(info.process_id, is_suspect=info.process_id not in self._answered_ids)
+            ] or members
         if not first_choices:
             return []
         first = first_choices[checksum % len(first_choices)]
         return [first, *(info for info in members if info.router_id != first.router_id)]
+
+    def is_on_same_side(self, worker_url: str | None) -> bool:
+        """Return whether that router has replied since a partition was suspected."""
+        return worker_url in {info.worker_url for info in self._surveyed_peers if info.process_id in self._answered_ids}
 
     def list_remote_peers(self) -> list[Peer]:
         """Return the live processes of other routers."""
@@ -83,6 +94,7 @@ class Reachability:
     def receive_probe(self, sender_id: ProcessId, probe: Probe) -> None:
         if probe.is_reply:
             self._unanswered_since.pop(sender_id, None)
+            self._answered_ids.add(sender_id)
         else:
             self._outbox.send(sender_id, Probe(is_reply=True))
 
@@ -94,6 +106,7 @@ class Reachability:
         self._next_probe_at = now + PROBE_INTERVAL_SECONDS * self._outbox.timeout_factor
         self._watched_until = {key: time for key, time in self._watched_until.items() if time > now}
         failing_peers = [peer for peer in map(self._membership.get_peer, self._list_failing_ids()) if peer]
+        self._failing_ids = {peer.info.process_id for peer in failing_peers}
         if len({peer.info.router_id for peer in failing_peers if peer.is_alive}) > 1:
             self._extend_survey()
         elif now > self._survey_until:
@@ -117,10 +130,13 @@ class Reachability:
         if not self._surveyed_peers:
             infos = {peer.info.router_id: peer.info for peer in self.list_remote_peers()}
             self._surveyed_peers = list(infos.values())[:_MAX_SURVEYED_ROUTERS]
+            self._answered_ids.clear()
 
-    def _is_unreachable(self, process_id: ProcessId) -> bool:
-        timeout_seconds = PROBE_TIMEOUT_SECONDS * self._outbox.timeout_factor
-        return self._unanswered_since.get(process_id, inf) < self._read_at - timeout_seconds
+    def _is_unreachable(self, process_id: ProcessId, *, is_suspect: bool) -> bool:
+        """One missed probe suffices for a process that has been silent before."""
+        timeout_seconds = PROBE_INTERVAL_SECONDS if is_suspect else PROBE_TIMEOUT_SECONDS
+        silence_seconds = self._read_at - self._unanswered_since.get(process_id, inf)
+        return silence_seconds > timeout_seconds * self._outbox.timeout_factor
 
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""
@@ -132,4 +148,4 @@ class Reachability:
                 # Gossip's verdict stands for a short silence, which decides nothing while peers are slow.
                 self._unanswered_since[member_id] = self._read_at - 2 * PROBE_TIMEOUT_SECONDS
             self._watched_until[member_id] = self._read_at + _WATCH_SECONDS * self._outbox.timeout_factor
-        return list(filter(self._is_unreachable, remote_ids))
+        return [key for key in remote_ids if self._is_unreachable(key, is_suspect=key in self._failing_ids)]

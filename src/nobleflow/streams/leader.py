@@ -203,7 +203,10 @@ class StreamLeader:
             self._segment.append_record(End(self._stream_index, reason, prompt_token_count))
 
     def handle_committed_tokens(self) -> None:
-        if self.state.token_count >= self._writer.row.next_offset:
+        if not self._finish_reason:
+            if self._subscriptions.flush_first_tokens():
+                self._segment.unwatch_tokens(self)
+        elif self.state.token_count >= self._writer.row.next_offset:
             self._segment.unwatch_tokens(self)
             self._deliver_whole_answer(self._context.clock.monotonic())
 
@@ -242,6 +245,8 @@ class StreamLeader:
                 if self.state.info and not request.is_buffered:
                     self._acknowledge_receipt(now)
                 self._deliver_whole_answer(now, request.next_offset)
+            if self._phase is Phase.PAUSED:
+                self._segment.watch_tokens(self)
             self._review_consumers(now)
         self._schedule_checks()
 

@@ -113,6 +113,8 @@ class Reader:
             return self._build_request()
         self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
         self._context.leases.add_lease(self.lease, self)
+        if not self.is_caller:  # Its stream may be stalled, so its request does not wait for the tick.
+            self._context.outbox.request_proposal()
         return self._build_request()
 
     def subscribe(self, now: float) -> None:

@@ -178,6 +178,14 @@ class Subscriptions:
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
             self._outbox.send(subscription.process_id, update)
 
+    def flush_first_tokens(self) -> bool:
+        """Tokens that end a stall must not wait in the frame pacer. Return False until they have committed."""
+        if any(entry.token_count == self._state.token_count for entry in self._subscriptions.values()):
+            return not self.has_leases
+        for process_id, reader_id in self._live_readers:  # An empty update is due at once, with all that precedes it.
+            self._outbox.send(process_id, ReaderUpdate(reader_id, None, None, 0, None))
+        return True
+
     def release_readers(self) -> None:
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()

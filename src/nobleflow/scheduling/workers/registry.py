@@ -317,4 +317,5 @@ class WorkerRegistry:
             url = members[0].worker_url if members else None
             # A worker that is still re-attaching may have left a partition to the same side, so it is sent to a member.
             is_reattaching = now - session.worker.connected_at <= REATTACHMENT_TIMEOUT_SECONDS
-            self.move_worker(session, url, now, prefers_spare=not is_reattaching)
+            is_spare_cut_off = self._reachability.is_on_same_side(session.advertised_urls.spare_url)
+            self.move_worker(session, url, now, prefers_spare=not (is_reattaching or is_spare_cut_off))
