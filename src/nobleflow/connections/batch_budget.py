@@ -8,6 +8,10 @@ OTHER_WORK_SHARE = 0.25
 MIN_BATCH_SECONDS = 0.001
 """Passes without other work are short, so the queues also get all time that would be idle."""
 MAX_BATCH_SECONDS = 0.02
+BURST_WORK_SHARE = 1.5
+MAX_CREDIT_SECONDS = 0.75
+CREDIT_PER_SECOND = 0.2
+"""The queues save the unused part of their fifth for a failed router's clients (journal/failover-phases.md)."""
 STARTUP_BATCH_SECONDS = 0.06
 """After a restart of all routers, nearly every stream is waiting for a handshake (journal/reconnect-storms.md)."""
 STARTUP_SECONDS = 15.0
@@ -18,10 +22,12 @@ class BatchBudget:
 
     def __init__(self) -> None:
         self._startup_end_time = time.monotonic() + STARTUP_SECONDS
-        self._queue_seconds = 0.0
+        self._queue_seconds = self._credit_seconds = 0.0
+        self._credited_at = time.monotonic()
 
     def record_queue_work(self, cpu_seconds: float) -> None:
         self._queue_seconds += cpu_seconds
+        self._credit_seconds -= cpu_seconds
 
     def measure_other_work(self, cpu_seconds: float) -> float:
         """Return how much of the thread's `cpu_seconds` was not for the queues."""
@@ -29,6 +35,9 @@ class BatchBudget:
 
     def choose_batch_seconds(self, other_seconds: float, now: float, is_startup_delayed: Callable[[], bool]) -> float:
         """`other_seconds` is the other work since the table's previous batch."""
+        credit_seconds = self._credit_seconds + CREDIT_PER_SECOND * (now - self._credited_at)
+        self._credit_seconds, self._credited_at = min(max(credit_seconds, 0.0), MAX_CREDIT_SECONDS), now
         if now < self._startup_end_time:
             return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
-        return min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
+        burst_seconds = min(BURST_WORK_SHARE * other_seconds, self._credit_seconds, STARTUP_BATCH_SECONDS)
+        return max(min(OTHER_WORK_SHARE * other_seconds, MAX_BATCH_SECONDS), burst_seconds, MIN_BATCH_SECONDS)

@@ -118,6 +118,7 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
         tasks.append(asyncio.create_task(protocol.connection.charge_coroutine(run_task())))
 
     monkeypatch.setattr(batch_budget, "STARTUP_SECONDS", startup_seconds)
+    monkeypatch.setattr(batch_budget, "MAX_CREDIT_SECONDS", 0)
     counts, tasks, pass_index = Counter(), [], 0
     async with serve_echo() as server:
         server.table.is_startup_delayed = lambda: is_delayed
@@ -129,6 +130,25 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
             cpu_clock.seconds += other_seconds
             await asyncio.sleep(0)
     assert list(counts.values())[-2] == pytest.approx(batch_seconds / 0.003, abs=1)
+
+
+def test_saved_credit_lets_one_burst_exceed_the_share_of_a_saturated_process(cpu_clock):
+    def measure_queue_share(queue_seconds):
+        started_at, used_seconds = cpu_clock.seconds, 0.0
+        while used_seconds < queue_seconds:
+            cpu_clock.seconds += 0.02
+            batch_seconds = budget.choose_batch_seconds(0.02, batch_budget.time.monotonic(), lambda: False)
+            budget.record_queue_work(batch_seconds)
+            cpu_clock.seconds += batch_seconds
+            used_seconds += batch_seconds
+        return used_seconds / (cpu_clock.seconds - started_at)
+
+    budget = BatchBudget()
+    for _ in range(2):
+        cpu_clock.seconds += 60
+        assert measure_queue_share(1.0) == pytest.approx(0.6)
+        measure_queue_share(0.3)
+        assert measure_queue_share(5.0) == pytest.approx(0.2, abs=0.005)
 
 
 async def test_batch_of_one_table_does_not_lengthen_that_of_another(cpu_clock):
