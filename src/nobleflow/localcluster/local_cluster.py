@@ -178,7 +178,7 @@ class LocalCluster:
         """SIGKILL `nodes` together. With `power_loss`, connections stay half-open and unsynced writes are lost."""
         if power_loss and not (self.config.network_faults and self.config.disk_faults):
             raise ClusterError(f"{power_loss=} needs a cluster with network_faults=True and disk_faults=True")
-        for node in nodes:
+        for node in nodes if power_loss or len(nodes) > 1 else ():
             node.pause()
         if power_loss:
             for node in nodes:

@@ -43,6 +43,7 @@ class Node:
         self.is_paused = False
         self._leader: subprocess.Popen[bytes] | None = None
         self._exiting_processes: list[psutil.Process] = []
+        self._measured_processes: list[psutil.Process] = []
         self._is_exit_accounted_for = True
         self._leader_exits: list[UnplannedExit] = []
         self._acknowledged_exits: list[UnplannedExit] = []
@@ -70,6 +71,8 @@ class Node:
         assert not self._owns_process_group(), f"node_id={self.node_id}: wait_for_exit must precede another start"
         # Settings meant for the user's own deployment must not reach these nodes.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("NOBLEFLOW_")}
+        # An installed package has bytecode. Without it, every start of a router takes 0.4 s longer.
+        environment.pop("PYTHONDONTWRITEBYTECODE", None)
         with self.log_file.open("ab") as log:
             self._log_offset = log.tell()
             self._leader = subprocess.Popen(
@@ -166,6 +169,7 @@ class Node:
         return not self._owns_process_group() or bool(os.waitid(os.P_PID, self.pid, _PEEK_EXIT_OPTIONS))
 
     def _measure_usage(self, processes: list[psutil.Process]) -> Usage:
+        self._measured_processes = processes
         cpu_seconds, rss_bytes = self._earlier_cpu_seconds, 0
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
@@ -223,6 +227,14 @@ class RouterNode(ServerNode):
     @property
     def peer_address(self) -> str:
         return f"{self.host}:{self.peer_port}"
+
+    def kill(self) -> None:
+        """A router is one process group, so it needs no freeze, whose duration would add to its streams' stalls."""
+        if self.is_running:
+            self._measure_usage(self._measured_processes)
+            self._is_exit_accounted_for = True
+            os.killpg(self.pid, signal.SIGKILL)
+        super().kill()
 
     def build_description(self) -> dict[str, object]:
         return super().build_description() | {"url": self.url, "worker_url": self.worker_url}
