@@ -52,7 +52,7 @@ class Session:
         job.priority = Priority.HANDOFF
         self._pool.add_job(job, self._worker)
         stream_seconds = self._fleet.stream_seconds * self._fleet.random.lognormvariate(-(0.75**2) / 2, 0.75)
-        self._fleet.events.schedule(stream_seconds / 30, setattr, job, "prefill_position", job.context_token_count)
+        self._fleet.events.schedule(stream_seconds / 30, setattr, job, "is_prefilling", False)
         self._fleet.events.schedule(stream_seconds, self.end_job, job.receipt)
         self._worker.jobs[job.receipt] = job
 

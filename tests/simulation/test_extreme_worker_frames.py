@@ -7,11 +7,11 @@ from typing import get_args
 
 import pytest
 
+from nobleflow.dataplane.prefills import MAX_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol import worker as frames
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.router.core_config import CoreConfig
-from nobleflow.scheduling.workers.estimates import MAX_PREFILL_TOKENS_PER_SECOND
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 COUNTS = [0, 1, 2, 20, 3000, 4095, 131_071, (1 << 31) - 1]

@@ -29,12 +29,10 @@ from nobleflow.dataplane.kernels import (
 from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
 from nobleflow.dataplane.message_queue import MessageQueue
+from nobleflow.dataplane.prefills import JobRow, predict_chunk_seconds, record_prefill
 from nobleflow.dataplane.tables import (
     INDEX_MASK,
-    Int32,
     Table,
-    TableRow,
-    define_row,
     find_row,
     prefetch_row,
     reserve_memory,
@@ -62,35 +60,14 @@ class IngressEvent(IntEnum):
     # About a worker.
     MALFORMED = 0
     REPORTED = 1
-    """It follows a report's other events, and every report of a watched worker. The value is 1 after a step."""
+    """The worker is watched, or the report's events may change its running chunk. The value is 1 after a step."""
     # About a job.
     PREFILLED = 2
-    """The value is the position."""
     DECODING = 3
-    """A watched job has advanced."""
+    """A job that is watched, or whose prefill seemed incomplete, has a new token."""
     FINISHED = 4
     EARLY_TOKENS = 5
     """The value is for `read_item`."""
-
-
-@define_row
-class JobRow(TableRow):
-    leader_id: int
-    writer_handle: int
-    """In the leader's process. Only the worker of a stream's epoch has a job that knows it."""
-    progress_at: float
-    epoch: Int32
-    next_offset: Int32
-    worker_index: Int32
-    worker_handle: Int32
-    """The number by which the worker's reports name the job; -1 until the worker has accepted it."""
-    reviewed_offset: Int32
-    """`next_offset` at the previous review of the decode speed; -1 if the job was not decoding."""
-    last_run_index: Int32
-    """In the batch that last had a run of this job."""
-    awaits_assign: bool
-    has_sent_last_token: bool
-    is_watched: bool
 
 
 class Ingress(Generic[Worker, Job]):
@@ -158,7 +135,6 @@ def _record_liveness(worker: WorkerRow, words: Words, start: int, read_interval_
     if step_count == worker.step_count:
         return False
     worker.step_count, worker.reported_step_seconds = step_count, get_item(words, start + 1) / 1e6
-    expect_step(worker, max(worker.reported_step_seconds, worker.min_step_seconds), now)
     return True
 
 
@@ -238,7 +214,8 @@ def _parse_reports(
             if job.worker_index != worker_index or job.worker_handle != worker_handle:
                 continue
             if kind == PREFILL_KIND:
-                event_count = append_event(events, event_count, IngressEvent.PREFILLED.value, job.handle, offset)
+                if record_prefill(worker, job, offset, now):
+                    event_count = append_event(events, event_count, IngressEvent.PREFILLED.value, job.handle, 0)
                 continue
             if kind == EARLY_TOKENS_KIND:
                 event_count = append_event(events, event_count, IngressEvent.EARLY_TOKENS.value, job.handle, start)
@@ -260,12 +237,17 @@ def _parse_reports(
             item_count += 1
             if new_token_count:
                 job.next_offset, job.progress_at = offset + token_count, now
-                if job.is_watched:
-                    job.is_watched = False
+                if job.is_watched or job.prefill_position < job.context_token_count:
+                    job.is_watched, job.prefill_position = False, job.context_token_count
                     event_count = append_event(events, event_count, IngressEvent.DECODING.value, job.handle, 0)
             if finish_code:
                 event_count = append_event(events, event_count, IngressEvent.FINISHED.value, job.handle, 0)
-        if worker.is_watched or event_count > previous_event_count:
+        job = jobs[worker.prefill_job_index]
+        worker.min_step_seconds = predict_chunk_seconds(worker, job) if job.handle else 0.0
+        if has_stepped:
+            expect_step(worker, max(worker.reported_step_seconds, worker.min_step_seconds), now)
+        has_chunk = worker.min_step_seconds > 0 or worker.has_waiting_prefill
+        if worker.is_watched or (has_chunk and event_count > previous_event_count):
             event_count = append_event(
                 events, event_count, IngressEvent.REPORTED.value, worker.handle, int(has_stepped)
             )

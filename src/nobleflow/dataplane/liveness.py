@@ -54,6 +54,15 @@ class WorkerRow(TableRow):
     """The predicted time of the running prefill chunk, or 0."""
     prefill_progress_at: float
     decode_step_seconds: float
+    prefill_job_index: Int32
+    """The job whose chunk is running, or 0."""
+    has_waiting_prefill: bool
+    is_prefill_measured: bool
+    chunk_tokens: int
+    sampled_at: float
+    sampled_work: float
+    sampled_seconds: float
+    seconds_per_work: float
 
 
 @compile_helper

@@ -16,9 +16,6 @@ class MessageQueue:
     def __len__(self) -> int:
         return len(self._handles)
 
-    def __contains__(self, handle: int) -> bool:
-        return bool(self._handles) and handle in np.frombuffer(self._handles, np.int64)
-
     def add_message(self, handle: int, data: bytes) -> None:
         if not self._handles:
             self._request_flush()

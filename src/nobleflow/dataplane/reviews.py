@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 
 from nobleflow.dataplane.batches import append_event, create_events
-from nobleflow.dataplane.ingress import JobRow
 from nobleflow.dataplane.kernels import compile_helper, compile_kernel
 from nobleflow.dataplane.liveness import WorkerRow, compute_ping_sequence
+from nobleflow.dataplane.prefills import JobRow
 from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
 
 IDLE_JOB_SECONDS = 0.5

@@ -4,8 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from nobleflow.dataplane.ingress import Ingress, IngressEvent, JobRow
+from nobleflow.dataplane.ingress import Ingress, IngressEvent
 from nobleflow.dataplane.liveness import MIN_MARGIN_SECONDS, compute_ping_sequence
+from nobleflow.dataplane.prefills import JobRow
+from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, encode_frame
 from tests.unit.dataplane.support import list_runs
 from tests.worker_frames import decode_worker_frame
@@ -76,12 +78,49 @@ def test_handle_of_a_removed_job_does_not_reach_the_next_owner_of_its_row():
 
 def test_everything_but_plain_tokens_is_an_event():
     registry = Registry()
-    registry.job.is_watched = True
+    registry.job.is_watched = registry.worker.is_watched = True
+    registry.job.context_token_count = 40
     runs = [JobRun(HANDLE, 0, 4, [8], "stop", 4), JobRun(HANDLE, EPOCH, 0, [1]), JobRun(HANDLE, EPOCH, 1, [], "stop")]
     _, events = registry.receive_reports(Report(runs, 1, 0.0, [PrefillProgress(HANDLE, 40)]))
     kinds = "PREFILLED EARLY_TOKENS DECODING FINISHED REPORTED"
     assert [kind.name for kind, _ in events] == kinds.split()
-    assert (events[0][1], registry.ingress.read_item(events[1][1]), events[4][1]) == (40, (4, 4, [8], True), 1)
+    assert (registry.ingress.read_item(events[1][1]), events[4][1]) == ((4, 4, [8], True), 1)
+
+
+def start_prefill(token_count):
+    registry = Registry()
+    registry.job.context_token_count = token_count
+    registry.worker.prefill_job_index, registry.worker.chunk_tokens, registry.worker.prefill_progress_at = 1, 500, 9.0
+    return registry
+
+
+def report_positions(registry, *positions, now):
+    reports = [Report([], position, 0.0, [PrefillProgress(HANDLE, position)]) for position in positions]
+    return [kind for kind, _ in registry.receive_reports(*reports, now=now)[1]]
+
+
+def test_prefill_progress_moves_the_step_deadline_and_only_its_end_is_an_event():
+    registry = start_prefill(1400)
+    assert report_positions(registry, 200, 500, 400, now=10.0) == []
+    assert registry.job.prefill_position == 500
+    assert registry.worker.seconds_per_work == pytest.approx(1 / compute_prefill_work(500))
+    chunk_seconds = compute_prefill_work(1000) / compute_prefill_work(500) - 1
+    assert registry.worker.step_deadline == pytest.approx(10 + 1.1 * chunk_seconds + 0.1)
+
+    assert report_positions(registry, 9999, now=12.0) == [IngressEvent.PREFILLED]
+    assert (registry.job.prefill_position, registry.worker.step_deadline) == (1400, pytest.approx(12.1))
+
+
+@pytest.mark.parametrize("flag", ["awaits_assign", "is_stalled"])
+def test_progress_for_which_a_leader_waits_is_one_event_in_a_batch(flag):
+    registry = start_prefill(1400)
+    setattr(registry.job, flag, True)
+    assert report_positions(registry, 1, 2, 3, now=10.0) == [IngressEvent.PREFILLED, IngressEvent.REPORTED]
+
+
+def test_token_completes_a_prefill_whose_end_was_not_reported():
+    _, events = start_prefill(1400).receive_runs(JobRun(HANDLE, EPOCH, 0, [1]), JobRun(HANDLE, EPOCH, 1, [2]))
+    assert [kind for kind, _ in events] == [IngressEvent.DECODING]
 
 
 def test_report_moves_the_deadlines_and_its_echo_measures_the_round_trip():

@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
+from nobleflow.dataplane.prefills import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
@@ -21,7 +22,6 @@ from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, Fence, Rule, State
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
 from nobleflow.scheduling.slots.acquisition import SlotSeeker
-from nobleflow.scheduling.workers.estimates import MIN_PREFILL_TOKENS_PER_SECOND
 
 logger = logging.getLogger(__name__)
 

@@ -45,7 +45,7 @@ class FailureDetector:
             expect_step(self._worker.row, self._worker.estimates.decode_step_seconds, now)
 
     def finish_report(self, now: float, *, has_stepped: bool) -> None:
-        """Revise the deadlines after a report that had events, or that came from a watched worker."""
+        """Revise the deadlines after `IngressEvent.REPORTED`."""
         worker, row = self._worker, self._worker.row
         is_false_alarm = row.is_silent or (worker.is_overdue and has_stepped)
         row.is_silent = False

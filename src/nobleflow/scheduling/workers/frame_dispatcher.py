@@ -51,7 +51,7 @@ class FrameDispatcher:
         self._context.ingress.reports.add_message(self.worker_handle, data)
 
     def receive_frame(self, frame: ControlFrame) -> None:
-        self._parse_earlier_reports()
+        self._owner.parse_reports()
         session = self._session
         try:
             if session is None:
@@ -62,13 +62,9 @@ class FrameDispatcher:
             self._reject(Rejected(str(error), is_permanent=False))
 
     def handle_disconnect(self) -> None:
-        self._parse_earlier_reports()
+        self._owner.parse_reports()
         if self._session is not None:
             self._owner.close_session(self._session, keeps_jobs=False)
-
-    def _parse_earlier_reports(self) -> None:
-        if self.worker_handle in self._context.ingress.reports:
-            self._owner.parse_reports()
 
     def _receive_hello(self, frame: ControlFrame) -> None:
         if self._is_rejected:

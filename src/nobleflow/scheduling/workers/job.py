@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from nobleflow.cluster.lease import SourceLease
-from nobleflow.dataplane.ingress import JobRow
+from nobleflow.dataplane.prefills import JobRow
 from nobleflow.dataplane.tables import RowField
 from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.workers.run_history import Writer
@@ -19,13 +19,11 @@ class Job:
     row: JobRow = field(default_factory=lambda: JobRow(awaits_assign=True, reviewed_offset=-1))
     prompt_token_count: int = 0
     prefix_token_count: int = 0
-    prefill_position: int = 0
+    is_prefilling: bool = True
+    """It is in its worker's prefill queue."""
     is_prepared: bool = False
     is_accepted: bool = False
     holds_slot: bool = True
-    is_stalled: bool = False
-    is_restored: bool = False
-    """The job began on an earlier connection, so its prefill position was unknown."""
     decodes: bool = False
     """It was told to generate before it has an epoch."""
     early_token_ids: list[int] = field(default_factory=list)
@@ -37,11 +35,16 @@ class Job:
     """Both are unknown for a restored job until its leader names them. It cannot be preempted meanwhile."""
     classified_at: float = 0.0
     prepared_at: float = 0.0
-    max_chunk_seconds: float = 0.0
     may_use_standby_slot: bool = False
     """It was prepared as a warm standby."""
     previous_writer: Writer | None = None
     """Where its tokens went before its current leader."""
+
+    def __post_init__(self) -> None:
+        self.row.context_token_count = self.context_token_count
+
+    def set_context_size(self, token_count: int) -> None:
+        self.context_token_count = self.row.context_token_count = token_count
 
     def set_writer(self, leader_id: int, writer_handle: int) -> None:
         row = self.row
@@ -63,10 +66,11 @@ class Job:
     awaits_assign = RowField[bool]()
     """No `Assign` has been sent on this connection."""
     has_sent_last_token = RowField[bool]()
-
-    @property
-    def is_prefilling(self) -> bool:
-        return self.prefill_position < self.context_token_count
+    prefill_position = RowField[int]()
+    max_chunk_seconds = RowField[float]()
+    is_stalled = RowField[bool]()
+    is_restored = RowField[bool]()
+    """The job began on an earlier connection, so its prefill position was unknown."""
 
     @property
     def needs_steps(self) -> bool:

@@ -64,6 +64,7 @@ class JobTable:
         """A job is urgent while a stalled stream waits for its first token."""
         if is_urgent != (job in self._urgent_jobs):
             self._urgent_jobs ^= {job}
+            job.row.is_watched |= is_urgent
             self._connection.set_urgent(bool(self._urgent_jobs))
 
     def remove_job(self, job: Job) -> None:

@@ -77,7 +77,7 @@ class WorkerSession:
     def handle_job_event(self, event: int, job: Job, value: int, now: float) -> None:
         """Apply what a report says about a job, beyond its tokens."""
         if event == IngressEvent.PREFILLED:
-            self._record_prefill(job, value, now)
+            self._record_prefill(job, now)
         elif event == IngressEvent.DECODING:
             self.jobs.set_urgent(job, is_urgent=False)
             if job.is_stalled or job.is_prefilling:
@@ -102,12 +102,12 @@ class WorkerSession:
         job.is_accepted = True
         job.progress_at = now
         job.prompt_token_count = accepted.prompt_token_count
-        job.context_token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
+        job.set_context_size(max(1, accepted.prompt_token_count + job.prefix_token_count))
         # Cached tokens are no sample of the worker's speed. The report of the last token ends the prefill.
         job.prefill_position = min(accepted.cached_token_count, job.context_token_count - 1)
         if worker.prefilling_jobs[0] is job:
             worker.prefill_progress_at = now
-        worker.row.heard_at, worker.row.is_watched = now, True
+        worker.row.heard_at = now
         expect_report(worker.row)
         self.jobs.send_report(job, now)
 
@@ -136,7 +136,7 @@ class WorkerSession:
         job.holds_slot = not status.is_finished
         # Hello does not tell the position. The first progress or token corrects it, and is not used as a sample.
         job.prefill_position = context_token_count if status.is_finished else 0
-        job.is_restored = True
+        job.is_restored, job.is_prefilling = True, job.prefill_position < context_token_count
         self.jobs.add_job(job, now)
         self._context.ingress.bind_job(job.row, status.handle)
         self.jobs.send_report(job, now)
@@ -260,7 +260,7 @@ class WorkerSession:
             if not job.is_prefilling:
                 self.worker.enqueue_prefill(job, now + self.worker.estimates.round_trip_seconds)
                 job.progress_at = now
-            job.context_token_count += token_count - job.prefix_token_count
+            job.set_context_size(job.context_token_count + token_count - job.prefix_token_count)
             job.prefix_token_count = token_count
             job.early_token_ids, job.has_early_tokens = [], False
 
@@ -278,17 +278,10 @@ class WorkerSession:
                 self.jobs.set_urgent(job, is_urgent=False)
                 self._record_decoding(job, now)
 
-    def _record_prefill(self, job: Job, position: int, now: float) -> None:
-        worker = self.worker
-        position = min(position, job.context_token_count)
-        if position <= job.prefill_position:
-            return
-        if not job.is_restored and worker.prefilling_jobs[0] is job:
-            worker.estimates.record_prefill(job.prefill_position, position, now - worker.prefill_progress_at)
-        worker.prefill_progress_at = job.progress_at = now
-        job.prefill_position = position
-        if not job.is_prefilling:
-            worker.prefilling_jobs.remove(job)
+    def _record_prefill(self, job: Job, now: float) -> None:
+        job.row.has_prefill_event = False
+        if job.row.prefill_position == job.context_token_count:
+            self.worker.dequeue_prefill(job)
         was_stalled, job.is_stalled = job.is_stalled, False
         if (was_stalled or job.awaits_assign) and job.lease.source_id is not None:
             self.jobs.send_report(job, now)

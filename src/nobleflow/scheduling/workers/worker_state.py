@@ -4,7 +4,8 @@ from bisect import insort
 from math import inf
 
 from nobleflow.dataplane.liveness import WorkerRow
-from nobleflow.dataplane.tables import RowField
+from nobleflow.dataplane.prefills import predict_chunk_seconds, predict_full_chunk_seconds
+from nobleflow.dataplane.tables import INDEX_MASK, RowField
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.messages import Condition
@@ -107,7 +108,8 @@ class WorkerState:
         insort(self.prefilling_jobs, job, key=_rank_prefill)
         if self.prefilling_jobs[0] is job and (job.is_prepared or len(self.prefilling_jobs) == 1):
             self.prefill_progress_at = start_at
-        job.row.is_watched = self.row.is_watched = True
+        job.is_prefilling = True
+        self._copy_queue_to_row()
 
     def sort_prefills(self, start_at: float) -> None:
         if jobs := self.prefilling_jobs:
@@ -115,12 +117,18 @@ class WorkerState:
             jobs.sort(key=_rank_prefill)
             if jobs[0] is not first_job and jobs[0].is_prepared:
                 self.prefill_progress_at = start_at
+            self._copy_queue_to_row()
 
     def dequeue_prefill(self, job: Job) -> None:
         if job.is_prefilling:
-            job.prefill_position = job.context_token_count
+            job.is_prefilling, job.row.prefill_position = False, job.context_token_count
             self.prefilling_jobs.remove(job)
-            self.row.is_watched = True
+            self._copy_queue_to_row()
+
+    def _copy_queue_to_row(self) -> None:
+        jobs = self.prefilling_jobs
+        self.row.prefill_job_index = jobs[0].row.handle & INDEX_MASK if jobs and jobs[0].is_prepared else 0
+        self.row.has_waiting_prefill = len(jobs) > 1
 
     def record_withdrawal(self, receipt: str, now: float) -> None:
         """A job was deleted before its acceptance arrived."""
@@ -165,15 +173,8 @@ class WorkerState:
         return "slow" if job.epoch and self.is_slow else "healthy"
 
     def predict_chunk_seconds(self) -> float:
-        """Return the duration of the running prefill chunk, or 0. A worker reports it if it exceeds the job's limit."""
-        if not self.prefilling_jobs or not self.prefilling_jobs[0].is_prepared:
-            return 0.0
-        job = self.prefilling_jobs[0]
-        return min(self._predict_full_chunk_seconds(job), job.max_chunk_seconds or inf)
-
-    def _predict_full_chunk_seconds(self, job: Job) -> float:
-        end_position = min(job.context_token_count, job.prefill_position + self.estimates.chunk_tokens)
-        return self.estimates.predict_prefill_seconds(job.prefill_position, end_position)
+        """Return the duration of the running prefill chunk, or 0."""
+        return predict_chunk_seconds(self.row, self.prefilling_jobs[0].row) if self.row.prefill_job_index else 0.0
 
     def predict_longest_step_seconds(self) -> float:
         """Return how long the oldest prefill can block the worker's other jobs."""
@@ -191,7 +192,7 @@ class WorkerState:
             if job is last_job:
                 break
         if seconds and (job := self.prefilling_jobs[0]).is_accepted:
-            seconds -= min(now - self.prefill_progress_at, self._predict_full_chunk_seconds(job))
+            seconds -= min(now - self.prefill_progress_at, predict_full_chunk_seconds(self.row, job.row))
         return seconds
 
     def predict_first_token_seconds(self, context_token_count: int, now: float, preempted: Job | None = None) -> float:
