@@ -45,6 +45,26 @@ On a shared 32-vCPU machine, building a snapshot takes 3 to 11 µs of the event 
 14 µs. With 470 streams per process, `full-restart` writes 110 to 113 bytes per token, against 99 to 101 in 0.2.0 (nine runs
 each). Its 84 s take 207 to 219 MB of a router's disk instead of 465 to 518. After 11 minutes, the largest process had 203 MB of memory and its data directory 667 MB.
 
+## Pacing transfers
+After a zone's loss, one router's loop [stalled four times for 0.1 to 0.2 s](scale-runs.md#other-misses) while it installed
+snapshots. Only a receiver's bytes were limited. A sender answered any number of receivers at once, with up to 2 MiB each,
+and one completed write restored every snapshot in it.
+
+Requests, replies and installations now pass through one queue, whose steps get a tenth of the time and 5 ms at once. Sent
+bytes count against the same budget at `journal_catch_up_bytes_per_second`, and a reply has about 512 KiB at most.
+
+| Simulated, at 4 ms per snapshot | Before | After |
+|---|---|---|
+| 30 snapshots for an empty disk: the longest work in one iteration | 32 ms | Under 10 ms |
+| Six new holders of one archive: the most that the sender sends in one iteration | 6.0 MB | Under 1 MiB |
+
+A step is not divided, so a large segment's snapshot still takes its 14 µs per stream at once. Restoring in parts would
+expose a half-built segment to readers. Log entries keep their own limits: 1 MiB in flight to each peer, and 4 ms of replay per flush.
+
+**We did not reproduce the stalls.** With six processes at scale 0.03, of which two were killed, 29 snapshots were installed.
+Before this change, building or restoring them took at most 3 ms of CPU time in any 60 ms. So the queue bounds what more
+segments could cost, but something else probably caused those stalls. A suspect is the token arena, which was copied whenever it doubled.
+
 ## Vocabularies
 A holder that fetched an archive did not fetch its vocabularies, so retiring the last router of an old model made charged
 answers unreadable. The stream layer now sees every item that comes from a peer or that the scrubber reads, and fetches

@@ -19,7 +19,7 @@ def cluster() -> JournalCluster:
 
 
 def fill_segment(cluster: JournalCluster, payloads: list[bytes] = PAYLOADS) -> SegmentId:
-    segment_id = cluster.nodes[0].open_segment(*cluster.nodes[1:])
+    segment_id = cluster.nodes[0].open_segment(*cluster.nodes[1:3])
     for payload in payloads:
         cluster.commit_entry(segment_id, payload)
     cluster.advance_time(0.2)

@@ -13,6 +13,8 @@ TOMBSTONE_INTERVAL_SECONDS = 60.0
 FETCH_TIMEOUT_SECONDS = 1.0
 SILENT_PEER_RETRY_SECONDS = 3.0
 MAX_REQUESTED_ITEMS = 128
+MAX_REPLY_BYTES = 512 << 10
+"""A reply ends with the item that reaches this size."""
 MAX_TOMBSTONE_BYTES = 1 << 20
 
 
@@ -61,7 +63,13 @@ class AntiEntropy:
         self._request_items()
 
     def receive_request(self, sender: ProcessId, request: ItemRequest) -> None:
-        segment_id, item_indexes = request.segment_id, request.item_indexes[:MAX_REQUESTED_ITEMS]
+        segment_id, archive = request.segment_id, self._store.archives.get(request.segment_id)
+        item_indexes, size_bytes = [], 0
+        for item_index in request.item_indexes[:MAX_REQUESTED_ITEMS]:
+            if archive and size_bytes < MAX_REPLY_BYTES:
+                item_indexes.append(item_index)
+                size_bytes += archive.get_readable_bytes(item_index)
+        self._context.catch_up_queue.charge_sent_bytes(size_bytes)
 
         def send_reply(items: dict[int, bytes]) -> None:
             reply = ItemReply(segment_id, list(items.items()), self._store.get_erasures(segment_id))

@@ -88,6 +88,9 @@ class Archive:
     def is_readable(self, item_index: int) -> bool:
         return self.has_item(item_index) and not self.is_lost(item_index) and item_index not in self.erased_indexes
 
+    def get_readable_bytes(self, item_index: int) -> int:
+        return self._get_slot(item_index)[1] if self.is_readable(item_index) else 0
+
     def is_lost(self, item_index: int) -> bool:
         """Return whether only a peer can supply the item."""
         return item_index in self.missing_indexes and item_index not in self._read_error_indexes

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from nobleflow.journal.archive_store import ArchiveStore
@@ -78,11 +79,15 @@ class Compactor:
             if self._replicas.get(segment_id) is replica and adopt_snapshot():
                 self._write_ahead_log.release_segment(segment_id, end_position)
 
+        def queue_completion(is_successful: bool) -> None:
+            """One write completes many snapshots, and adopting one restores all its streams."""
+            self._context.catch_up_queue.add_step(replica, partial(finish_write, is_successful))
+
         snapshot = Snapshot(
             segment_id, prefix, log.encode_state_record(), log.term, bytes(archive.index), archive.get_size_bytes()
         )
         self._store.outdated_snapshot_ids.discard(segment_id)
-        self._store.writer.write_snapshot(snapshot, parts, finish_write)
+        self._store.writer.write_snapshot(snapshot, parts, queue_completion)
 
     def _has_obsolete_file(self, replica: Replica) -> bool:
         end_position = replica.log.find_position(replica.applied_index + 1)

@@ -13,7 +13,7 @@ class JournalConfig(msgspec.Struct, kw_only=True, frozen=True):
     journal_window_bytes: int = 4 << 20
     """The most entry bytes that a follower may leave unacknowledged in one segment."""
     journal_catch_up_bytes_per_second: int = 8 << 20
-    """The rate at which a process fetches the snapshots and archives that it lacks."""
+    """The rate at which a process fetches the snapshots and archives that it lacks, and at which it sends them."""
     journal_buffer_bytes: int = 16 << 20
     """The unwritten bytes, of the log or of archives, above which a follower stops taking more.
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
+from nobleflow.journal.catch_up_queue import CatchUpQueue
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
@@ -23,6 +24,8 @@ class Context:
     storage: MonitoredStorage
     peers: PeerHealth
     catch_up_limit: RateLimit
+    """Of received bytes."""
+    catch_up_queue: CatchUpQueue
     observer: JournalObserver
     commit_durations: CommitDurations
     send_message: Callable[[ProcessId, JournalMessage], None]

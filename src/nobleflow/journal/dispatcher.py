@@ -1,6 +1,7 @@
 """Decides what a message means here: for an open replica, for a segment that has moved on, or nothing."""
 
 import logging
+from functools import partial
 
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
@@ -36,6 +37,8 @@ from nobleflow.journal.voter_configuration import VoterConfiguration, build_firs
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MAX_STUCK_SEGMENT_QUERIES = 16
+
+_TransferMessage = ItemRequest | ItemReply | SnapshotRequest | SnapshotReply
 
 logger = logging.getLogger(__name__)
 
@@ -87,11 +90,8 @@ class MessageDispatcher:
                 self._receive_tombstones(build_ranges([message.segment_id]))
             case SegmentQuery():
                 self._answer_query(sender, message.segment_id)
-            case ItemRequest():
-                self._anti_entropy.receive_request(sender, message)
-            case ItemReply():
-                self._anti_entropy.receive_reply(sender, message)
-                self._snapshot_receiver.advance_downloads()
+            case ItemRequest() | ItemReply():
+                self._queue_transfer_message(sender, message)
             case ItemsErased():
                 self._eraser.receive_erasures(sender, message)
 
@@ -141,11 +141,26 @@ class MessageDispatcher:
         match message:
             case SnapshotOffer():
                 self._snapshot_receiver.receive_offer(sender, message, replica)
-            case SnapshotRequest():
-                self._snapshot_sender.receive_request(sender, message, replica)
-            case SnapshotReply():
-                self._snapshot_receiver.receive_reply(message, replica)
+            case SnapshotRequest() | SnapshotReply():
+                self._queue_transfer_message(sender, message)
         self._replicas.apply_eagerly(replica)
+
+    def _queue_transfer_message(self, sender: ProcessId, message: _TransferMessage) -> None:
+        key = sender, message.segment_id, type(message)
+        self._context.catch_up_queue.add_step(key, partial(self._receive_transfer_message, sender, message))
+
+    def _receive_transfer_message(self, sender: ProcessId, message: _TransferMessage) -> None:
+        replica = self._replicas.by_id.get(message.segment_id)
+        match message:
+            case ItemRequest():
+                self._anti_entropy.receive_request(sender, message)
+            case ItemReply():
+                self._anti_entropy.receive_reply(sender, message)
+                self._snapshot_receiver.advance_downloads()
+            case SnapshotRequest() if replica:
+                self._snapshot_sender.receive_request(sender, message, replica)
+            case SnapshotReply() if replica:
+                self._snapshot_receiver.receive_reply(message, replica)
 
     def _answer_query(self, sender: ProcessId, segment_id: SegmentId) -> None:
         if (configuration := self._replicas.get_configuration(segment_id)) is not None:

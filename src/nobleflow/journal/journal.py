@@ -8,6 +8,7 @@ from typing import get_args
 from nobleflow.journal.anti_entropy import AntiEntropy
 from nobleflow.journal.archive_reader import ArchiveReader
 from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.catch_up_queue import CATCH_UP_BURST_SECONDS, CatchUpQueue
 from nobleflow.journal.compaction import Compactor
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
@@ -39,7 +40,6 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
 
 HEARTBEATS_PER_ELECTION_TIMEOUT = 5
-CATCH_UP_BURST_SECONDS = 0.05
 
 
 class Journal:
@@ -72,6 +72,7 @@ class Journal:
             storage=MonitoredStorage(storage, config, running_clock),
             peers=PeerHealth(running_clock),
             catch_up_limit=RateLimit(running_clock, config.journal_catch_up_bytes_per_second, CATCH_UP_BURST_SECONDS),
+            catch_up_queue=CatchUpQueue(clock, running_clock, config.journal_catch_up_bytes_per_second),
             observer=observer,
             commit_durations=CommitDurations(),
             send_message=send_message,
@@ -355,6 +356,7 @@ class Journal:
             if replica.leadership is None and context.clock.now >= replica.election.earliest_timeout_time:
                 replica.election.check_timeout()
         self._dispatcher.check_timeouts()
+        context.catch_up_queue.run_steps()
         self._compactor.check_timeouts()
         self._snapshot_sender.check_timeouts()
         self._snapshot_receiver.advance_downloads()

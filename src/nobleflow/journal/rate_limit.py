@@ -15,6 +15,6 @@ class RateLimit:
     def is_exceeded(self) -> bool:
         return self._paid_until > self._clock.now
 
-    def charge_units(self, unit_count: int) -> None:
+    def charge_units(self, unit_count: float) -> None:
         start_time = max(self._paid_until, self._clock.now - self._burst_seconds)
         self._paid_until = start_time + unit_count / self._units_per_second

@@ -67,6 +67,7 @@ class SnapshotSender:
         while end_index < len(upload.parts) and size_bytes < MAX_REPLY_BYTES:
             size_bytes += len(upload.parts[end_index])
             end_index += 1
+        self._context.catch_up_queue.charge_sent_bytes(size_bytes)
         upload.deadline = self._context.clock.now + TRANSFER_TIMEOUT_SECONDS
         upload.is_complete = end_index == len(upload.parts)
         manifest, parts = None if first_index else upload.manifest, upload.parts[first_index:end_index]
