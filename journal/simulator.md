@@ -110,6 +110,7 @@ so thousands of mutants would take days of CPU time, and most would be about met
 | After four more | 129 | 0 | The same one |
 | With grouped leases, the run history and journaled absences, 153 mutants | 147 | 4, which then got tests | The same one, and 1 that did not finish before its code was removed |
 | After the leader's rewrite, the 82 mutants of the changed files | 80 | 2 were still alive after 10 minutes, and got tests | |
+| After snapshots and generations: 41 mutants of the journal, 39 of them new, against its scripted tests alone, and 9 of segments | 39 | 11, which then got tests | |
 
 The random scenarios killed nearly every defect that changes a token or an amount. The first run's survivors were of three kinds:
 

@@ -2,9 +2,11 @@
 
 import pytest
 
+from benchmarks.journal_scale import record_packets
 from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.messages import ItemReply, ItemsErased
+from nobleflow.journal.messages import AppendAccepted, ItemReply, ItemsErased
+from nobleflow.journal.scrubber import PASS_INTERVAL_SECONDS
 from nobleflow.journal.segment_log import RECENT_ENTRY_COUNT
 from nobleflow.journal.write_ahead_log import MAX_FILE_AGE_SECONDS
 from nobleflow.protocol.identifiers import SegmentId
@@ -74,6 +76,58 @@ def test_idle_segment_keeps_its_term_and_log_without_any_log_file(cluster: Journ
     restored = node.journal._replicas[segment_id].log
     assert (restored.term, restored.header_boot_ids) == (log.term, log.header_boot_ids) and log.term > 1
     assert restored.get_position() == log.get_position()
+
+
+def test_snapshot_keeps_the_log_of_unapplied_entries(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster), cluster.nodes[0]
+    cluster.isolate(node)
+    node.journal.propose_entry(segment_id, b"unapplied")
+    position = node.journal.get_log_position(segment_id)
+    cluster.advance_time(PASS_INTERVAL_SECONDS + LOG_LIFE_SECONDS)
+    assert segment_id.hex() + ".snapshot" in node.disk.files
+
+    node.restart()
+    assert node.journal.get_log_position(segment_id) == position
+
+
+def test_applied_entries_are_not_acknowledged_before_they_are_written(cluster: JournalCluster) -> None:
+    node, packets = cluster.nodes[1], record_packets(cluster)
+    node.stalled_queues.add("log")
+    segment_id = fill_segment(cluster, PAYLOADS)
+    cluster.run_until(lambda: node.list_applied(segment_id) == PAYLOADS)
+
+    replies = [packet.message for _, packet in packets if packet.sender is node]
+    assert {reply.durable_index for reply in replies if isinstance(reply, AppendAccepted)} == {0}
+
+
+def test_closed_segment_keeps_its_log_while_the_catalog_cannot_be_written(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster), cluster.nodes[0]
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    node.stalled_queues.add("archive")
+    node.journal.close_segment(segment_id)
+    position = node.journal.get_log_position(segment_id)
+    cluster.run_until(lambda: node.journal.get_phase(segment_id) == "closed")
+    node.disk.free_bytes = 0
+    cluster.heal()
+    cluster.advance_time(5)
+
+    node.restart(node.disk.copy())
+    assert node.journal.get_log_position(segment_id) == position
+
+
+def test_snapshot_whose_write_completes_in_a_later_term_is_not_installed(cluster: JournalCluster) -> None:
+    segment_id, node = fill_segment(cluster, PAYLOADS), cluster.nodes[1]
+    node.restart(MemoryDisk())
+    node.stalled_queues.add("archive")
+    cluster.run_until(lambda: node.read_archive(segment_id) == PAYLOADS)
+    cluster.nodes[0].journal.transfer_leadership(segment_id)
+    cluster.wait_for_leader(segment_id, among=cluster.nodes[2:])
+    cluster.isolate(node)
+    node.stalled_queues.clear()
+    cluster.advance_time(1)
+
+    assert segment_id.hex() + ".snapshot" in node.disk.files
+    assert node.journal.get_log_position(segment_id).last_index == 0
 
 
 def test_items_of_a_segment_that_stays_open_expire_one_by_one(cluster: JournalCluster) -> None:

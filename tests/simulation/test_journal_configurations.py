@@ -276,6 +276,14 @@ def test_removal_that_the_two_voters_cannot_commit_leaves_a_quorum_without_the_l
     cluster.assert_progress(b, c)
 
 
+def test_removal_is_dropped_if_the_absent_voter_commits_its_no_op(cluster: ConfigurationCluster) -> None:
+    a, b, c, *_ = cluster.nodes
+    b.stalled_queues.add("log")
+    cluster.propose_configuration(a, b)
+    cluster.assert_progress(a, c)
+    assert cluster.get_generation(a) == 0
+
+
 def test_one_of_two_voters_does_not_advance_with_the_removed_member(cluster: ConfigurationCluster) -> None:
     """last_voter_adds_members"""
     a, b, c, *_ = cluster.nodes

@@ -1,11 +1,12 @@
 """Disks that cannot write, and graceful stops. A docstring names the weakening in tests/model that a test scripts."""
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.journal.health import HUNG_WRITE_SECONDS
 from nobleflow.journal.leadership import COMMIT_TIMEOUT_SECONDS
-from nobleflow.journal.messages import Append, AppendAccepted
-from tests.simulation.journal_cluster import Node
+from nobleflow.journal.messages import Append, AppendAccepted, EntryKind, VoteReply
+from tests.simulation.journal_cluster import Node, Packet
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_configurations import ConfigurationCluster
 
@@ -105,6 +106,51 @@ def test_election_needs_two_durable_votes(cluster: ConfigurationCluster, fault: 
     cluster.settle()
     assert cluster.get_replica(b).election.voted_for == cluster.get_replica(c).election.voted_for
     assert [cluster.get_replica(node).leadership for node in (b, c)] == [None, None]
+
+
+@pytest.mark.parametrize("field", ["term", "candidate_boot_id"])
+def test_vote_of_an_earlier_campaign_does_not_count(cluster: ConfigurationCluster, field: str) -> None:
+    _, b, c, *_ = cluster.nodes
+    cluster.connect_only(b, c)
+    cluster.is_held = lambda packet: isinstance(packet.message, VoteReply)
+    candidate = cluster.get_replica(b)
+    candidate.election.start_campaign()
+    cluster.settle()
+    [vote] = [packet.message for packet in cluster.packets]
+
+    b.journal.receive_message(c.process_id, replace(vote, **{field: getattr(vote, field) - 1}))
+    assert candidate.leadership is None
+    b.journal.receive_message(c.process_id, vote)
+    assert candidate.leadership is not None
+
+
+@pytest.mark.parametrize("stalled_index", [0, 1], ids=["leader", "follower"])
+def test_unwritten_copy_does_not_count_toward_a_commit(cluster: ConfigurationCluster, stalled_index: int) -> None:
+    a, _, c, *_ = cluster.nodes
+    cluster.isolate(c)
+    cluster.nodes[stalled_index].stalled_queues.add("log")
+    a.journal.propose_entry(cluster.segment_id, b"on one disk")
+    cluster.advance_time(1)
+    assert b"on one disk" not in cluster.committed[cluster.segment_id]
+
+
+def test_entry_of_an_earlier_term_commits_only_with_one_of_the_present_term(cluster: ConfigurationCluster) -> None:
+    a, b, *_ = cluster.nodes
+    cluster.isolate(a)
+    a.journal.propose_entry(cluster.segment_id, b"earlier term")
+    cluster.settle()
+    position = a.journal.get_log_position(cluster.segment_id)
+
+    def remove_no_op(packet: Packet) -> bool:
+        if isinstance(packet.message, Append):
+            packet.message.entries = [entry for entry in packet.message.entries if entry.kind is not EntryKind.NO_OP]
+        return False
+
+    cluster.is_dropped = remove_no_op
+    cluster.get_replica(a).election.start_campaign()
+    cluster.advance_time(1)
+    assert b.journal.get_log_position(cluster.segment_id) == position
+    assert b"earlier term" not in cluster.committed[cluster.segment_id]
 
 
 @for_each_disk_fault

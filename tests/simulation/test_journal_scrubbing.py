@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.journal.archive import MAX_RANGE_BYTES
 from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
+from nobleflow.journal.messages import ItemReply
 from nobleflow.journal.scrubber import BYTES_PER_SECOND, PASS_INTERVAL_SECONDS
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
@@ -92,6 +93,24 @@ def test_log_repair_does_not_take_the_quorum_of_a_segment_with_a_member_down(clu
     position = node.journal.get_log_position(segment_id)
     node.restart()
     assert node.journal.get_log_position(segment_id) == position
+
+
+def test_corrupt_record_does_not_revive_the_entry_that_it_replaced(cluster: JournalCluster) -> None:
+    segment_id = fill_segment(cluster)
+    node, *peers = cluster.nodes
+    cluster.isolate(node)
+    node.journal.propose_entry(segment_id, b"never committed")
+    position = node.journal.get_log_position(segment_id)
+    cluster.wait_for_leader(segment_id, among=peers)
+    cluster.heal()
+    cluster.run_until(lambda: node.journal.get_log_position(segment_id) > position)
+    node.restart()  # The new leader's no-op ends this log file, and its successors start the next one.
+    cluster.assert_convergence(segment_id)
+    find_log_file(node, b"never committed")[-1] ^= 1
+
+    node.restart()
+    assert node.journal.get_log_position(segment_id) == position
+    cluster.assert_convergence(segment_id)
 
 
 def test_running_member_replaces_a_damaged_snapshot(cluster: JournalCluster) -> None:
@@ -227,3 +246,18 @@ def test_deletion_during_a_repair_overwrites_both_copies_of_the_item(cluster: Jo
     cluster.run_until(lambda: get_archive_file(node).count(PAYLOADS[2]) == 2)
     node.journal.delete_archive_item(segment_id, 2)
     cluster.run_until(lambda: PAYLOADS[2] not in get_archive_file(node))
+
+
+def test_snapshot_that_was_taken_before_a_repair_keeps_the_old_copies(cluster: JournalCluster) -> None:
+    node, segment_id = start_partial_repair(cluster, "active")
+    cluster.is_held = lambda packet: isinstance(packet.message, ItemReply)
+    node.stalled_queues.add("archive")
+    node.journal._store.rewrite_metadata()
+    cluster.advance_time(0.5)
+    cluster.is_held = lambda packet: False
+    cluster.run_until(lambda: node.journal.get_statistics().missing_item_count == 1)
+    cluster.heal()
+    cluster.advance_time(5)
+
+    node.restart(node.disk.copy())
+    assert node.read_archive(segment_id) == PAYLOADS
