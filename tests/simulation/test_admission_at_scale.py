@@ -16,6 +16,7 @@ from msgspec.structs import astuple
 from nobleflow.cluster.interface import ProcessLoad
 from nobleflow.cluster.pool_load import PoolLoad, build_pool_key
 from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.dataplane.tables import Table
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.streams import NewStream
@@ -70,9 +71,11 @@ class Process:
         self._fleet = fleet
         self.local_id = process_id
         self.info = SimpleNamespace(process_id=process_id)
-        self.pool = WorkerPool(CONFIG, SIMULATED_MODEL, process_id)
+        table = Table(WorkerRow, Random(process_id))
+        self.pool = WorkerPool(CONFIG, SIMULATED_MODEL, process_id, table)
         for index in range(worker_count):
-            worker = WorkerState(f"worker{index}", HELLO, WorkerHistory(), DEFAULT_MAX_SLOTS, WorkerRow(), 0)
+            row = table.allocate_row(None)
+            worker = WorkerState(f"worker{index}", HELLO, WorkerHistory(), DEFAULT_MAX_SLOTS, row, 0)
             self.pool.add_worker(worker, -10)
         sessions = self.sessions = {worker.worker_id: Session(fleet, self.pool, worker) for worker in self.pool.workers}
         self.load = ProcessLoad(pools={POOL_KEY: self.pool.get_load(0)})

@@ -63,6 +63,14 @@ class WorkerRow(TableRow):
     sampled_work: float
     sampled_seconds: float
     seconds_per_work: float
+    ranked_step_seconds: float
+    recent_job_count: float
+    """This and the following fields are copies for the kernels of scheduling/policy/placement.py."""
+    slot_count: Int32
+    free_slot_count: Int32
+    idle_slot_count: Int32
+    standby_count: Int32
+    has_free_standby_slot: bool
 
 
 @compile_helper

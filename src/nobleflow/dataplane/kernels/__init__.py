@@ -19,6 +19,7 @@ from nobleflow.dataplane.kernels.digest import compute_kernel_digest
 Bytes = NDArray[np.uint8]
 Words = NDArray[np.uint32]
 Integers = NDArray[np.int64]
+Floats = NDArray[np.float64]
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 

@@ -1,16 +1,21 @@
 """The cost of giving a job to a worker. A pool takes the least. See journal/standby-cost.md.
 
-Each `build_*` returns the cost function of one request. That gets the least cost so far, and may return infinity as
-soon as a part of the cost reaches it, which rules out most workers cheaply.
+A kernel computes a lower bound for each of the pool's workers from its row, or infinity if it has no suitable slot.
+Only the few with the least bounds need their exact cost, which depends on their jobs.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from math import inf
 
-from nobleflow.protocol.generation import compute_prefill_work
-from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerView
+import numpy as np
 
-CostFunction = Callable[[WorkerView, float], float]
+from nobleflow.dataplane.kernels import Floats, Integers, compile_helper, compile_kernel
+from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.protocol.generation import compute_prefill_work
+from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerRows, WorkerView
+
+Costs = tuple[Floats, Callable[[WorkerView, float], float]]
+"""The lower bounds, and a function from a worker and its bound to its exact cost."""
 
 _SHARE_COST = 6.0
 """For a worker that got all of the pool's recent prompts. It spreads a quiet pool's prompts over its volunteers."""
@@ -57,78 +62,131 @@ _STANDBY_SPEED_COST = 2.35
 """For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
 
 
-def compute_load_costs(pool: PoolSnapshot, workers: Iterable[WorkerView], token_count: int) -> list[float]:
-    """Return the part of a new stream's cost that is cheap to compute. `compute_delay_cost` returns the rest."""
-    work = compute_prefill_work(token_count) / pool.prefill_scale
-    median_seconds_per_work, job_cost = pool.median_seconds_per_work, _SHARE_COST * pool.share_per_job
-    speed_exponent, median_slot_count = min(pool.prefill_scale, _MAX_SPEED_EXPONENT), pool.median_slot_count
-    costs = []
-    for worker in workers:  # Conditional expressions are cheaper than calls of `min`.
-        estimates, stream_count = worker.estimates, worker.stream_count
-        speed, prefill_seconds = median_seconds_per_work / estimates.seconds_per_work, work * estimates.seconds_per_work
-        speed_cost = _SPEED_COST * (speed if speed < _MAX_RELATIVE_SPEED else _MAX_RELATIVE_SPEED) ** speed_exponent
+def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float) -> Costs:
+    scale, work = pool.prefill_scale, compute_prefill_work(token_count) / pool.prefill_scale
+
+    def add_job_costs(worker: WorkerView, cost: float) -> float:
+        prefill_seconds = work * worker.row.seconds_per_work
+        if queue_seconds := worker.predict_queue_seconds(now):
+            cost += _compute_delay_cost(worker.row, prefill_seconds, queue_seconds, scale)
+            cost -= _compute_delay_cost(worker.row, prefill_seconds, 0.0, scale)
+        if worker.standby_count:
+            risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work / scale
+            cost += _STANDBY_DELAY_COST * prefill_seconds * risked_seconds
+            if worker.idle_slot_count <= 0:
+                cost += _EVICTION_COST * (worker.get_shortest_standby_work() / pool.typical_prefill_work) ** 2
+        return cost
+
+    speeds = pool.median_seconds_per_work, pool.quick_seconds_per_work
+    return _bound_first_costs(*rows, work, scale, *speeds, pool.median_slot_count, pool.share_per_job), add_job_costs
+
+
+@compile_helper
+def _compute_delay_cost(worker: WorkerRow, prefill_seconds: float, queue_seconds: float, scale: float) -> float:
+    seconds = prefill_seconds + (worker.round_trip_seconds + queue_seconds) / scale
+    seconds += (worker.used_slot_count - worker.standby_count) * max(0.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS)
+    return seconds * seconds + _LATE_COST * max(0.0, seconds - _LATE_SECONDS)
+
+
+@compile_kernel
+def _bound_first_costs(
+    rows: Sequence[WorkerRow],
+    row_indexes: Integers,
+    work: float,
+    scale: float,
+    median_seconds_per_work: float,
+    quick_seconds_per_work: float,
+    median_slot_count: int,
+    share_per_job: float,
+) -> Floats:
+    costs = np.full(len(row_indexes), inf)
+    for index in range(len(row_indexes)):
+        worker = rows[row_indexes[index]]
+        if not worker.free_slot_count:
+            continue
+        prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
+        speed = min(median_seconds_per_work / worker.seconds_per_work, _MAX_RELATIVE_SPEED)
         # Slots are declared, so more than the usual number must not make a worker cheaper.
-        slot_count = worker.slot_count if worker.slot_count < median_slot_count else median_slot_count
-        cost = speed_cost * (stream_count + 1) / slot_count
-        cost += _DECODE_COST * estimates.ranked_step_seconds * (1 + _BATCH_SLOWDOWN * stream_count)
-        cost += _STANDBY_COST * worker.standby_count + job_cost * worker.history.recent_job_count
-        costs.append(prefill_seconds * (prefill_seconds + _INTERFERENCE_COST * stream_count) + cost)
+        used_share = (stream_count + 1) / min(worker.slot_count, median_slot_count)
+        cost = _SPEED_COST * speed ** min(scale, _MAX_SPEED_EXPONENT) * used_share
+        cost += _DECODE_COST * worker.ranked_step_seconds * (1 + _BATCH_SLOWDOWN * stream_count)
+        cost += _INTERFERENCE_COST * prefill_seconds * stream_count + _STANDBY_COST * worker.standby_count
+        cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve
+        if worker.seconds_per_work < _QUICK_WORKER_SLOWNESS * quick_seconds_per_work:
+            cost += _LAST_QUICK_SLOT_COST * (worker.free_slot_count == 1 and stream_count > 0)
+        costs[index] = cost + _compute_delay_cost(worker, prefill_seconds, 0.0, scale)
     return costs
 
 
-def compute_delay_cost(pool: PoolSnapshot, worker: WorkerView, token_count: int, now: float) -> float:
-    """Return what the round trip, the queue and the delay of other jobs add to the load cost. It is not negative."""
-    estimates, stream_count, scale = worker.estimates, worker.stream_count, pool.prefill_scale
-    prefill_seconds = compute_prefill_work(token_count) * estimates.seconds_per_work / scale
-    seconds = prefill_seconds + (estimates.round_trip_seconds + worker.predict_queue_seconds(now)) / scale
-    seconds += stream_count * max(0.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS)
-    cost = _RESERVE_COST * worker.is_in_reserve + _LATE_COST * max(0.0, seconds - _LATE_SECONDS)
-    if worker.standby_count:
-        risked_seconds = worker.sum_unready_standby_work() * pool.quick_seconds_per_work / scale
-        cost += _STANDBY_DELAY_COST * prefill_seconds * risked_seconds
-        if worker.idle_slot_count <= 0:
-            cost += _EVICTION_COST * (worker.get_shortest_standby_work() / pool.typical_prefill_work) ** 2
-    if estimates.seconds_per_work < _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work:
-        cost += _LAST_QUICK_SLOT_COST * (worker.free_slot_count == 1 and stream_count > 0)
-    return seconds * seconds - prefill_seconds * prefill_seconds + cost
-
-
-def build_replacement_cost(token_count: int, target_seconds: float, now: float) -> CostFunction:
+def build_replacement_costs(rows: WorkerRows, token_count: int, target_seconds: float, now: float) -> Costs:
     """The slowest worker that meets `target_seconds` costs least, which saves the fast ones for long contexts.
 
     For the others, the cost is the time by which they miss it.
     """
     work = compute_prefill_work(token_count)
 
-    def compute_cost(worker: WorkerView, least_cost: float) -> float:
-        prefill_seconds = work * worker.estimates.seconds_per_work
-        if (prefill_seconds - target_seconds if prefill_seconds > target_seconds else -prefill_seconds) >= least_cost:
-            return inf
+    def compute_cost(worker: WorkerView, _bound: float) -> float:
         late_seconds = max(0.0, worker.predict_first_token_seconds(token_count, now) - target_seconds)
-        return late_seconds + _EVICTION_SECONDS * (worker.idle_slot_count <= 0) or -prefill_seconds
+        return late_seconds + _EVICTION_SECONDS * (worker.idle_slot_count <= 0) or -work * worker.row.seconds_per_work
 
-    return compute_cost
+    return _bound_replacement_costs(*rows, work, target_seconds), compute_cost
 
 
-def build_standby_cost(pool: PoolSnapshot, token_count: int, slack_seconds: float, now: float) -> CostFunction:
+@compile_kernel
+def _bound_replacement_costs(
+    rows: Sequence[WorkerRow], row_indexes: Integers, work: float, target_seconds: float
+) -> Floats:
+    costs = np.full(len(row_indexes), inf)
+    for index in range(len(row_indexes)):
+        worker = rows[row_indexes[index]]
+        if worker.free_slot_count:
+            late_seconds = worker.round_trip_seconds + work * worker.seconds_per_work - target_seconds
+            costs[index] = late_seconds if late_seconds > 0 else -work * worker.seconds_per_work
+    return costs
+
+
+def build_standby_costs(
+    pool: PoolSnapshot, rows: WorkerRows, token_count: int, slack_seconds: float, now: float, *, uses_any_slot: bool
+) -> Costs:
     """`slack_seconds` is the predicted time until the stream's first token."""
     work = compute_prefill_work(token_count)
     stall_seconds = work * pool.quick_seconds_per_work
     weight = _MIN_WEIGHT + _WEIGHT_PER_STALL_SECOND * max(0.0, stall_seconds - _HARMLESS_STALL_SECONDS)
-    speed_cost, job_cost = _STANDBY_SPEED_COST * pool.median_seconds_per_work, _SHARE_COST * pool.share_per_job
 
-    def compute_cost(worker: WorkerView, least_cost: float) -> float:
-        seconds_per_work = worker.estimates.seconds_per_work
-        cost = job_cost * worker.history.recent_job_count
+    def add_queue_cost(worker: WorkerView, cost: float) -> float:
+        counted_seconds = max(work * worker.row.seconds_per_work, slack_seconds)
+        return cost + weight * max(0.0, worker.predict_standby_seconds(token_count, now) - counted_seconds)
+
+    bounds = _bound_standby_costs(
+        *rows, work, slack_seconds, weight, pool.median_seconds_per_work, pool.share_per_job, uses_any_slot
+    )
+    return bounds, add_queue_cost
+
+
+@compile_kernel
+def _bound_standby_costs(
+    rows: Sequence[WorkerRow],
+    row_indexes: Integers,
+    work: float,
+    slack_seconds: float,
+    weight: float,
+    median_seconds_per_work: float,
+    share_per_job: float,
+    uses_any_slot: bool,
+) -> Floats:
+    costs = np.full(len(row_indexes), inf)
+    for index in range(len(row_indexes)):
+        worker = rows[row_indexes[index]]
+        has_slot = worker.idle_slot_count + worker.has_free_standby_slot > 0
+        if not has_slot or not (uses_any_slot or worker.has_free_standby_slot) or worker.is_in_reserve:
+            continue
+        prefill_seconds = work * worker.seconds_per_work
+        cost = _SHARE_COST * share_per_job * worker.recent_job_count + _ROUND_TRIP_COST * worker.round_trip_seconds
         if not worker.has_free_standby_slot:
-            cost += _ORDINARY_SLOT_COST + speed_cost / seconds_per_work
-            cost += _STANDBY_INTERFERENCE_COST * work * seconds_per_work * worker.stream_count
-        if cost + weight * max(0.0, work * seconds_per_work - slack_seconds) >= least_cost or worker.is_in_reserve:
-            return inf
-        cost += weight * max(0.0, worker.predict_standby_seconds(token_count, now) - slack_seconds)
-        return cost + _ROUND_TRIP_COST * worker.estimates.round_trip_seconds
-
-    return compute_cost
+            cost += _ORDINARY_SLOT_COST + _STANDBY_SPEED_COST * median_seconds_per_work / worker.seconds_per_work
+            cost += _STANDBY_INTERFERENCE_COST * prefill_seconds * (worker.used_slot_count - worker.standby_count)
+        costs[index] = cost + weight * max(0.0, prefill_seconds - slack_seconds)
+    return costs
 
 
 def is_disruptive(pool: PoolSnapshot, worker: WorkerView, token_count: int) -> bool:

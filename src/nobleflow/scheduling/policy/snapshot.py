@@ -1,9 +1,14 @@
 """All that the costs and thresholds read of a pool and of a worker. A model can supply both."""
 
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
+from nobleflow.dataplane.kernels import Integers
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.scheduling.workers.estimates import WorkerEstimates
-from nobleflow.scheduling.workers.history import WorkerHistory
+
+WorkerRows = tuple[Sequence[WorkerRow], Integers]
+"""A table, and the indexes in it of the pool's workers."""
 
 
 class PoolSnapshot(NamedTuple):
@@ -21,14 +26,10 @@ class PoolSnapshot(NamedTuple):
 
 class WorkerView(Protocol):
     estimates: WorkerEstimates
-    history: WorkerHistory
-    slot_count: int
-    free_slot_count: int
+    row: WorkerRow
     idle_slot_count: int
     stream_count: int
     standby_count: int
-    is_in_reserve: bool
-    has_free_standby_slot: bool
 
     def predict_queue_seconds(self, now: float) -> float: ...
 

@@ -1,8 +1,10 @@
 """Decides who gets a slot of this process's workers. It is the only authority on them, so none is promised twice."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from math import inf
 from random import Random
+
+import numpy as np
 
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
@@ -19,10 +21,7 @@ from nobleflow.scheduling.workers.worker_state import WorkerState
 UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
-_SAMPLE_COUNT = 48
-_LONG_PROMPT_FACTOR = 2.5
-"""A prompt with this many times the typical work is also compared on all of the fastest workers."""
-_FAST_SHARE = 0.2
+_BUSY_POOL_SLOT_COUNT = 48
 
 _Slot = tuple[WorkerState, Job | None]
 """With the job that must be preempted for it."""
@@ -66,7 +65,7 @@ class SlotAllocator:
         is_standby = request.priority is Priority.STANDBY
         predict_seconds = worker.predict_standby_seconds if is_standby else worker.predict_first_token_seconds
         seconds = predict_seconds(request.context_token_count, now)
-        if request.is_stalling and request.avoids_contention and pool.used_slot_count > _SAMPLE_COUNT:
+        if request.is_stalling and request.avoids_contention and pool.used_slot_count > _BUSY_POOL_SLOT_COUNT:
             # A pool with many streams soon frees the slot of a typical worker.
             median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
             max_seconds = max(_LONG_STALL_SECONDS, 2 * median_seconds)
@@ -123,35 +122,24 @@ class SlotAllocator:
     def _select_worker(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
         config, token_count, max_seconds = self._config, request.context_token_count, request.max_first_token_seconds
         if request.priority is Priority.STANDBY:
-            compute_cost = placement.build_standby_cost(pool.snapshot, token_count, request.slack_seconds, now)
-            return _find_cheapest(pool.list_standby_workers(token_count), compute_cost, request)
-        if holder := self._find_cache_holder(pool, request, now):
-            return holder
-        if max_seconds is not None or (request.priority is Priority.HANDOFF and config.predictive_handoff):
-            target_seconds = min(config.handoff_target_seconds * pool.compute_burst_factor(now), max_seconds or inf)
-            compute_cost = placement.build_replacement_cost(token_count, target_seconds, now)
-        elif config.interference_limit:
-            return (
-                _find_first_worker(pool, self._sample_workers(pool, token_count), request, now)
-                or _find_first_worker(pool, reversed(pool.workers), request, now)
-                or _find_first_worker(pool, reversed(pool.workers), request, now, is_slow=True)
+            thresholds = pool.compute_standby_thresholds()
+            if token_count < min(thresholds):
+                return None
+            uses_any_slot = token_count >= thresholds.ordinary_slot
+            costs = placement.build_standby_costs(
+                pool.snapshot, pool.get_rows(), token_count, request.slack_seconds, now, uses_any_slot=uses_any_slot
             )
+        elif holder := self._find_cache_holder(pool, request, now):
+            return holder
+        elif max_seconds is not None or (request.priority is Priority.HANDOFF and config.predictive_handoff):
+            target_seconds = min(config.handoff_target_seconds * pool.compute_burst_factor(now), max_seconds or inf)
+            costs = placement.build_replacement_costs(pool.get_rows(), token_count, target_seconds, now)
+        elif config.interference_limit:
+            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), token_count, now)
         else:
-            compute_cost = self._draw_cost
-        workers = [worker for worker in reversed(pool.workers) if worker.free_slot_count]
-        return _find_cheapest(workers, compute_cost, request) or _find_cheapest(
-            workers, compute_cost, request, is_slow=True
-        )
-
-    def _draw_cost(self, _worker: object, _least_cost: float) -> float:
-        return self._random.random()
-
-    def _sample_workers(self, pool: WorkerPool, token_count: int) -> list[WorkerState]:
-        """The workers are sorted by speed, so a stride meets every speed in proportion."""
-        is_long = compute_prefill_work(token_count) > _LONG_PROMPT_FACTOR * pool.snapshot.typical_prefill_work
-        fast_count = int(len(pool.workers) * _FAST_SHARE) if is_long else 0
-        stride = max(1, len(pool.workers) // _SAMPLE_COUNT)
-        return pool.workers[:fast_count] + pool.workers[fast_count + self._random.randrange(stride) :: stride]
+            random_costs = [self._random.random() if worker.free_slot_count else inf for worker in pool.workers]
+            costs = np.array(random_costs), lambda _, cost: cost
+        return _find_cheapest(pool.workers, costs, request)
 
     def _find_cache_holder(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
         """Return the worker of the conversation's previous turn, if that turn has ended and the worker is ready."""
@@ -179,31 +167,14 @@ def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
     )
 
 
-def _find_cheapest(
-    workers: Iterable[WorkerState], compute_cost: placement.CostFunction, request: RequestSlot, *, is_slow: bool = False
-) -> WorkerState | None:
-    best_worker, least_cost = None, inf
-    for worker in workers:
-        cost = compute_cost(worker, least_cost)
-        if cost < least_cost and worker.is_slow == is_slow and is_eligible(worker, request):
-            best_worker, least_cost = worker, cost
-    return best_worker
-
-
-def _find_first_worker(
-    pool: WorkerPool, candidates: Iterable[WorkerState], request: RequestSlot, now: float, *, is_slow: bool = False
-) -> WorkerState | None:
-    """Best-first search: a load cost is a lower bound, so only the few cheapest workers need their delay cost."""
-    workers, token_count = [worker for worker in candidates if worker.free_slot_count], request.context_token_count
-    load_costs = placement.compute_load_costs(pool.snapshot, workers, token_count)
-    best_worker, least_cost = None, inf
-    for index in sorted(range(len(workers)), key=load_costs.__getitem__):
-        if load_costs[index] >= least_cost:
-            break
-        worker = workers[index]
-        cost = load_costs[index] + placement.compute_delay_cost(pool.snapshot, worker, token_count, now)
-        if cost < least_cost and worker.is_slow == is_slow and is_eligible(worker, request):
-            best_worker, least_cost = worker, cost
+def _find_cheapest(workers: Sequence[WorkerState], costs: placement.Costs, request: RequestSlot) -> WorkerState | None:
+    """Best-first search by the lower bounds. A slow worker is chosen only if no other is eligible."""
+    bounds, compute_cost = costs
+    best_worker, best_rank = None, (True, inf)
+    while (bound := bounds.item(index := int(bounds.argmin()))) < inf and (False, bound) < best_rank:
+        worker, bounds[index] = workers[index], inf
+        if (rank := (worker.is_slow, compute_cost(worker, bound))) < best_rank and is_eligible(worker, request):
+            best_worker, best_rank = worker, rank
     return best_worker
 
 

@@ -4,9 +4,15 @@ from collections.abc import Mapping
 from math import ceil, inf
 from random import Random
 from statistics import median_low
+from typing import Any
+
+import numpy as np
 
 from nobleflow.cluster.pool_load import PoolLoad
+from nobleflow.dataplane.kernels import Integers
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
+from nobleflow.dataplane.tables import INDEX_MASK, Table
 from nobleflow.protocol.generation import ModelConfig, compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
@@ -14,7 +20,7 @@ from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
 from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
 from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.scheduling.policy.priorities import POLICIES
-from nobleflow.scheduling.policy.snapshot import PoolSnapshot
+from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerRows
 from nobleflow.scheduling.policy.standbys import (
     AT_RISK_FACTOR,
     StandbyThresholds,
@@ -41,7 +47,11 @@ _RESERVED_SHARE_PER_WALLET = 0.002
 
 
 class WorkerPool:
-    def __init__(self, config: SchedulingConfig, model: ModelConfig, local_id: ProcessId) -> None:
+    def __init__(
+        self, config: SchedulingConfig, model: ModelConfig, local_id: ProcessId, table: Table[WorkerRow, Any]
+    ) -> None:
+        self._table = table
+        self._row_indexes: Integers | None = None
         self._config = config
         self._local_id = local_id
         self.model = model
@@ -75,7 +85,7 @@ class WorkerPool:
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
-        self._last_join_at = now
+        self._last_join_at, self._row_indexes = now, None
         worker.estimates.rank_decode_speed(self._median_step_seconds)
         self._count_slots(worker, 1)
         self.update_free_slots(worker)
@@ -84,7 +94,13 @@ class WorkerPool:
 
     def remove_worker(self, worker: WorkerState) -> None:
         self.workers.remove(worker)
+        self._row_indexes = None
         self._count_slots(worker, -1)
+
+    def get_rows(self) -> WorkerRows:
+        if self._row_indexes is None:
+            self._row_indexes = np.array([worker.row.handle for worker in self.workers], np.int64) & INDEX_MASK
+        return self._table.rows, self._row_indexes
 
     def record_loss(self, worker: WorkerState, now: float) -> None:
         if worker.history.record_loss(worker.connected_at, now):
@@ -130,7 +146,7 @@ class WorkerPool:
         self.update_free_slots(worker)
 
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
-        worker.history.record_job(is_standby=request.priority is Priority.STANDBY)
+        worker.record_job(is_standby=request.priority is Priority.STANDBY)
         self._standby_start_count -= request.priority is Priority.STANDBY
         self.affinity.record_turn(request, worker.worker_id, self.slot_count)
 
@@ -195,21 +211,12 @@ class WorkerPool:
 
     # Slots for warm standbys.
 
-    def list_standby_workers(self, token_count: int) -> list[WorkerState]:
-        """Return the workers that have a slot for which a context of `token_count` qualifies."""
-        thresholds = self._compute_standby_thresholds()
-        if token_count >= thresholds.ordinary_slot:
-            return [worker for worker in self.workers if worker.idle_slot_count + worker.has_free_standby_slot > 0]
-        if token_count >= thresholds.standby_slot:
-            return [worker for worker in self.workers if worker.has_free_standby_slot and worker.idle_slot_count >= 0]
-        return []
-
     def count_min_standby_tokens(self) -> int:
         """Return the shortest context that gets a standby here now, or 0 if none does."""
-        token_count = min(self._compute_standby_thresholds())
+        token_count = min(self.compute_standby_thresholds())
         return 0 if token_count == inf else int(token_count)
 
-    def _compute_standby_thresholds(self) -> StandbyThresholds:
+    def compute_standby_thresholds(self) -> StandbyThresholds:
         if self._standby_start_count <= 0 or not self.slot_count:
             return StandbyThresholds()
         spare_share = self.count_spare_slots(Priority.STANDBY) / self.slot_count
@@ -273,7 +280,8 @@ class WorkerPool:
         self.list_first_prefills()
         if not (workers := self.workers):
             return
-        workers.sort(key=lambda worker: worker.estimates.seconds_per_work)
+        workers.sort(key=lambda worker: worker.row.seconds_per_work)
+        self._row_indexes = None
         median_seconds_per_work = workers[(len(workers) - 1) // 2].estimates.seconds_per_work
         job_count = sum(worker.history.recent_job_count for worker in workers)
         self.snapshot = snapshot = PoolSnapshot(
@@ -286,14 +294,13 @@ class WorkerPool:
         )
         # The reserve is quickest for the shortest context that is worth a standby.
         work = self._config.warm_standby_seconds * snapshot.prefill_scale / snapshot.quick_seconds_per_work
-        measured = [worker for worker in workers if worker.estimates.is_prefill_measured]
-        measured.sort(key=lambda worker: worker.estimates.round_trip_seconds + work * worker.estimates.seconds_per_work)
+        measured = [worker for worker in workers if worker.row.is_prefill_measured]
+        measured.sort(key=lambda worker: worker.row.round_trip_seconds + work * worker.row.seconds_per_work)
         reserve = set(measured[: int(len(workers) * self._config.reserve_share)])
-        self._median_step_seconds = median_low(worker.estimates.decode_step_seconds for worker in workers)
+        self._median_step_seconds = median_low(worker.row.decode_step_seconds for worker in workers)
         for worker in workers:
             worker.estimates.rank_decode_speed(self._median_step_seconds)
-            worker.set_reserve(worker in reserve)
-            worker.history.decay_recent_jobs(_RECENT_JOB_COUNT / max(job_count, _RECENT_JOB_COUNT))
+            worker.apply_ranking(_RECENT_JOB_COUNT / max(job_count, _RECENT_JOB_COUNT), is_in_reserve=worker in reserve)
         if self._config.slow_worker_replacement:
             relative_seconds = max(MIN_SLOW_STEP_SECONDS, _SLOW_STEP_FACTOR * self._median_step_seconds)
             self.slow_step_seconds = min(

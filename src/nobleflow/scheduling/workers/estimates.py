@@ -21,11 +21,12 @@ _DECLARED_SPEED_WEIGHT = 50.0
 
 
 class WorkerEstimates:
-    __slots__ = ("_declared_step_seconds", "ranked_step_seconds", "row")
+    __slots__ = ("_declared_step_seconds", "row")
 
     chunk_tokens = RowField[int]()
     is_prefill_measured = RowField[bool]()
     seconds_per_work = RowField[float]()
+    ranked_step_seconds = RowField[float]()
     round_trip_seconds = RowField[float]()
     decode_step_seconds = RowField[float]()
 

@@ -83,7 +83,7 @@ class WorkerRegistry:
             for model in self._config.models
         }
         self.pools = {
-            self._pool_keys[model.name]: WorkerPool(self._config, model, info.process_id)
+            self._pool_keys[model.name]: WorkerPool(self._config, model, info.process_id, context.ingress.workers)
             for model in self._config.models
         }
         self.directory = PoolDirectory(self.pools, membership)

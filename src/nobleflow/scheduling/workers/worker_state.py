@@ -35,7 +35,7 @@ class WorkerState:
     ) -> None:
         self.row = row
         self.worker_id = worker_id
-        self.history = history
+        self.history, row.recent_job_count = history, history.recent_job_count
         self.max_slots = max_slots
         """Of its credential."""
         self.connected_at = now
@@ -61,7 +61,7 @@ class WorkerState:
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
         self.suspected_at = -inf
-        self.is_overdue = self.has_given_notice = self.is_in_reserve = self.has_free_standby_slot = False
+        self.is_overdue = self.has_given_notice = self.has_free_standby_slot = False
         self._withdrawn_at: dict[str, float] = {}
 
     def detach_row(self, row: WorkerRow) -> None:
@@ -79,8 +79,13 @@ class WorkerState:
     def decodes_quickly(self) -> bool:
         return not self.is_slow and self.estimates.decode_step_seconds < MAX_SLOW_STEP_SECONDS / 2
 
-    def set_reserve(self, is_in_reserve: bool) -> None:
-        self.is_in_reserve = self.row.is_in_reserve = is_in_reserve
+    def apply_ranking(self, job_decay_factor: float, *, is_in_reserve: bool) -> None:
+        self.history.decay_recent_jobs(job_decay_factor)
+        self.row.recent_job_count, self.row.is_in_reserve = self.history.recent_job_count, is_in_reserve
+
+    def record_job(self, *, is_standby: bool) -> None:
+        self.history.record_job(is_standby=is_standby)
+        self.row.recent_job_count = self.history.recent_job_count
 
     def count_job(self, job: Job, sign: int) -> None:
         self.used_slot_count += sign
@@ -103,6 +108,10 @@ class WorkerState:
         self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
         promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
         self.free_slot_count = max(0, unused_count + promoted_count) if self.is_usable else 0
+        row = self.row
+        row.slot_count, row.free_slot_count = self.slot_count, self.free_slot_count
+        row.idle_slot_count, row.standby_count = self.idle_slot_count, self.standby_count
+        row.has_free_standby_slot = self.has_free_standby_slot
 
     def enqueue_prefill(self, job: Job, start_at: float) -> None:
         insort(self.prefilling_jobs, job, key=_rank_prefill)
