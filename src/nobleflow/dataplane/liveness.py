@@ -58,6 +58,7 @@ class WorkerRow(TableRow):
     """The job whose chunk is running, or 0."""
     has_waiting_prefill: bool
     is_prefill_measured: bool
+    is_decode_measured: bool
     chunk_tokens: int
     sampled_at: float
     sampled_work: float

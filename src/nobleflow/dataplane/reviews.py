@@ -35,6 +35,9 @@ def _measure_decode_step(worker: WorkerRow, token_count: int, now: float) -> flo
         return NO_SAMPLE
     step_seconds = (now - reviewed_at) / max(token_count, 0.5)
     if token_count:
+        if not worker.is_decode_measured:  # Otherwise a false declaration would halve the first mean.
+            worker.decode_step_seconds = max(worker.decode_step_seconds, min(step_seconds, worker.ranked_step_seconds))
+            worker.is_decode_measured = True
         worker.decode_step_seconds += (min(step_seconds, 1.0) - worker.decode_step_seconds) / 2
     return step_seconds
 

@@ -21,7 +21,7 @@ _DECLARED_SPEED_WEIGHT = 50.0
 
 
 class WorkerEstimates:
-    __slots__ = ("_declared_step_seconds", "row")
+    __slots__ = ("row",)
 
     chunk_tokens = RowField[int]()
     is_prefill_measured = RowField[bool]()
@@ -33,14 +33,13 @@ class WorkerEstimates:
     def __init__(self, hello: Hello, row: WorkerRow) -> None:
         self.row = row
         self.chunk_tokens = hello.prefill_chunk_tokens
-        self.decode_step_seconds = min(1 / hello.decode_tokens_per_second, 1.0)
-        self._declared_step_seconds = self.ranked_step_seconds = self.decode_step_seconds
+        self.decode_step_seconds = self.ranked_step_seconds = min(1 / hello.decode_tokens_per_second, 1.0)
         add_prefill_sample(row, _DECLARED_SPEED_WEIGHT, _DECLARED_SPEED_WEIGHT / hello.prefill_tokens_per_second, 0.0)
 
     def rank_decode_speed(self, median_step_seconds: float) -> None:
         """Set the step time for placement. A declaration must win no prompts, so only a measured one counts."""
-        is_measured = self.decode_step_seconds != self._declared_step_seconds
-        self.ranked_step_seconds = self.decode_step_seconds if is_measured else median_step_seconds
+        row = self.row
+        row.ranked_step_seconds = row.decode_step_seconds if row.is_decode_measured else median_step_seconds
 
     def predict_prefill_seconds(self, start_position: int, end_position: int) -> float:
         return predict_prefill_seconds(self.row, start_position, end_position)
