@@ -166,7 +166,13 @@ class WorkerRegistry:
     # Slots and jobs.
 
     def receive_message(self, sender_id: ProcessId, message: RegistryMessage, now: float) -> None:
-        if isinstance(message, RequestSlot):
+        if isinstance(message, JobMessage):
+            if (session := self.sessions.get(message.worker_id)) and (job := session.worker.jobs.get(message.receipt)):
+                self._apply_command(session, job, sender_id, message, now)
+        elif isinstance(message, ReportPayment):
+            if session := self.sessions.get(message.worker_id):
+                session.connection.send_frame(message.result)
+        elif isinstance(message, RequestSlot):
             self._context.outbox.send(sender_id, self.slots.grant_slot(message, sender_id, now))
         elif isinstance(message, ConfirmJobGroup):
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
@@ -176,35 +182,30 @@ class WorkerRegistry:
             self._context.histories.record_quarantine(message, now)
             if session := self.sessions.get(message.worker_id):
                 session.suspend_offers(now + message.seconds)
-        elif session := self.sessions.get(message.worker_id):
-            if isinstance(message, ReportPayment):
-                session.connection.send_frame(message.result)
-            elif job := session.worker.jobs.get(message.receipt):
-                self._apply_command(session, job, sender_id, message, now)
 
     def _apply_command(
         self, session: WorkerSession, job: Job, sender_id: ProcessId, message: JobMessage, now: float
     ) -> None:
-        if isinstance(message, StopJob):
+        if type(message) is StopJob:
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
                     session.jobs.send_report(job, now, "lost")
                 session.stop_job(job, now)
-        elif isinstance(message, ReleaseJob):
+        elif type(message) is ReleaseJob:
             if job.lease.source_id == sender_id:
                 self._search_leader(job, now)
         elif job.lease.source_id in (sender_id, None):
-            granted_id = message.granted_id if isinstance(message, RenewJob) else 0
+            granted_id = message.granted_id if type(message) is RenewJob else 0
             self._context.leases.confirm_lease(job.lease, sender_id, granted_id, now)
-            if isinstance(message, PrepareJob):
+            if type(message) is PrepareJob:
                 session.prepare_job(job, message, now)
-            elif isinstance(message, ExtendJob):
+            elif type(message) is ExtendJob:
                 session.extend_job(job, message, now)
-            elif isinstance(message, AssignJob):
+            elif type(message) is AssignJob:
                 session.assign_job(job, sender_id, message, now)
-            elif isinstance(message, RenewJob) and message.writer_handle:
+            elif type(message) is RenewJob and message.writer_handle:
                 job.set_writer(sender_id, message.writer_handle)
-            elif isinstance(message, ClassifyJob):
+            elif type(message) is ClassifyJob:
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
     def _record_timeout(self, report: ReportTimeout, now: float) -> None:
@@ -242,11 +243,7 @@ class WorkerRegistry:
         for leader_id, batch in batches:
             self._context.outbox.send(leader_id, RelayRuns(batch))
             self._context.run_history.record_batch(leader_id, batch, now)
-        # A job's positions in one batch arrived together, so they are one sample of the worker's speed.
-        positions = {handle: value for kind, handle, value in events if kind == IngressEvent.PREFILLED}
         for kind, handle, value in events:
-            if kind == IngressEvent.PREFILLED and value != positions[handle]:
-                continue
             if kind >= IngressEvent.PREFILLED:
                 if job := ingress.jobs.find_owner(handle):
                     self._get_session(job).handle_job_event(kind, job, value, now)
