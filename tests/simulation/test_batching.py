@@ -102,6 +102,15 @@ def test_token_waits_for_one_tick_whether_or_not_it_is_relayed(busy_cluster, rou
     assert TICK_SECONDS / 2 < measure_latency(busy_cluster, busy_cluster.routers[router_index]) < TICK_SECONDS + 0.005
 
 
+def test_prefill_starts_without_a_tick_between_the_reservation_and_the_worker(busy_cluster):
+    router = busy_cluster.routers[0]
+    busy_cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    busy_cluster.run_until(lambda: router.processes[0].core.get_load().stream_count, step_seconds=0.001)
+    busy_cluster.advance_time(ROUND_TRIP_SECONDS)
+
+    assert busy_cluster.workers[0].agent.jobs
+
+
 def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearly_full(busy_cluster):
     router = busy_cluster.routers[0]
     latencies = [measure_latency(busy_cluster, router)]

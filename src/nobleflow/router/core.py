@@ -355,6 +355,10 @@ class RouterCore:
     def request_flush(self) -> None:
         self._ticks.request_flush()
 
+    def request_local_delivery(self) -> None:
+        if self._ticks.tick_seconds:
+            self._host.call_later(0, self._deliver_local_messages)
+
     def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
         self._admission.handle_committed_intent(segment, intent)
 

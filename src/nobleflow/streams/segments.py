@@ -34,6 +34,8 @@ _COMMIT_TIMEOUT_SECONDS = 0.15
 class SegmentEvents(Protocol):
     def request_flush(self) -> None: ...
 
+    def request_local_delivery(self) -> None: ...
+
     def handle_committed_intent(self, segment: "Segment", intent: Intent) -> None: ...
 
     def handle_lost_segment(self, segment: "Segment") -> None: ...
@@ -133,6 +135,7 @@ class Segment:
 
     def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
         """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
+        self._table.events.request_local_delivery()
         return StreamLeader(self._table.context, self, self.add_stream(opening), max_tokens)
 
     def withdraw_intent(self, intent: Intent) -> None:
