@@ -216,6 +216,8 @@ class WorkerRegistry:
         other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)
         if sum(not session.worker.is_usable for session in other_sessions) <= _MAX_UNUSABLE_SHARE * len(self.sessions):
             self._context.histories.start_quarantine(report.worker_id, report.cause, now)
+            if session := self.sessions.get(report.worker_id):  # The next report of this batch must count it.
+                session.suspend_offers(session.worker.history.quarantined_until)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job in self._context.leases.list_holders(process_id):
