@@ -107,7 +107,7 @@ async def test_whole_answer_that_was_cancelled_during_a_pause_of_its_router_is_r
 
 
 @pytest.mark.parametrize("failing_index", [0, 1], ids=["leader", "follower"])
-async def test_reader_is_dismissed_and_not_billed_while_only_one_member_can_write(probe, failing_index):
+async def test_reader_is_redirected_and_not_billed_while_only_one_member_can_write(probe, failing_index):
     routers = probe.cluster.routers
     await probe.add_scripted_worker()
     stream = await probe.start_stream(ENDLESS)

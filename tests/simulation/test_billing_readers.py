@@ -152,15 +152,15 @@ def test_renewals_that_wait_in_a_growing_backlog_do_not_extend_the_billing():
     assert unreceived_count <= READER_LEASE_SECONDS * TOKENS_PER_SECOND
 
 
-@pytest.mark.parametrize("is_dismissed", [False, True])
-def test_reader_that_leaves_while_it_searches_its_own_process_is_not_billed(is_dismissed):
+@pytest.mark.parametrize("is_redirected", [False, True])
+def test_reader_that_leaves_while_it_searches_its_own_process_is_not_billed(is_redirected):
     cluster = create_cluster()
     client = cluster.open_stream(router=cluster.routers[0], answer_length=400, max_tokens=400)
     cluster.run_until(lambda: client.token_ids)
     [reader] = cluster.routers[0].processes[0].core._reader_registry.readers.values()
     client.is_connected = False
     reader.search_source(cluster.routers[0].processes[0].machine.monotonic())
-    reader.dismiss("this router is draining") if is_dismissed else reader.close()
+    reader.redirect_client("this router is draining") if is_redirected else reader.close()
     client.disconnect()
 
     cluster.advance_time(12)

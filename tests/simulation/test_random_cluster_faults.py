@@ -69,7 +69,11 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (leader.StreamLeader, "_settle_credits", lambda self, now: None),
         (ReaderTable, "send_keepalives", lambda self, is_late: None),
         (TokenOutput, "hide_stop_strings", lambda self, strings: None),
-        (service, "judge_claim", lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1, claim.epoch)),
+        (
+            service,
+            "evaluate_claim",
+            lambda worker_id, claim, outcome: ClaimResult(claim.receipt, "paid", 1, claim.epoch),
+        ),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

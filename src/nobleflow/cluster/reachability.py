@@ -16,7 +16,7 @@ PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 0.3
 _WATCH_SECONDS = 1.5
 """Longer than the interval at which a search asks again."""
-_MAX_SURVEYED_ROUTERS = 16
+_MAX_SAMPLED_ROUTERS = 16
 
 
 class Probe(RelayMessage, tag="c_probe"):
@@ -35,12 +35,12 @@ class Reachability:
         self._requested_ids: set[ProcessId] = set()
         """Those that a search has needed since the last round. One that has answered is probed only then."""
         self._unanswered_since: dict[ProcessId, float] = {}
-        self._surveyed_peers: list[ProcessInfo] = []
+        self._sampled_peers: list[ProcessInfo] = []
         """One process of each of the next routers that were alive when a partition was first suspected."""
         self._answered_ids: set[ProcessId] = set()
         """Those that have replied since then."""
         self._failing_ids: set[ProcessId] = set()
-        self._read_at = self._next_probe_at = self._survey_until = -inf
+        self._read_at = self._next_probe_at = self._sampling_until = -inf
 
     def watch_members(self, receipt: str) -> None:
         """Probe the stream's members for a while. The methods below do that too."""
@@ -71,10 +71,10 @@ class Reachability:
         checksum = crc32(receipt.encode())
         first_choices = members
         if is_cut_off:
-            self._extend_survey()
+            self._extend_sampling()
             first_choices = [
                 info
-                for info in self._surveyed_peers
+                for info in self._sampled_peers
                 if self._is_unreachable(info.process_id, is_suspect=info.process_id not in self._answered_ids)
             ] or members
         if not first_choices:
@@ -84,7 +84,7 @@ class Reachability:
 
     def is_on_same_side(self, worker_url: str | None) -> bool:
         """Return whether that router has replied since a partition was suspected."""
-        return worker_url in {info.worker_url for info in self._surveyed_peers if info.process_id in self._answered_ids}
+        return worker_url in {info.worker_url for info in self._sampled_peers if info.process_id in self._answered_ids}
 
     def list_remote_peers(self) -> list[Peer]:
         """Return the live processes of other routers."""
@@ -108,10 +108,10 @@ class Reachability:
         failing_peers = [peer for peer in map(self._membership.get_peer, self._list_failing_ids()) if peer]
         self._failing_ids = {peer.info.process_id for peer in failing_peers}
         if len({peer.info.router_id for peer in failing_peers if peer.is_alive}) > 1:
-            self._extend_survey()
-        elif now > self._survey_until:
-            self._surveyed_peers = []
-        probed_peers = (*(peer.info for peer in failing_peers), *self._surveyed_peers)
+            self._extend_sampling()
+        elif now > self._sampling_until:
+            self._sampled_peers = []
+        probed_peers = (*(peer.info for peer in failing_peers), *self._sampled_peers)
         watched_ids = [
             key for key in self._watched_until if key in self._requested_ids or key in self._unanswered_since
         ]
@@ -124,12 +124,12 @@ class Reachability:
             if process_id not in dead_ids:
                 self._outbox.send(process_id, Probe(is_reply=False))
 
-    def _extend_survey(self) -> None:
+    def _extend_sampling(self) -> None:
         """Probe other routers for a while, to learn which ones are beyond the partition."""
-        self._survey_until = self._read_at + _WATCH_SECONDS
-        if not self._surveyed_peers:
+        self._sampling_until = self._read_at + _WATCH_SECONDS
+        if not self._sampled_peers:
             infos = {peer.info.router_id: peer.info for peer in self.list_remote_peers()}
-            self._surveyed_peers = list(infos.values())[:_MAX_SURVEYED_ROUTERS]
+            self._sampled_peers = list(infos.values())[:_MAX_SAMPLED_ROUTERS]
             self._answered_ids.clear()
 
     def _is_unreachable(self, process_id: ProcessId, *, is_suspect: bool) -> bool:

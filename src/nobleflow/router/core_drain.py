@@ -45,7 +45,7 @@ class Drain:
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
         self._may_await_restart = True
-        self._dismissal_times: dict[Reader, float] = {}
+        self._redirect_times: dict[Reader, float] = {}
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
@@ -91,13 +91,13 @@ class Drain:
 
     def _move_readers(self, now: float) -> None:
         readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
-        times = self._dismissal_times
+        times = self._redirect_times
         for reader in islice((item for item in readers if item.is_started and item not in times), _MOVES_PER_TICK):
             times[reader] = now + _READER_MOVE_SECONDS
             self._reader_registry.request_move(reader)
         for reader in readers:
             if not reader.is_started or now > times.get(reader, now):
-                reader.dismiss("this router is draining; resume on another")
+                reader.redirect_client("this router is draining; resume on another")
 
 
 def _is_draining(peer: Peer) -> bool:

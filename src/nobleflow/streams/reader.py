@@ -220,7 +220,7 @@ class Reader:
     def send_comment(self, text: str) -> None:
         self._output.send_comment(text)
 
-    def dismiss(self, message: str) -> None:
+    def redirect_client(self, message: str) -> None:
         """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
         if self.lease is not None and not self.lease.is_local:
             self._context.leases.remove_lease(self.lease)

@@ -13,7 +13,7 @@ from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import QueryCallback, ReaderRegistry
 from nobleflow.streams.segment_allocator import SegmentAllocator
-from nobleflow.streams.settlement import judge_claim
+from nobleflow.streams.settlement import evaluate_claim
 
 
 class StreamService:
@@ -78,7 +78,9 @@ class StreamService:
         )
 
     def answer_claim(self, worker_id: str, claim: Claim, send_result: Callable[[ClaimResult], None]) -> None:
-        self.query_stream(claim.receipt, None, lambda outcome, _: send_result(judge_claim(worker_id, claim, outcome)))
+        self.query_stream(
+            claim.receipt, None, lambda outcome, _: send_result(evaluate_claim(worker_id, claim, outcome))
+        )
 
     def _create_caller_reader(self, request: NewStream, sink: StreamSink) -> Reader:
         reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)

@@ -21,7 +21,7 @@ def build_settlement(summary: StreamSummary) -> Settle:
     )
 
 
-def judge_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestError) -> ClaimResult:
+def evaluate_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestError) -> ClaimResult:
     return ClaimResult(claim.receipt, *_get_status(worker_id, claim.epoch, outcome), claim.epoch)
 
 

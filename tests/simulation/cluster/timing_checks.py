@@ -36,13 +36,13 @@ class Emission(NamedTuple):
 
 
 def check_latency(cluster, stream):
-    """Every token that no fault delayed must arrive within the configured batching. Return how many were judged."""
+    """Every token that no fault delayed must arrive within the configured batching. Return how many were checked."""
     config = cluster.config
     tick_seconds = sum(
         max(share * config.max_flush_interval_seconds, cluster.min_flush_seconds) for share in TICK_SHARES
     )
     max_added_seconds = config.max_token_hold_seconds + tick_seconds + COMMIT_SECONDS
-    emissions, judged_count = list_emissions(cluster, stream), 0
+    emissions, checked_count = list_emissions(cluster, stream), 0
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
             worker, emitted_at, is_assigned = emissions[offset]
@@ -62,8 +62,8 @@ def check_latency(cluster, stream):
             ):
                 latency_seconds = arrived_at - emitted_at
                 assert arrived_at <= deadline, f"{stream.receipt}: {offset=}, {emitted_at=}, {latency_seconds=}"
-                judged_count += 1
-    return judged_count
+                checked_count += 1
+    return checked_count
 
 
 def check_billing_follows_reader(cluster, stream):
