@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
 from nobleflow.router import core, core_pacing
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -101,6 +102,29 @@ def test_first_tokens_of_a_returning_reader_wait_for_neither_a_tick_nor_the_pace
         client.connect(remote)
         cluster.advance_time(0.04)
         assert len(client.token_ids) > token_count
+
+
+def test_many_readers_promptly_find_a_leader_that_their_receipts_do_not_name(monkeypatch):
+    monkeypatch.setattr(core, "compute_batching_share", lambda stream_count: 1.0)
+    cluster = SimulatedCluster(router_count=7).start()
+    opener = cluster.routers[0]
+    for _ in range(5):
+        cluster.add_worker(slot_count=4, decode_tokens_per_second=40)
+    cluster.advance_time(1.5)
+    clients = [cluster.open_stream(router=opener, answer_length=2000, max_tokens=2000) for _ in range(12)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    segment_id = parse_receipt(clients[0].receipt).segment_id
+    for member_id in get_segment_members(segment_id)[1:]:
+        cluster.lose_router(cluster.network.processes[member_id].router)
+        cluster.advance_time(7)
+    opener.processes[0].core.journal.transfer_leadership(segment_id)
+    cluster.add_router()
+    cluster.advance_time(2)
+    for client in clients:
+        client.disconnect()
+        client.connect(cluster.routers[-1])
+    cluster.advance_time(0.15)
+    assert {client.response.status for client in clients} == {200}
 
 
 def test_routers_that_drain_together_do_not_wait_for_each_other():

@@ -1,5 +1,7 @@
 """Tracks the process that answers for a stream, on behalf of a reader or a job."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from nobleflow.cluster.outbox import Outbox, RelayMessage
@@ -25,6 +27,7 @@ class SourceLease:
     """
 
     __slots__ = (
+        "_asked_ids",
         "_local_id",
         "_search_started_at",
         "_skips_left",
@@ -43,6 +46,7 @@ class SourceLease:
         self.segment_id: SegmentId | None = None
         """Known once it has searched."""
         self._local_id = local_id
+        self._asked_ids: Sequence[ProcessId] = ()
         self.renewal_id = self._skips_left = 0
         self.search_slowdown = 1.0
         """Multiplies the intervals between searches, until a source answers."""
@@ -80,13 +84,16 @@ class SourceLease:
         self._skips_left = _MAX_SKIPPED_SEARCHES
         self._schedule_search(outbox, now)
         self.segment_id = self.segment_id or parse_receipt(self.receipt).segment_id
-        for process_id in outbox.find_segment_members(self.segment_id):
+        self._asked_ids = outbox.find_segment_members(self.segment_id)
+        for process_id in self._asked_ids:
             outbox.send(process_id, message)
 
     def skip_search(self, outbox: Outbox, now: float) -> bool:
         """Leave out the repetition of a search that is due, or return False if it must be sent."""
         if self.source_id is not None or not self._skips_left:
             return False
+        if self.segment_id and outbox.find_segment_members(self.segment_id) != self._asked_ids:
+            return False  # A replacement of a member may lead, and has not been asked.
         self._skips_left -= 1
         self._schedule_search(outbox, now)
         return True
