@@ -6,12 +6,12 @@ from tests.unit.api.fakes import Api, FakeStreamService, serve_api
 
 
 @pytest.fixture
-def gateway() -> FakeStreamService:
+def stream_service() -> FakeStreamService:
     return FakeStreamService()
 
 
 @pytest.fixture
-async def routers(gateway: FakeStreamService) -> AsyncIterator[list[Api]]:
+async def routers(stream_service: FakeStreamService) -> AsyncIterator[list[Api]]:
     """Two servers that share their streams."""
-    async with serve_api(gateway) as first_router, serve_api(gateway) as second_router:
+    async with serve_api(stream_service) as first_router, serve_api(stream_service) as second_router:
         yield [first_router, second_router]

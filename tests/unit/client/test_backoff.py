@@ -44,16 +44,18 @@ def build_failover():
 
 
 @pytest.mark.parametrize("send_request", [request_in_python, request_with_sdk, request_in_node, request_with_fetch])
-async def test_unavailable_cluster_gets_few_attempts_of_a_request(gateway, send_request):
+async def test_unavailable_cluster_gets_few_attempts_of_a_request(stream_service, send_request):
     attempts = []
 
     def refuse_request(request, sink):
         attempts.append(request)
         sink.fail(RequestError("unavailable", "the ledger is unreachable"))
 
-    gateway.create_stream = refuse_request
+    stream_service.create_stream = refuse_request
     async with contextlib.AsyncExitStack() as stack:
-        await send_request([(await stack.enter_async_context(serve_api(gateway))).url for _ in range(ROUTER_COUNT)])
+        await send_request(
+            [(await stack.enter_async_context(serve_api(stream_service))).url for _ in range(ROUTER_COUNT)]
+        )
     assert 3 <= len(attempts) <= 6
 
 

@@ -28,13 +28,15 @@ def read_answer(routers: list[Api], reader: str = "native", **options: float | N
 
 
 @pytest.mark.parametrize("failure", ["reset", "lost quorum", "silence"])
-async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, routers: list[Api], failure: str) -> None:
-    gateway.set_answer("a", "潮", end_reason=None)
+async def test_stream_resumes_on_the_next_router(
+    stream_service: FakeStreamService, routers: list[Api], failure: str
+) -> None:
+    stream_service.set_answer("a", "潮", end_reason=None)
     async with contextlib.aclosing(
         read_answer(routers, hedgeAfterMs=None, idleTimeoutMs=2000 if failure == "silence" else 600_000)
     ) as records:
         assert (await anext(records))["text"] == "a潮"
-        [stream] = gateway.streams
+        [stream] = stream_service.streams
         await break_connection(routers[0], failure)
         stream.append_tokens("c")
         stream.finish()
@@ -53,38 +55,40 @@ async def test_stream_resumes_on_the_next_router(gateway: FakeStreamService, rou
     ],
 )
 async def test_unfinished_answer_throws(
-    gateway: FakeStreamService, routers: list[Api], refusal_code, expected_error
+    stream_service: FakeStreamService, routers: list[Api], refusal_code, expected_error
 ) -> None:
-    gateway.set_answer("a", end_reason="no_replacement")
-    gateway.refusal = refusal_code and RequestError(refusal_code, "refused")
+    stream_service.set_answer("a", end_reason="no_replacement")
+    stream_service.refusal = refusal_code and RequestError(refusal_code, "refused")
     records = [record async for record in read_answer(routers, retryTimeoutMs=200)]
     assert records[-1]["error"] == expected_error
 
 
 @pytest.mark.parametrize("reader", ["chat", "completion", "responses", "responseHelper"])
 async def test_openai_sdk_reads_an_answer_and_throws_on_interruption(
-    gateway: FakeStreamService, routers: list[Api], reader: str
+    stream_service: FakeStreamService, routers: list[Api], reader: str
 ) -> None:
-    gateway.set_answer("a", "", "潮")
+    stream_service.set_answer("a", "", "潮")
     records = [record async for record in read_answer(routers, reader)]
     assert ("".join(record.get("text", "") for record in records), records[-1]["token_count"]) == ("a潮", 3)
-    gateway.set_answer("a", end_reason="no_replacement")
+    stream_service.set_answer("a", end_reason="no_replacement")
     records = [record async for record in read_answer(routers, reader)]
     assert "no worker was found" in records[-1]["message"]
-    assert len(gateway.streams) == 2
+    assert len(stream_service.streams) == 2
 
 
 async def test_page_shows_markup_as_text_and_has_no_fault_buttons(
-    gateway: FakeStreamService, routers: list[Api]
+    stream_service: FakeStreamService, routers: list[Api]
 ) -> None:
     markup = '<img src="x" onerror="alert(1)"><b>bold</b></script>'
-    gateway.set_answer(markup)
+    stream_service.set_answer(markup)
     records = await run_script("browser.js", scenario="chat", url=routers[0].url, api_key=API_KEY, prompt=markup)
     assert records == [{"question": markup, "answer": markup}]
 
 
-async def test_event_source_of_another_origin_resumes_and_stops(gateway: FakeStreamService, routers: list[Api]) -> None:
-    async with serve_api(gateway, cors_origins=[routers[0].url]) as router:
+async def test_event_source_of_another_origin_resumes_and_stops(
+    stream_service: FakeStreamService, routers: list[Api]
+) -> None:
+    async with serve_api(stream_service, cors_origins=[routers[0].url]) as router:
         stream = await router.create_stream()
         await wait_until(lambda: not stream.readers)
         receipt = stream.info.receipt

@@ -51,7 +51,7 @@ async def serve_truncating_proxy(router: Api, step_bytes: int) -> AsyncIterator[
 
 @pytest.mark.parametrize("api", ["chat", "responses"])
 async def test_python_events_are_the_same_wherever_responses_are_cut(
-    gateway: FakeStreamService, routers: list[Api], api: str
+    stream_service: FakeStreamService, routers: list[Api], api: str
 ) -> None:
     async def read_events(urls: list[str]) -> list:
         options = {"stream": True, "extra_headers": {"Idempotency-Key": "key"}, "extra_body": {"stop": "END"}}
@@ -62,28 +62,28 @@ async def test_python_events_are_the_same_wherever_responses_are_cut(
                 events = await sdk.responses.create(model=MODEL.name, input="Hello", **options)
             return [event async for event in events]
 
-    gateway.set_answer(*TEXTS)
-    gateway.max_run_length = 1
+    stream_service.set_answer(*TEXTS)
+    stream_service.max_run_length = 1
     async with serve_truncating_proxy(routers[0], 7) as urls:
         assert await read_events(urls) == await read_events([routers[1].url])
-    assert len(gateway.streams) == 1
+    assert len(stream_service.streams) == 1
 
 
 async def test_javascript_text_is_the_same_wherever_responses_are_cut(
-    gateway: FakeStreamService, routers: list[Api]
+    stream_service: FakeStreamService, routers: list[Api]
 ) -> None:
-    gateway.set_answer(*TEXTS)
-    gateway.max_run_length = 1
+    stream_service.set_answer(*TEXTS)
+    stream_service.max_run_length = 1
     readers = ["sdk chat", "sdk responses", "sdk whole"]
     async with serve_truncating_proxy(routers[0], 3) as urls:
         records = await run_javascript_readers(urls, *readers)
     for reader in readers:
         assert "".join(record["text"] for record in records if record["reader"] == reader) == "".join(TEXTS)
-    assert len(gateway.streams) == len(readers)
+    assert len(stream_service.streams) == len(readers)
 
 
 async def test_closing_a_stream_cancels_it_unless_the_caller_can_resume(
-    gateway: FakeStreamService, routers: list[Api]
+    stream_service: FakeStreamService, routers: list[Api]
 ) -> None:
     def close_synchronous_stream() -> None:
         with openai.OpenAI(api_key=API_KEY, base_url=UNUSED_BASE_URL, http_client=create_http_client(urls)) as sdk:
@@ -91,7 +91,7 @@ async def test_closing_a_stream_cancels_it_unless_the_caller_can_resume(
             next(chunks)
             chunks.close()
 
-    gateway.set_answer("a", end_reason=None)
+    stream_service.set_answer("a", end_reason=None)
     urls = [router.url for router in routers]
     await asyncio.to_thread(close_synchronous_stream)
     assert await run_javascript_readers(urls, "stop") == []
@@ -99,12 +99,12 @@ async def test_closing_a_stream_cancels_it_unless_the_caller_can_resume(
         for options in ({}, {"background": True}, {"extra_headers": {"Idempotency-Key": "key"}}):
             async with await sdk.responses.create(model=MODEL.name, input="Hello", stream=True, **options) as events:
                 await anext(events)
-    assert [stream.end and stream.end.reason for stream in gateway.streams] == ["cancelled"] * 3 + [None] * 2
+    assert [stream.end and stream.end.reason for stream in stream_service.streams] == ["cancelled"] * 3 + [None] * 2
 
 
-async def test_final_errors_reach_the_caller(gateway: FakeStreamService, routers: list[Api]) -> None:
+async def test_final_errors_reach_the_caller(stream_service: FakeStreamService, routers: list[Api]) -> None:
     urls = [router.url for router in routers]
-    gateway.set_answer("a", end_reason="no_replacement")
+    stream_service.set_answer("a", end_reason="no_replacement")
     records = await run_javascript_readers(urls, "sdk chat", "sdk responses", "sdk whole")
     assert ["no worker was found" in record["message"] for record in records if "error" in record] == [True] * 3
     async with create_sdk(urls, retry_timeout_seconds=0) as sdk:
@@ -114,14 +114,14 @@ async def test_final_errors_reach_the_caller(gateway: FakeStreamService, routers
             [event async for event in await sdk.responses.create(model=MODEL.name, input="Hello", stream=True)]
         with pytest.raises(openai.NotFoundError, match="does not exist"):
             await sdk.chat.completions.create(**REQUEST | {"model": "other"})
-        assert len(gateway.streams) == 5
+        assert len(stream_service.streams) == 5
 
-        gateway.set_answer("a", end_reason=None)
+        stream_service.set_answer("a", end_reason=None)
         for code in ("unavailable", "expired"):
-            gateway.refusal = None
+            stream_service.refusal = None
             chunks = await sdk.chat.completions.create(**REQUEST, stream=True)
-            gateway.refusal = RequestError(code, "refused")
-            gateway.streams[-1].fail_readers()
+            stream_service.refusal = RequestError(code, "refused")
+            stream_service.streams[-1].fail_readers()
             with pytest.raises(openai.APIConnectionError) as failure:
                 [chunk async for chunk in chunks]
             assert code in str(failure.value.__cause__)
@@ -129,7 +129,7 @@ async def test_final_errors_reach_the_caller(gateway: FakeStreamService, routers
 
 @pytest.mark.parametrize("reader", ["python", "sdk chat", "sdk responses"])
 async def test_stream_resumes_on_the_router_that_the_error_names(
-    gateway: FakeStreamService, routers: list[Api], reader: str
+    stream_service: FakeStreamService, routers: list[Api], reader: str
 ) -> None:
     async def read_text(urls: list[str]) -> str:
         if reader != "python":
@@ -138,14 +138,14 @@ async def test_stream_resumes_on_the_router_that_the_error_names(
             chunks = await sdk.chat.completions.create(**REQUEST, stream=True)
             return "".join([chunk.choices[0].delta.content or "" async for chunk in chunks])
 
-    gateway.set_answer("a", end_reason=None)
+    stream_service.set_answer("a", end_reason=None)
     # This router does not know the stream, and its 404 would be final.
     async with serve_api() as next_router:
         text = asyncio.create_task(read_text([routers[0].url, next_router.url, routers[1].url]))
-        await wait_until(lambda: gateway.streams and gateway.streams[0].readers, 30)
-        gateway.streams[0].fail_readers([UNUSED_BASE_URL, routers[1].url])
-        gateway.streams[0].append_tokens("b")
-        gateway.streams[0].finish()
+        await wait_until(lambda: stream_service.streams and stream_service.streams[0].readers, 30)
+        stream_service.streams[0].fail_readers([UNUSED_BASE_URL, routers[1].url])
+        stream_service.streams[0].append_tokens("b")
+        stream_service.streams[0].finish()
         assert await text == "ab"
 
 

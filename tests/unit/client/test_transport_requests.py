@@ -19,16 +19,16 @@ with_both_languages = pytest.mark.parametrize("language", LANGUAGES)
 
 @with_both_languages
 async def test_sdk_does_not_repeat_a_call_after_the_retry_timeout(routers: list[Api], language: str) -> None:
-    gateway = routers[0].stream_service
-    gateway.refusal = RequestError("unavailable", "no quorum")
-    gateway.create_stream = Mock(wraps=gateway.create_stream)
+    stream_service = routers[0].stream_service
+    stream_service.refusal = RequestError("unavailable", "no quorum")
+    stream_service.create_stream = Mock(wraps=stream_service.create_stream)
     urls = [router.url for router in routers]
     results = await run_calls(language, urls, API_KEY, MODEL.name, Call(), Call(), retry_timeout_seconds=0)
-    assert (results, gateway.create_stream.call_count) == (["APIConnectionError"] * 2, 2 * len(urls))
+    assert (results, stream_service.create_stream.call_count) == (["APIConnectionError"] * 2, 2 * len(urls))
 
 
 @with_both_languages
-@pytest.mark.parametrize("base_path", ["", "/openai", "/v1/account/gateway"])
+@pytest.mark.parametrize("base_path", ["", "/openai", "/v1/account/stream_service"])
 async def test_path_of_the_base_url_is_ignored(routers: list[Api], language: str, base_path: str) -> None:
     routers[0].stream_service.set_answer("a")
     assert await run_calls(language, [routers[0].url], API_KEY, MODEL.name, Call(), base_path=base_path) == ["a"]
@@ -69,18 +69,18 @@ async def test_raw_response_has_its_elapsed_time(routers: list[Api]) -> None:
 
 
 async def test_whole_answer_keeps_its_first_connection_while_other_routers_are_silent(
-    gateway: FakeStreamService, routers: list[Api], monkeypatch: pytest.MonkeyPatch
+    stream_service: FakeStreamService, routers: list[Api], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(transport, "WHOLE_ANSWER_HEDGE_SECONDS", 0.05)
     async with serve_api() as silent_router:
         create_stream = silent_router.stream_service.create_stream = Mock()
         urls = [routers[0].url, silent_router.url]
         results = asyncio.create_task(run_calls("python", urls, API_KEY, MODEL.name, Call()))
-        [reader] = await wait_until(lambda: gateway.streams and gateway.streams[0].readers)
+        [reader] = await wait_until(lambda: stream_service.streams and stream_service.streams[0].readers)
         await wait_until(lambda: create_stream.call_count >= 3)
-        assert gateway.streams[0].readers == [reader]
-        gateway.streams[0].append_tokens("a")
-        gateway.streams[0].finish()
+        assert stream_service.streams[0].readers == [reader]
+        stream_service.streams[0].append_tokens("a")
+        stream_service.streams[0].finish()
         assert await results == ["a"]
 
 
