@@ -28,7 +28,6 @@ NO_TOKEN_IDS = Raw(b"null")
 
 _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
-_IDEMPOTENCY_KEY_PATTERN = re.compile(r"[ -~]{1,255}")
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode
@@ -69,7 +68,7 @@ def parse_offset(name: str, value: str) -> int:
 
 def get_idempotency_key(request: Request) -> str | None:
     key = request.head.headers.get("idempotency-key")
-    if key is not None and not _IDEMPOTENCY_KEY_PATTERN.fullmatch(key):
+    if key is not None and not (0 < len(key) <= 255 and key.isascii() and key.isprintable()):
         raise RequestError("invalid", "Idempotency-Key must be 1 to 255 printable ASCII characters")
     return key
 
