@@ -28,7 +28,6 @@ from nobleflow.router.security import Security
 from nobleflow.router.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
-TICKS_PER_ACCEPT = 2
 MIN_DEFERRED_CLIENT_COUNT = 256
 """With fewer connections, a tick would rarely have a second request to share warm caches (journal/http-server.md)."""
 
@@ -48,7 +47,6 @@ class Driver:
         answer_request: Callable[[Request], Answer],
     ) -> None:
         self.cpu_utilization = 0.0
-        self._tick_count = 0
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
@@ -97,10 +95,6 @@ class Driver:
         self.membership.check_timeouts()
         clients = self.client_connections
         clients.set_deferred(self.worker_connections.is_deferred and len(clients) >= MIN_DEFERRED_CLIENT_COUNT)
-        self._tick_count += 1
-        if self._tick_count % TICKS_PER_ACCEPT:
-            clients.poll_without_accepting()
-            return
         clients.poll()  # Even if it finds nothing, it bounds the age of later input.
         if clients.is_deferred:
             # The requests that follow these handshakes are read together too, in time for the next tick.
