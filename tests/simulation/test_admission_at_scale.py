@@ -231,6 +231,20 @@ def test_handoff_finds_the_only_slot_of_1024_pools_in_two_seconds(free_index, ot
     assert registry_ids == [free_index]
 
 
+def test_starved_handoffs_share_what_they_learn_of_full_pools():
+    fleet = Fleet([1] * PROCESS_COUNT)
+    leader = fleet.processes[0]
+    for process in fleet.processes:
+        process.slots.is_draining = True
+    for index in range(50):
+        leader.acquirer.start_acquisition(RequestSlot(f"receipt{index}", POOL_KEY, 100, Priority.HANDOFF), None, 0)
+
+    leader.check_timeouts()
+    fleet.events.advance_time(1)
+
+    assert 0 < fleet.counts["messages"] < 2 * 50 * PROCESS_COUNT
+
+
 if __name__ == "__main__":
     for name, options in CASES.items():
         fleet = PeakFleet(stream_seconds=15, **options)

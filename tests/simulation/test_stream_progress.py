@@ -166,6 +166,20 @@ def test_only_worker_of_a_pool_is_slow_by_an_absolute_bound():
     assert cluster.get_assigned_worker(run_stream(cluster)) is correct_worker
 
 
+@pytest.mark.parametrize("delay_seconds", [1, 1.7, 2.4])
+def test_only_worker_of_a_pool_is_slow_against_its_own_earlier_speed(delay_seconds):
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=40)
+    correct_worker = add_remote_worker(cluster)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=200)
+    cluster.advance_time(delay_seconds)
+
+    worker.generator.slowdown_factor = 12
+
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=15)
+    assert cluster.get_assigned_worker(client) is correct_worker
+
+
 def test_quarantine_survives_reconnection_to_another_router():
     cluster = create_cluster(1, ignore_prepares, process_count=2)
     [worker] = cluster.workers

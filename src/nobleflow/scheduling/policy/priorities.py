@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from nobleflow.scheduling.messages import Priority
 
+RETRY_SECONDS = 0.1
+"""The pause between two rounds while a client waits."""
 _BELOW_STREAMS = (Priority.UNREAD, Priority.ADMISSION)
 
 
@@ -30,9 +32,11 @@ class SlotPolicy(NamedTuple):
 
 
 POLICIES = {
-    Priority.HANDOFF: SlotPolicy(preempts=_BELOW_STREAMS, uses_headroom=True, retry_seconds=0.1, limits_admission=True),
+    Priority.HANDOFF: SlotPolicy(
+        preempts=_BELOW_STREAMS, uses_headroom=True, retry_seconds=RETRY_SECONDS, limits_admission=True
+    ),
     Priority.RESUMPTION: SlotPolicy(
-        preempts=_BELOW_STREAMS, uses_headroom=True, has_wallet_share=True, retry_seconds=0.1
+        preempts=_BELOW_STREAMS, uses_headroom=True, has_wallet_share=True, retry_seconds=RETRY_SECONDS
     ),
     Priority.ADMISSION: SlotPolicy(
         job_priority=Priority.ADMISSION,

@@ -6,7 +6,7 @@ The first offer ends an acquisition. A wave follows when the previous one is ans
 before it, so a round over n pools takes log n round trips. Neighbors come first: a message to them costs no frame.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from math import inf
 from random import Random
@@ -14,6 +14,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from nobleflow.cluster.membership import CYCLE_SECONDS
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
@@ -24,10 +25,8 @@ from nobleflow.scheduling.slots.directory import PoolDirectory, read_loads
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 
 _OFFER_TIMEOUT_SECONDS = 0.15
-_DENIAL_MEMORY_SECONDS = 0.25
-"""For this long, a pool that was full or did not answer gets no request of the same priority from this process."""
-_SCARCITY_SECONDS = 0.1
-"""Long enough for several other pools to answer."""
+_DENIAL_MEMORY_SECONDS = CYCLE_SECONDS
+"""A pool that was full or did not answer gets no request of that priority until gossip can have a newer load."""
 _COMPARED_POOL_COUNT = 4
 
 
@@ -35,8 +34,8 @@ class SlotSeeker(Protocol):
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None: ...
 
 
-class DenialHandler(Protocol):
-    def __call__(self, receipt: str, denials: Collection[Denial], now: float) -> None: ...
+DenialHandler = Callable[[str, Collection[Denial], float], None]
+"""Gets the receipt, the reasons of all pools and the time."""
 
 
 @dataclass(slots=True)
@@ -139,7 +138,7 @@ class SlotAcquirer:
             acquisition.request = replace(acquisition.request, avoids_contention=False)
         request, policy, local_id = acquisition.request, acquisition.policy, self._outbox.local_id
         grant_slot = self._allocator.grant_slot
-        is_starved = now - acquisition.started_at > _SCARCITY_SECONDS
+        is_starved = now - acquisition.started_at > _OFFER_TIMEOUT_SECONDS
         offer = grant_slot(
             request, local_id, now, may_preempt=not policy.borrows_before_preempting, is_starved=is_starved
         )

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from nobleflow.cluster.membership import FAILURE_TIMEOUT_SECONDS
 from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.dataplane.kernels import Integers
 from nobleflow.dataplane.liveness import WorkerRow
@@ -38,12 +39,10 @@ EXHAUSTION_SECONDS = 0.5
 _SLOW_STEP_FACTOR = 5
 _MAX_THRESHOLD_GROWTH = 1.02
 """For each ranking. In a tiny pool the median follows a worker that slows down, which would hide that worker."""
-_GOSSIP_SECONDS = 1.5
 _RECENT_JOB_COUNT = 200
 """The typical prompt and the workers' shares are averages over about this many jobs."""
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
-_RESERVED_SHARE_PER_WALLET = 0.002
 
 
 class WorkerPool:
@@ -199,8 +198,7 @@ class WorkerPool:
         wallet_count = max(self.shares.count_lighter_wallets(wallet_id, usage, now), self.keeps_new_wallet_slot(now))
         if not wallet_count:
             return spare_count
-        reserved_count = wallet_count * max(1, int(self.slot_count * _RESERVED_SHARE_PER_WALLET))
-        return spare_count - reserved_count - self.shares.count_blocked_slots()
+        return spare_count - wallet_count - self.shares.count_blocked_slots()
 
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """Return the process to ask before this one, if any."""
@@ -252,7 +250,7 @@ class WorkerPool:
         self.shares.refresh_heaviest_wallet()
 
         # A large enough fleet keeps a slot for a new wallet, in case no stream ends for long. Of neighboring pools, the
-        # largest with a slot does so. A worker that has just joined may have brought that pool's slot along.
+        # largest with a slot does so. A worker may have brought that slot here since that pool's last heartbeat.
         has_larger_pool = any(
             other.free_slot_count
             and other.spare_slot_count
@@ -260,7 +258,7 @@ class WorkerPool:
             for id_, other in neighbor_loads.items()
         )
         is_fleet_large = round(fleet_slot_count * self._config.headroom_share) > 0
-        self._new_wallet_slot_seconds = (_GOSSIP_SECONDS if has_larger_pool else inf) if is_fleet_large else 0.0
+        self._new_wallet_slot_seconds = (FAILURE_TIMEOUT_SECONDS if has_larger_pool else inf) if is_fleet_large else 0.0
 
         score, worker_count = load.loss_score + others.loss_score, load.worker_count + others.worker_count
         self.is_losing_workers = self._losses.update_alarm(score, worker_count, now)

@@ -9,8 +9,6 @@ from nobleflow.scheduling.messages import RequestSlot
 
 MIN_AFFINITY_TOKENS = 256
 """A shorter prompt is prefilled so quickly that spreading the load matters more."""
-_SCOPES_PER_SLOT = 2
-"""A job that is stopped before its prefill takes a scope, but overwrites no cache."""
 
 
 class _Message(Struct, gc=False):
@@ -64,8 +62,8 @@ class CacheScopes:
 
     __slots__ = ("_capacity", "_scopes")
 
-    def __init__(self, slot_count: int) -> None:
-        self._capacity = _SCOPES_PER_SLOT * slot_count
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
         self._scopes: dict[str, bytes] = {}
 
     def assign_scope(self, wallet_id: str, receipt: str) -> bytes:

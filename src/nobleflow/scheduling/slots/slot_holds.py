@@ -17,6 +17,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, JobReport, OfferSlot, Priority, RenewJob, RequestSlot, StopJob
+from nobleflow.scheduling.policy.priorities import RETRY_SECONDS
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
@@ -24,7 +25,6 @@ from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
 MAX_WAIT_SECONDS = 2.0
 """How long a wallet below its share waits for a slot that a heavier wallet must give up."""
 MAX_WAITING_REQUESTS_PER_WALLET = 16
-_RETRY_SECONDS = 0.1
 _HOLD_TIMEOUT_SECONDS = LEASE_TIMEOUT_SECONDS - RENEWAL_INTERVAL_SECONDS
 """A hold is given up here before its registry gives it up."""
 _ALL_WALLETS = ""
@@ -60,7 +60,7 @@ class SlotHolds:
         self.holds: dict[str, Hold] = {}
         self._waiting_receipts: dict[str, set[str]] = {}
         """By wallet."""
-        self._denied_wallets: ExpiringSet[tuple[str, str]] = ExpiringSet(_RETRY_SECONDS)
+        self._denied_wallets: ExpiringSet[tuple[str, str]] = ExpiringSet(RETRY_SECONDS)
         """The pool keys and wallets that were just denied everywhere, so the next request asks no other process."""
 
     def is_denial_certain(self, request: NewStream, now: float) -> bool:
@@ -144,7 +144,7 @@ class SlotHolds:
             receipts = self._waiting_receipts.setdefault(request.wallet_id, set())
             if receipt in receipts or len(receipts) < MAX_WAITING_REQUESTS_PER_WALLET:
                 receipts.add(receipt)
-                hold.deadline = now + _RETRY_SECONDS
+                hold.deadline = now + RETRY_SECONDS
                 return
         is_full_for_all = all(denial == "full" for denial in denials)
         self._denied_wallets.add((request.pool_key, _ALL_WALLETS if is_full_for_all else request.wallet_id), now)

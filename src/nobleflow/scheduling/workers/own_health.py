@@ -2,9 +2,11 @@
 
 from math import inf
 
+from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
+
 STALL_SECONDS = 0.5
-_ISOLATION_SECONDS = 0.35
-"""A process with streams or jobs hears from a peer at least every 0.2 s."""
+_ISOLATION_SECONDS = LEASE_TIMEOUT_SECONDS / 2
+"""A process with streams or jobs hears a peer with each renewal, and must suspect itself before a lease expires."""
 _RECOVERY_SECONDS = 1.5
 """The time that TCP needs to deliver what workers sent during a short fault."""
 

@@ -60,7 +60,7 @@ class WorkerSession:
         self.worker = WorkerState(worker_id, hello, history, connection.max_slots, row, now)
         self.jobs = JobTable(context, pool, self.worker, connection)
         self.detector = FailureDetector(context.config, self.jobs, now)
-        self._cache_scopes = CacheScopes(hello.slot_count)
+        self._cache_scopes = CacheScopes(connection.max_slots)
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
