@@ -30,6 +30,8 @@ ROUTER_COUNT = 3
 OTHER_PATTERNS = {
     "tokens": "write_tokens|append_tokens|receive_runs|split_runs|record_batch|Ingress.parse_reports|_flush_output"
     "|RouterCore.receive_reports|FrameDispatcher.receive_report|on_ws_frame|ReportReader|_read_input",
+    # Release 0.2.0 sends these at once. Since then they share the tokens' system calls, so neither counts them.
+    "control writes": "_WorkerSocket.send_frame|ClientConnection.(start|finish)_response",
     "ticks": "_check_timeouts|receive_messages|_propose_entries|_send_messages|_write_log",
 }
 REQUEST_PATTERNS = {
