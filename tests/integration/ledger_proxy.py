@@ -1,9 +1,12 @@
-"""A TCP proxy between the routers and the ledger that stops one step of a stream's billing."""
+"""A TCP proxy between the routers and the ledger that stops one step of a stream's billing, or limits all."""
 
 import asyncio
 import contextlib
+from math import inf
 
 import msgspec
+
+OPERATION_TAGS = ("reserve", "settle", "withdraw_reservation", "find_idempotency_key", "get_wallets")
 
 
 class LedgerProxy:
@@ -11,6 +14,9 @@ class LedgerProxy:
         self.address = f"127.0.0.1:{port}"
         self.ledger_port: int | None = None
         self.has_held_frame = False
+        self.operations_per_second = inf
+        self.operation_count = 0
+        self._rate_lock = asyncio.Lock()
         self._port = port
         self._held_tag: bytes | None = None
         self._release_event = asyncio.Event()
@@ -53,4 +59,8 @@ class LedgerProxy:
                 if self._held_tag and self._held_tag in data:
                     self.has_held_frame = True
                     await self._release_event.wait()
+                if operation_count := sum(data.count(msgspec.msgpack.encode(tag)) for tag in OPERATION_TAGS):
+                    async with self._rate_lock:
+                        await asyncio.sleep(operation_count / self.operations_per_second)
+                    self.operation_count += operation_count
                 writer.write(data)

@@ -1,10 +1,13 @@
 """Each receipt settles exactly once for its delivered tokens, whatever fails between OPEN and SETTLED."""
 
 import asyncio
+import itertools
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 
 import pytest
 
+from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.protocol.ledger import ListReceipts
 from nobleflow.protocol.worker import Assign, Prepare
 from tests.integration.ledger_proxy import LedgerProxy
@@ -34,6 +37,48 @@ async def list_receipts(probe: Probe) -> list[tuple[str, int]]:
     """Return the state and charge of every reservation that the probe's wallet ever had."""
     page = await probe.cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id), timeout_seconds=30)
     return [(receipt.state, receipt.charged) for receipt in page.receipts]
+
+
+async def test_overloaded_ledger_does_useful_work_and_the_cluster_recovers(
+    start_probe: ProbeFactory, proxy: LedgerProxy
+) -> None:
+    probe = await start_proxied_probe(start_probe, proxy)
+    urls = [router.url for router in probe.cluster.routers]
+    for router in 2 * probe.cluster.routers:
+        await probe.add_scripted_worker(router, slot_count=32)
+    open_stream = await probe.start_stream(ENDLESS)
+    outcomes = []
+
+    async def send_request(index: int) -> None:
+        async with AsyncClient(urls[index:] + urls[:index], probe.wallet.api_key, retry_timeout_seconds=2) as client:
+            try:
+                await client.create_stream(**probe.build_body(1)).read_text()
+                outcomes.append("done")
+            except NobleflowError:
+                outcomes.append("refused")
+
+    async def send_requests() -> None:
+        for index in itertools.cycle(range(len(urls))):
+            group.create_task(send_request(index))
+            await asyncio.sleep(1 / 50)
+
+    async with asyncio.TaskGroup() as group:
+        proxy.operations_per_second = 40
+        sender = group.create_task(send_requests())
+        await wait_until(lambda: "refused" in outcomes and proxy.operation_count > 400, 90)
+        outcomes.clear()
+        proxy.operation_count = 0
+        await wait_until(lambda: proxy.operation_count > 400, 90)
+        # Each answer needs a reservation and a settlement.
+        assert 2 * outcomes.count("done") > 0.6 * proxy.operation_count, Counter(outcomes)
+        await open_stream.wait_for_new_tokens()
+
+        proxy.operations_per_second = float("inf")
+        await wait_until(lambda: outcomes[-100:] == ["done"] * 100, 60)
+        sender.cancel()
+
+    await probe.cancel_stream(open_stream)
+    await probe.wait_for_settlement(open_stream.receipt)
 
 
 async def test_leader_killed_before_open_commits(probe: Probe) -> None:

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from nobleflow.streams.admission import MAX_KEY_LOOKUPS_PER_WALLET
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -62,21 +61,6 @@ def test_later_request_does_not_take_a_held_slot():
     end_outage(cluster, first_client)
 
     assert (first_client.responses[0].status, second_client.responses[0].status) == (200, 429)
-
-
-def test_repeats_beyond_the_limit_are_refused_without_the_ledger():
-    cluster = create_cluster()
-    running_client = cluster.open_stream(router=cluster.routers[0], answer_length=100)
-    cluster.run_until(lambda: running_client.receipt)
-    cluster.ledger.outage_started_at = cluster.events.now
-    clients = [
-        cluster.open_stream(router=cluster.routers[0], answer_length=10, idempotency_key=f"key{index}")
-        for index in range(MAX_KEY_LOOKUPS_PER_WALLET + 3)
-    ]
-
-    cluster.advance_time(1)
-
-    assert [client.error.code for client in clients if client.error] == ["overloaded"] * 3
 
 
 @pytest.mark.parametrize("is_draining", [False, True])

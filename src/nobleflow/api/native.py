@@ -16,7 +16,7 @@ from nobleflow.api.responses import (
     encode_json,
 )
 from nobleflow.api.routing import Request, RouteList
-from nobleflow.api.sinks import EventSourceSink, EventStreamSink, EventWriter, query_stream
+from nobleflow.api.sinks import EventSourceSink, EventStreamSink, EventWriter, query_stream, record_transport_attempt
 from nobleflow.api.validation import (
     NO_TOKEN_IDS,
     GenerationOptions,
@@ -121,6 +121,7 @@ async def create_stream(request: Request) -> None:
         is_background=body.background,
         idempotency_key=get_idempotency_key(request),
     )
+    record_transport_attempt(request, new_stream)
     sink = EventStreamSink(request, NewStreamEncoder(context.secrets, api_key))
     sink.attach_reader(partial(context.stream_service.create_stream, new_stream))
 

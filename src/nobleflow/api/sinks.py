@@ -10,13 +10,13 @@ from nobleflow.api.replies import add_common_headers, convert_exception, send_re
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.interface import ReaderControl, StreamSink
 
 ReaderOpener = Callable[[StreamSink], ReaderControl]
 
 ATTEMPT_HEADER = "nobleflow-attempt"
-"""Marks the request of one of our transports whose Idempotency-Key the transport has generated."""
+"""Counts from 0 the attempts of a request whose Idempotency-Key one of our clients or transports has generated."""
 
 _EVENT_STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -230,6 +230,12 @@ def _escape_unicode_line_breaks(events: bytes) -> bytes:
         .replace(b"\xe2\x80\xa8", rb"\u2028")
         .replace(b"\xe2\x80\xa9", rb"\u2029")
     )
+
+
+def record_transport_attempt(request: Request, new_stream: NewStream) -> None:
+    headers = request.head.headers
+    if "idempotency-key" in headers and ATTEMPT_HEADER in headers:
+        new_stream.transport_attempt = "first" if headers[ATTEMPT_HEADER] == "0" else "repeat"
 
 
 def build_reader_opener(request: Request, receipt: str, wallet_id: str) -> ReaderOpener:

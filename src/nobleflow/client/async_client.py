@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ssl
-import uuid
 from collections.abc import Sequence
 from functools import partial
 from typing import Self, TypeVar, Unpack
@@ -78,8 +77,8 @@ class AsyncClient:
 
     def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> AsyncStream:
         """Return a stream that is requested on its first iteration. It is billed once, however often it retries."""
-        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        return AsyncStream(self._session, self._pool, request_body=msgspec.json.encode(request), idempotency_key=key)
+        body = msgspec.json.encode(request)
+        return AsyncStream(self._session, self._pool, request_body=body, idempotency_key=idempotency_key)
 
     def resume_stream(self, receipt: str, after: int | None = None) -> AsyncStream:
         """Return the tokens that follow the offset `after`, or all of them."""

@@ -1,6 +1,8 @@
 """One answer, read across as many connections as it takes."""
 
+import uuid
 from collections.abc import AsyncGenerator
+from itertools import count
 from typing import Self
 from urllib.parse import quote
 
@@ -26,7 +28,7 @@ class AsyncStream:
         pool: RouterPool,
         *,
         request_body: bytes | None = None,
-        idempotency_key: str = "",
+        idempotency_key: str | None = None,
         receipt: str | None = None,
         next_offset: int = 0,
     ) -> None:
@@ -43,7 +45,9 @@ class AsyncStream:
         self._failover = Failover(pool)
         self._reader = HedgedReader(self._failover, self._create_attempt)
         self._request_body = request_body
-        self._idempotency_key = idempotency_key
+        self._idempotency_key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        self._attempt_indexes = count() if idempotency_key is None else None
+        """None for the application's key, which an earlier call may have sent."""
         self._tokens = self._read_stream()
 
     @property
@@ -93,6 +97,8 @@ class AsyncStream:
         if self.receipt is None:
             # The key makes every attempt name the same stream, even one whose answer was lost.
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
+            if self._attempt_indexes:
+                headers["Nobleflow-Attempt"] = str(next(self._attempt_indexes))
             request = Request("POST", "/v1/streams", self._request_body, headers, read_timeout_seconds=idle_seconds)
         else:
             query = f"?after={self.next_offset - 1}" if self.next_offset else ""

@@ -42,7 +42,7 @@ class BatchWriter:
         transaction_count = min(len(self._writer_processes) + 1, len(operations) // MIN_OPERATIONS_PER_TRANSACTION)
         if transaction_count < 2:
             return await self._commit_transaction(self._local_writer, operations, ALL_SHARDS)
-        operation_shards = [_select_shard(operation) for operation in operations]
+        operation_shards = [_select_shard(index, operation) for index, operation in enumerate(operations)]
         queues: dict[int | None, list[TransactionOperation]] = {shard: [] for shard in (None, *ALL_SHARDS)}
         for shard, operation in zip(operation_shards, operations, strict=True):
             queues[shard].append(operation)
@@ -88,10 +88,10 @@ def _balance_shards(operation_counts: list[int], group_count: int) -> list[list[
     return [group for group in groups if group]
 
 
-def _select_shard(operation: TransactionOperation) -> int | None:
+def _select_shard(index: int, operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
     if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
     if isinstance(operation, (GetWallets, GetReceipts, GetWorkerAccounts)):
-        return 0  # Every transaction loads from a snapshot of the whole ledger, so any shard can read.
+        return index % len(ALL_SHARDS)  # Every transaction loads from a snapshot of the whole ledger.
     return None

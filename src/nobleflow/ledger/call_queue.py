@@ -1,106 +1,141 @@
-"""The client's unanswered operations: their priority, batching and retransmission, without I/O."""
+"""The client's unanswered operations: their window, batching and retransmission, without I/O.
+
+The window follows the ledger's latency. A slow ledger's backlog therefore stays in the routers, which can refuse the
+requests that would add to it. See journal/ledger-overload.md.
+"""
 
 from collections import OrderedDict
 from collections.abc import Callable
-from itertools import chain
-from typing import Any
+from math import ceil, inf
+from typing import Any, NamedTuple
 
 from msgspec import Raw
 
 from nobleflow.protocol.ledger import LedgerRequest
 
-MAX_SETTLEMENTS_IN_FLIGHT = 64
-"""Bounds the settlements that a reservation can wait behind, however long the backlog is."""
+BASE_WINDOW = 32
+"""A larger window is at most twice what is in use, which bounds the backlog when the ledger suddenly slows."""
+MAX_LATENCY_SECONDS = 1.5
+"""That of a saturated ledger. A lower one would also throttle a ledger whose only fault is a slow commit."""
 MAX_BYTES_IN_FLIGHT = 256 * 1024
+_MIN_LATENCY_SECONDS = 0.02
+_PEAK_HOLD_SECONDS = 0.05
+"""One commit answers several batches, of which the oldest counts."""
 
 
 class Call:
-    __slots__ = ("callback", "is_cancelled", "lane", "payload", "submitted_at")
+    __slots__ = ("callback", "is_cancelled", "lane", "payload")
 
-    def __init__(
-        self, lane: "Lane", payload: bytes, callback: Callable[[Any], None], submitted_at: float = 0.0
-    ) -> None:
-        self.submitted_at = submitted_at
+    def __init__(self, lane: "Lane", payload: bytes, callback: Callable[[Any], None]) -> None:
         self.lane = lane
         self.payload = Raw(payload)
         self.callback = callback
         self.is_cancelled = False
-        lane[self] = None
+        lane.unsent_calls[self] = None
 
     def cancel(self) -> None:
         """Never send the operation again. An attempt in flight may still take effect."""
         self.is_cancelled = True
-        self.lane.pop(self, None)
+        self.lane.unsent_calls.pop(self, None)
 
 
-Lane = OrderedDict[Call, None]
-"""The unsent calls of one priority, oldest first."""
+class Lane:
+    """The calls of one kind. Each lane has a whole window, so none starves another."""
+
+    def __init__(self) -> None:
+        self.unsent_calls: OrderedDict[Call, None] = OrderedDict()
+        self.sent_call_count = 0
+        self._sent_byte_count = 0
+
+    def take_calls(self, window: int) -> list[Call]:
+        calls = []
+        while self.unsent_calls and self.sent_call_count < window and self._sent_byte_count < MAX_BYTES_IN_FLIGHT:
+            calls.append(self.unsent_calls.popitem(last=False)[0])
+            self.sent_call_count += 1
+            self._sent_byte_count += len(calls[-1].payload)
+        return calls
+
+    def release_call(self, call: Call) -> None:
+        self.sent_call_count -= 1
+        self._sent_byte_count -= len(call.payload)
+
+
+class _Batch(NamedTuple):
+    calls: list[Call]
+    sent_at: float
+    used_window: int
+    """The calls in flight in the fullest lane, once the batch was sent. At least 1."""
 
 
 class CallQueue:
     def __init__(self) -> None:
-        self.urgent_calls = Lane()
+        self.admissions = Lane()
         self.settlements = Lane()
+        self.executions = Lane()
         self.scans = Lane()
-        self._batches: dict[int, list[Call]] = {}
+        """They have no window."""
+        self.latency_seconds = 0.0
+        self._measured_at = -inf
+        self._window = BASE_WINDOW
+        self._batched_lanes = (self.settlements, self.admissions, self.executions)
+        self._batches: dict[int, _Batch] = {}
         self._scans_in_flight: dict[int, Call] = {}
         self._last_request_id = 0
-        self._byte_count = 0
-        self._settlement_count = 0
 
     def has_unsent_calls(self) -> bool:
-        return bool(self.urgent_calls or self.settlements or self.scans)
+        return any(lane.unsent_calls for lane in (*self._batched_lanes, self.scans))
 
     def has_batches_in_flight(self) -> bool:
         """Scans do not count: a slow one says nothing about the health of the service."""
         return bool(self._batches)
 
-    def has_urgent_call_before(self, time: float) -> bool:
-        """Return whether the oldest unanswered urgent call was submitted before `time`."""
-        calls = chain(chain.from_iterable(self._batches.values()), self.urgent_calls)
-        return next((call.submitted_at < time for call in calls if call.lane is self.urgent_calls), False)
+    def get_free_window(self) -> int:
+        return self._window - self.admissions.sent_call_count - len(self.admissions.unsent_calls)
 
-    def take_requests(self, *, needs_heartbeat: bool = False) -> list[LedgerRequest]:
+    def take_requests(self, now: float, *, needs_heartbeat: bool = False) -> list[LedgerRequest]:
         """Return the requests to send now: each scan alone, and one batch of the other calls."""
         requests = []
-        while self.scans:
-            call, _ = self.scans.popitem(last=False)
+        while self.scans.unsent_calls:
+            call, _ = self.scans.unsent_calls.popitem(last=False)
             self._last_request_id += 1
             self._scans_in_flight[self._last_request_id] = call
             requests.append(LedgerRequest(self._last_request_id, [call.payload]))
-        batch = []
-        # Settlements have their own window, so neither kind starves the other.
-        while self.settlements and self._settlement_count < MAX_SETTLEMENTS_IN_FLIGHT:
-            batch.append(self.settlements.popitem(last=False)[0])
-            self._settlement_count += 1
-        while self.urgent_calls and self._byte_count < MAX_BYTES_IN_FLIGHT:
-            batch.append(self.urgent_calls.popitem(last=False)[0])
-            self._byte_count += len(batch[-1].payload)
-        if batch or needs_heartbeat:
+        calls = [call for lane in self._batched_lanes for call in lane.take_calls(self._window)]
+        if calls or needs_heartbeat:
             self._last_request_id += 1
-            self._batches[self._last_request_id] = batch
-            requests.append(LedgerRequest(self._last_request_id, [call.payload for call in batch]))
+            used_window = max(lane.sent_call_count for lane in self._batched_lanes) or 1
+            self._batches[self._last_request_id] = _Batch(calls, now, used_window)
+            requests.append(LedgerRequest(self._last_request_id, [call.payload for call in calls]))
         return requests
 
-    def complete_request(self, request_id: int) -> list[Call] | None:
+    def complete_request(self, request_id: int, now: float) -> list[Call] | None:
         """Return the calls of an answered request, or None if they were queued again in the meantime."""
         if scan := self._scans_in_flight.pop(request_id, None):
             return [scan]
-        batch = self._batches.pop(request_id, None)
-        for call in batch or ():
-            if call.lane is self.settlements:
-                self._settlement_count -= 1
-            else:
-                self._byte_count -= len(call.payload)
-        return batch
+        if (batch := self._batches.pop(request_id, None)) is None:
+            return None
+        for call in batch.calls:
+            call.lane.release_call(call)
+        if now - batch.sent_at > self.latency_seconds or now > self._measured_at + _PEAK_HOLD_SECONDS:
+            self.latency_seconds, self._measured_at = now - batch.sent_at, now
+        self._resize_window(batch.used_window)
+        return batch.calls
 
     def requeue_calls(self) -> None:
         """Put every call in flight back at the front of its lane, because its outcome is unknown."""
-        calls = [call for batch in self._batches.values() for call in batch] + list(self._scans_in_flight.values())
-        for call in reversed(calls):
+        calls = [call for batch in self._batches.values() for call in batch.calls]
+        for call in calls:
+            call.lane.release_call(call)
+        for call in reversed([*calls, *self._scans_in_flight.values()]):
             if not call.is_cancelled:
-                call.lane[call] = None
-                call.lane.move_to_end(call, last=False)
+                call.lane.unsent_calls[call] = None
+                call.lane.unsent_calls.move_to_end(call, last=False)
         self._batches.clear()
         self._scans_in_flight.clear()
-        self._byte_count = self._settlement_count = 0
+
+    def _resize_window(self, used_window: int) -> None:
+        """By Little's law, a saturated ledger's latency is proportional to the window."""
+        window = used_window * MAX_LATENCY_SECONDS / max(self.latency_seconds, _MIN_LATENCY_SECONDS)
+        if self.latency_seconds < MAX_LATENCY_SECONDS:
+            window = max(window, self._window)  # `used_window` may be small only for lack of calls.
+        self._window = ceil(min(window, max(BASE_WINDOW, 2 * used_window)))

@@ -36,6 +36,7 @@ from nobleflow.protocol.ledger import (
     SettleResult,
     WalletInfo,
     WalletList,
+    WithdrawReservation,
     WorkerAccount,
 )
 
@@ -49,8 +50,6 @@ SILENCE_TIMEOUT_SECONDS = 0.4
 """After this long without an answer, the client asks the other services too, but keeps waiting for the first."""
 LINK_TIMEOUT_SECONDS = 6.0
 """Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
-MAX_QUEUE_SECONDS = 0.6
-"""Half of the time after which clients hedge a request, which would double the ledger's load."""
 BULK_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
@@ -91,7 +90,6 @@ class LedgerClient:
         self._futures: set[asyncio.Future[Any]] = set()
         self._active_endpoint: _Endpoint | None = None
         self._waiting_since: float | None = time.monotonic()
-        self._is_overloaded = False
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
         self._revocation_sequence = 0
@@ -111,11 +109,12 @@ class LedgerClient:
             endpoint.close()
 
     def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None:
-        self._submit(self._queue.urgent_calls, operation, _replace_error(callback, ReserveResult("invalid")))
+        lane = self._queue.settlements if type(operation) is WithdrawReservation else self._queue.admissions
+        self._submit(lane, operation, _replace_error(callback, ReserveResult("invalid")))
 
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None:
         unknown_wallets = WalletList([None] * len(operation.wallet_ids))
-        self._submit(self._queue.urgent_calls, operation, _replace_error(callback, unknown_wallets))
+        self._submit(self._queue.admissions, operation, _replace_error(callback, unknown_wallets))
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit(self._queue.settlements, operation, _replace_error(callback, SettleResult("conflict")))
@@ -131,8 +130,11 @@ class LedgerClient:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
         return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
 
-    def is_overloaded(self) -> bool:
-        return self._is_overloaded
+    def get_free_window(self) -> int:
+        return self._queue.get_free_window()
+
+    def get_latency_seconds(self) -> float:
+        return self._queue.latency_seconds
 
     async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 5.0) -> ResultT:
         """Return the result, or raise LedgerError or LedgerUnavailableError. Cancelling stops the retries."""
@@ -190,13 +192,12 @@ class LedgerClient:
                 future.set_exception(LedgerUnavailableError(message))
 
     def handle_results(self, response: LedgerResponse, results: Sequence[object]) -> None:
-        calls = self._queue.complete_request(response.request_id)
+        calls = self._queue.complete_request(response.request_id, time.monotonic())
         if calls is None:
             return
         if response.receipt_time:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
-        self._is_overloaded = self._queue.has_urgent_call_before(time.monotonic() - MAX_QUEUE_SECONDS)
         if self._on_revocations and response.revocation_sequence > self._revocation_sequence:
             self._list_revocations(self._on_revocations)
         if self._queue.has_unsent_calls():
@@ -206,7 +207,7 @@ class LedgerClient:
 
     async def _execute_attempt(self, operation: Operation[ResultT]) -> ResultT | OperationError:
         future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
-        lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.urgent_calls
+        lane = self._queue.scans if isinstance(operation, ScanOperation) else self._queue.executions
         call = self._submit(lane, operation, lambda result: None if future.done() else future.set_result(result))
         self._futures.add(future)
         try:
@@ -217,7 +218,7 @@ class LedgerClient:
 
     def _submit(self, lane: Lane, operation: Operation[object], callback: Callable[[Any], None]) -> Call:
         try:
-            call = Call(lane, _encode_message(operation), callback, time.monotonic())
+            call = Call(lane, _encode_message(operation), callback)
         except (OverflowError, UnicodeEncodeError) as error:
             self._loop.call_soon(callback, OperationError("invalid", f"invalid operation: {error}"))
             return Call(Lane(), b"", callback)
@@ -236,7 +237,7 @@ class LedgerClient:
     def _flush_calls(self, *, needs_heartbeat: bool = False) -> None:
         if self._active_endpoint is None:
             return
-        for request in self._queue.take_requests(needs_heartbeat=needs_heartbeat):
+        for request in self._queue.take_requests(time.monotonic(), needs_heartbeat=needs_heartbeat):
             self._last_flush_time = time.monotonic()
             self._active_endpoint.send_request(request)
         if self._waiting_since is None and self._queue.has_batches_in_flight():

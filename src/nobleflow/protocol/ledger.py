@@ -459,8 +459,11 @@ class LedgerPort(Protocol):
     def get_receipt_time(self) -> float:
         """Return Unix seconds on the ledger's clock, or on the local one until the ledger has answered."""
 
-    def is_overloaded(self) -> bool:
-        """Return whether the ledger answers, but its last answer left calls behind that had already waited too long."""
+    def get_free_window(self) -> int:
+        """Return how many more reservations, key lookups and wallet reads can be sent before one is answered."""
+
+    def get_latency_seconds(self) -> float:
+        """Return how long the ledger's last answer took."""
 
     def get_outage_seconds(self) -> float:
         """Return for how long the ledger has failed to answer; 0 while it answers."""

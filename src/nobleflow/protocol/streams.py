@@ -28,7 +28,7 @@ class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):
     replaces_idempotency_key: bool = False
     """Start a new stream and bind the key to it, even if the key is known. See Reserve."""
     transport_attempt: Literal["first", "repeat"] | None = None
-    """Set if one of our transports generated `idempotency_key`. It comes back with that key after any failure."""
+    """Set if one of our clients generated `idempotency_key`. It comes back with that key after any failure."""
     request_hash: bytes = b""
     attributes: bytes = b""
     """Opaque data of the API encoding, kept as long as the tokens. It must not hold the prompt."""
@@ -47,6 +47,11 @@ class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):
     fingerprint_digest: bytes = b""
     context_tokens: int = 0
     """Both are those of the model's entry at acceptance. They are unset in journal formats 1 and 2."""
+
+    @property
+    def may_be_repeat(self) -> bool:
+        """Whether `idempotency_key` may name a stream that an earlier attempt has started."""
+        return not (self.idempotency_key is None or self.replaces_idempotency_key or self.transport_attempt == "first")
 
     @property
     def model_version(self) -> bytes:

@@ -1,12 +1,13 @@
 """Carries each request for a new stream to its acceptance or refusal. See journal/admission.md.
 
-    refuse from memory -> read a doubtful wallet -> hold a slot -> commit INTENT -> reserve -> propose OPEN and ACCEPT
+    refuse from memory -> wait for the ledger's window -> read a doubtful wallet -> hold a slot -> commit INTENT
+    -> reserve -> propose OPEN and ACCEPT
 
 Each step costs more than the one before, and only the last stores the prompt. A request that fails at any step, or
 whose client leaves, keeps nothing: no slot, no credits and no idempotency key.
 """
 
-from collections import Counter
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -15,17 +16,22 @@ from functools import partial
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import NewStream
+from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.records import Intent, Open, Reject
+from nobleflow.streams.request_queue import RequestQueue
 from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import Segment
 from nobleflow.streams.wallet_precheck import WalletPrecheck, may_follow_cancellation
 
-MAX_KEY_LOOKUPS_PER_WALLET = 256
-"""In flight from one process, for requests that are refused unless they repeat an accepted one."""
+_SLOW_LEDGER_SECONDS = 0.3
+"""A higher latency causes hedges and keeps more requests pending. Neither may lead to further calls."""
+_MAX_REPEAT_DELAY_SECONDS = 1.2
+_WINDOW_CLAIM_SECONDS = 0.3
+"""A request that needs longer to reach its reservation waits for a slot or the journal, and must not block others."""
 
 _LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
     "idempotency_conflict": ("idempotency_conflict", "the Idempotency-Key was used for a different request"),
@@ -76,21 +82,39 @@ class Admission:
         self._check_process = check_process
         self._attach_reader = attach_reader
         self._precheck = WalletPrecheck(context.ledger, context.clock)
-        self._lookup_counts: Counter[str] = Counter()
+        self._queue = RequestQueue()
+        self._window_claims: ExpiringSet[str] = ExpiringSet(_WINDOW_CLAIM_SECONDS)
+        """The receipts whose reservation is about to be sent."""
+        self._delayed_repeats: deque[tuple[float, NewStream, Reader]] = deque()
         self.pending_requests: dict[str, _PendingRequest] = {}
         holds.listener = self
 
     def admit_request(self, request: NewStream, reader: Reader) -> None:
-        if self._needs_precheck(request) and self._check_process() is None:
-            self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
+        """A repeat may be a hedge, so it waits until a slow ledger has answered the first attempt."""
+        delay_seconds = self._context.ledger.get_latency_seconds() - _SLOW_LEDGER_SECONDS
+        if request.transport_attempt == "repeat" and delay_seconds > 0:
+            due_time = self._context.clock.monotonic() + min(delay_seconds, _MAX_REPEAT_DELAY_SECONDS)
+            self._delayed_repeats.append((due_time, request, reader))
         else:
-            self._hold_slot(request, reader, is_prechecked=False)
+            self._queue_request(request, reader)
 
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
         self._context.prompt_quota.remove_expired_prompts(now)
         for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
             self._abort_request(pending)
+        self._window_claims.remove_expired(now)
+        while self._delayed_repeats and self._delayed_repeats[0][0] <= now:
+            _, request, reader = self._delayed_repeats.popleft()
+            if not reader.is_closed:
+                self._queue_request(request, reader)
+        while self._queue and self._has_free_window():
+            request, reader, _ = self._queue.take_request()
+            if not reader.is_closed:
+                self._start_request(request, reader)
+        for request, reader, _ in self._queue.take_excess_requests(self._context.ledger.get_outage_seconds(), now):
+            if not reader.is_closed:
+                self._shed_request(request, reader)
 
     def handle_lost_segment(self, segment: Segment) -> None:
         """The segment's next leader withdraws the reservations."""
@@ -100,13 +124,32 @@ class Admission:
 
     # The steps.
 
+    def _has_free_window(self) -> bool:
+        return self._context.ledger.get_free_window() > len(self._window_claims)
+
+    def _queue_request(self, request: NewStream, reader: Reader) -> None:
+        if not self._queue and self._has_free_window():
+            self._start_request(request, reader)
+        elif (error := self._check_process()) and error.code == "unavailable":
+            self._fail_request(reader, error)
+        else:
+            self._queue.add_request(request, reader, self._context.clock.monotonic())
+
+    def _start_request(self, request: NewStream, reader: Reader) -> None:
+        if self._needs_precheck(request) and self._check_process() is None:
+            self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
+        else:
+            self._hold_slot(request, reader, is_prechecked=False)
+
     def _needs_precheck(self, request: NewStream) -> bool:
         if request.wallet_id in self._precheck.refused_wallet_ids:
             return True
         now = self._context.clock.monotonic()
         if len(self.pending_requests) < self._precheck.get_unchecked_hold_limit(len(self._context.streams), now):
             return False
-        return not self._holds.is_denial_certain(request, now)
+        ledger = self._context.ledger
+        is_ledger_slow = max(ledger.get_latency_seconds(), ledger.get_outage_seconds()) > _SLOW_LEDGER_SECONDS
+        return not is_ledger_slow and not self._holds.is_denial_certain(request, now)
 
     def _receive_precheck(self, request: NewStream, reader: Reader, refusal: ReserveStatus | None) -> None:
         if refusal is not None:
@@ -124,6 +167,7 @@ class Admission:
         else:
             segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
             self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, is_prechecked)
+            self._window_claims.add(intent.receipt, now)
             self._holds.start_hold(intent.receipt, request, now)
 
     def handle_denial(self, receipt: str) -> None:
@@ -149,6 +193,7 @@ class Admission:
             segment.append_record(Reject(intent.stream_index))
             return
         pending.step = _Step.RESERVING
+        self._window_claims.discard(intent.receipt)
         request = pending.request
         operation = Reserve(
             intent.receipt,
@@ -184,7 +229,7 @@ class Admission:
                 and may_follow_cancellation(pending.request)
                 and not pending.is_prechecked
             ):
-                self.admit_request(pending.request, pending.reader)
+                self._start_request(pending.request, pending.reader)
                 return
         self._answer_request(pending.reader, result)
 
@@ -212,25 +257,24 @@ class Admission:
 
     def _remove_request(self, pending: _PendingRequest) -> None:
         del self.pending_requests[pending.intent.receipt]
+        self._window_claims.discard(pending.intent.receipt)
         self._holds.release_hold(pending.intent.receipt)
 
     def _refuse_new_request(self, request: NewStream, reader: Reader, error: RequestError) -> None:
         """A repeat needs neither a slot nor credits, and a refusal would hide a stream that is already billed."""
-        wallet_id, key = request.wallet_id, request.idempotency_key
+        key = request.idempotency_key
         if key is None or request.replaces_idempotency_key or error.code in ("unavailable", "unauthorized"):
             self._fail_request(reader, error)
-        elif self._lookup_counts[wallet_id] == MAX_KEY_LOOKUPS_PER_WALLET:
-            message = f"the wallet has {MAX_KEY_LOOKUPS_PER_WALLET} unanswered requests on this router"
-            self._fail_request(reader, RequestError("overloaded", message))
         else:
-            self._lookup_counts[wallet_id] += 1
-            lookup = FindIdempotencyKey(wallet_id, key, request.request_hash)
-            self._context.ledger.reserve(lookup, partial(self._receive_lookup, wallet_id, reader, error))
+            lookup = FindIdempotencyKey(request.wallet_id, key, request.request_hash)
+            self._context.ledger.reserve(lookup, partial(self._receive_lookup, reader, error))
 
-    def _receive_lookup(self, wallet_id: str, reader: Reader, error: RequestError, result: ReserveResult) -> None:
-        self._lookup_counts[wallet_id] -= 1
-        if not self._lookup_counts[wallet_id]:
-            del self._lookup_counts[wallet_id]
+    def _shed_request(self, request: NewStream, reader: Reader) -> None:
+        """Without a lookup, only a request that cannot be a repeat may be told that it has no stream."""
+        code: ErrorCode = "unavailable" if request.may_be_repeat else "overloaded"
+        self._fail_request(reader, RequestError(code, "the ledger is overloaded"))
+
+    def _receive_lookup(self, reader: Reader, error: RequestError, result: ReserveResult) -> None:
         if result.status == "unknown_key":
             self._fail_request(reader, error)
         else:

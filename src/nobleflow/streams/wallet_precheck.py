@@ -97,8 +97,7 @@ class WalletPrecheck:
 
 def may_follow_cancellation(request: NewStream) -> bool:
     """An SDK's repeat does not count: it must reach its earlier stream before that one is cancelled."""
-    is_first_attempt = request.replaces_idempotency_key or request.transport_attempt == "first"
-    return request.cancels_on_close and (request.idempotency_key is None or is_first_attempt)
+    return request.cancels_on_close and not request.may_be_repeat
 
 
 def _get_required_credits(request: NewStream) -> int:

@@ -43,3 +43,9 @@ async def ledger(database: Database, allocate_port: Callable[..., int]) -> Async
     async with run_ledger(database.create_storage(), allocate_port()) as client:
         await client.create_wallets(["alice"], 100)
         yield client
+
+
+@pytest.fixture(autouse=True)
+def widen_client_window(monkeypatch: pytest.MonkeyPatch) -> None:
+    """One client stands for all routers, whose batches together are large enough to be sharded."""
+    monkeypatch.setattr("nobleflow.ledger.call_queue.BASE_WINDOW", 10_000)

@@ -1,5 +1,6 @@
 """The production ledger rules in memory, behind a link that delays, repeats and loses operations."""
 
+from nobleflow.ledger import call_queue
 from nobleflow.ledger.expiry_rules import advance_expiry, compute_receipt_time, get_key_range
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
@@ -67,10 +68,14 @@ class LedgerLink:
         self._ledger = ledger
         self._machine = machine
         self._has_answer = False
+        self._unanswered_call_count = 0
 
-    def is_overloaded(self):
-        """The simulated ledger has no limit on its throughput."""
-        return False
+    def get_free_window(self):
+        return call_queue.BASE_WINDOW - self._unanswered_call_count
+
+    def get_latency_seconds(self):
+        """slow_ledger.py has a ledger whose latency depends on its load."""
+        return 0.0
 
     def get_outage_seconds(self):
         started_at = self._ledger.outage_started_at
@@ -83,9 +88,17 @@ class LedgerLink:
         return self._machine.time()
 
     def reserve(self, operation, callback):
+        def receive_result(result):
+            self._unanswered_call_count -= 1
+            callback(result)
+
+        self._unanswered_call_count += 1
+        self.settle(operation, receive_result)
+
+    def settle(self, operation, callback):
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
-    settle = read_wallets = release_segment = reserve
+    read_wallets, release_segment = reserve, settle
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger
@@ -97,7 +110,7 @@ class LedgerLink:
                 return
             # A paused service applies its copy long after another has answered.
             ledger.events.schedule(ledger.random.uniform(0, 8), ledger.apply_operation, operation)
-        self._machine.call_later(RETRY_SECONDS, self.reserve, operation, callback)
+        self._machine.call_later(RETRY_SECONDS, self.settle, operation, callback)
 
     def _draw_delay(self):
         is_late = self._ledger.random.random() < self._ledger.loss_probability

@@ -13,7 +13,7 @@ from functools import partial
 import msgspec
 
 from nobleflow.api.routing import Request
-from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream
+from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
@@ -40,8 +40,7 @@ async def choose_reader_opener(request: Request, new_stream: NewStream, *, is_st
         new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
     if attempt_index is None:
         return partial(stream_service.create_stream, new_stream)
-    if not _uses_derived_key(request):
-        new_stream.transport_attempt = "first" if attempt_index == "0" else "repeat"
+    record_transport_attempt(request, new_stream)
     if attempt_index != "0" and (receipt := await _find_usable_stream(request, new_stream)):
         return partial(stream_service.rejoin_stream, receipt, new_stream)
     # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
