@@ -26,7 +26,7 @@ have hidden billed streams. Our clients now number their attempts. A first or ke
 **Clients back off.** A client took each 503 to every other router without a delay, and paused for at most 1 s between two rounds. With 32 routers
 that is about 40 TLS handshakes a second for each waiting request. A new request now follows two 503s at once, since one router's fault is
 the usual cause, and then backs off exponentially. Failed connections cost a router nothing, and resumed streams are bounded in number,
-so neither is delayed.
+so neither is delayed. A request that backs off sends no hedges: each of its retries waited for over 1.2 s, which made 8.7 attempts per request.
 
 ## Measurements
 `python -m benchmarks.ledger_overload`: three processes with the peak's 42 requests/s each, from 10 to 30 s into the fault, one seed. Each cell has

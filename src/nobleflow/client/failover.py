@@ -100,7 +100,9 @@ class Failover:
         return backoff_seconds * random.uniform(0.5, 1) if is_round_complete else 0.0
 
     def plan_hedges(self) -> Iterator[str]:
-        """Yield the URL of each hedge of one wait, for as long as the budget lasts."""
+        """Yield the URL of each hedge of one wait, for as long as the budget lasts. A backoff allows none."""
+        if self._refusal_backoff_seconds:
+            return iter(())
         return (url for url in self.list_hedge_urls() if self.pool.hedge_budget >= 1)
 
     def record_late_hedge(self, url: str, *, is_refused: bool) -> None:

@@ -170,7 +170,7 @@ class Caller:
             self._events.schedule(DEFAULT_HEDGE_AFTER_SECONDS, self._send_hedge, attempt)
 
     def _send_hedge(self, silent_attempt):
-        if silent_attempt in self._attempts and not self.is_accepted:
+        if silent_attempt in self._attempts and not self.is_accepted and any(self._failover.plan_hedges()):
             self._send_attempt()
 
     def _close_attempts(self, attempts):

@@ -270,6 +270,10 @@ export class Failover {
     pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
   }
 
+  get mayHedge() {
+    return this.pool.hedgeBudget >= 1 && this.#refusalBackoffMs === 0;
+  }
+
   startWait() {
     this.#waitStartTime = performance.now();
     this.hedgedUrls.clear();
@@ -404,7 +408,7 @@ export class HedgedReader {
     const { pool } = this.#failover;
     for (const routerUrl of read.state === "pending" ? this.#failover.listHedgeUrls() : []) {
       // A router that refuses works, and has answered what any other would.
-      if (read.state !== "pending" || pool.hedgeBudget < 1 || this.#hasRefusedHedge) break;
+      if (read.state !== "pending" || !this.#failover.mayHedge || this.#hasRefusedHedge) break;
       const hedge = this.#startHedge(routerUrl);
       if (await this.#raceAttempts(read, HEDGE_INTERVAL_MS)) return this.#current;
       pool.hedgeBudget -= 1;
