@@ -127,6 +127,20 @@ def test_many_readers_promptly_find_a_leader_that_their_receipts_do_not_name(mon
     assert {client.response.status for client in clients} == {200}
 
 
+def test_long_drain_without_another_serving_router_does_not_make_its_workers_back_off():
+    cluster = SimulatedCluster().start()
+    router = cluster.routers[0]
+    worker = cluster.add_worker(router=router, decode_tokens_per_second=40)
+    cluster.lose_router(cluster.routers[-1])
+    cluster.advance_time(3)
+    client = cluster.open_stream(router=router, api="chat", answer_length=TOKEN_COUNT, max_tokens=TOKEN_COUNT)
+    cluster.run_until(lambda: client.token_times)
+    router.processes[0].core.start_drain()
+    dial_count = len(worker.dial_times)
+    cluster.advance_time(10)
+    assert len(worker.dial_times) <= dial_count + 1  # Of a spare connection.
+
+
 def test_routers_that_drain_together_do_not_wait_for_each_other():
     cluster, client, _ = start_stream()
     for process in cluster.list_processes():

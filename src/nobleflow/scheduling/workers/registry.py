@@ -147,10 +147,10 @@ class WorkerRegistry:
             urls = self._router_urls[session.pool.model.name].other_urls
             if urls and session.move_count >= _MAX_IGNORED_MOVES:
                 self.close_session(session, keeps_jobs=True)
-            elif session.worker.jobs:
-                self.move_worker(session, self._random.choice(urls) if urls else None, now, prefers_spare=True)
-            else:
+            elif not session.worker.jobs:
                 self.close_session(session, keeps_jobs=False)
+            elif urls:  # Without a target, the worker would be in its longest backoff when this router returns.
+                self.move_worker(session, self._random.choice(urls), now, prefers_spare=True)
 
     def _send_welcome(self, session: WorkerSession) -> None:
         urls = session.advertised_urls = self._router_urls[session.pool.model.name].select_urls(session.advertised_urls)
