@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 _PROGRESS_TIMEOUT_SECONDS = 8.0
 """The longest wait for a token from a connected primary. It allows for another stream's prefill chunk."""
+_USUAL_PREFILL_TOKENS_PER_SECOND = 1200.0
+"""A prefill this fast gets no rival, however long it is. No measured speed is used, because workers control those."""
 _DETACHED_PROGRESS_TIMEOUT_SECONDS = 4.5
 """The same if the primary has reconnected since its last token. With the search, it ends within 15 s."""
 _BLOCKED_GRACE_SECONDS = 30.0
@@ -406,8 +408,11 @@ class Handoff:
                 primary.send_timeout("no_progress")
 
     def _needs_competitors(self, now: float) -> bool:
-        is_late = now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS
-        return is_late or self._candidates.attempts.count_parallel_jobs() > 1
+        return self._is_token_late(now) or self._candidates.attempts.count_parallel_jobs() > 1
+
+    def _is_token_late(self, now: float) -> bool:
+        prefill_seconds = compute_prefill_work(self._stream.context_token_count) / _USUAL_PREFILL_TOKENS_PER_SECOND
+        return now - self._get_progress_time() > max(_PROGRESS_TIMEOUT_SECONDS, prefill_seconds)
 
     def _decodes_early(self, rule: Rule, now: float) -> bool:
         """After failures, early tokens are also the only proof that a candidate works."""
@@ -480,7 +485,7 @@ class Handoff:
             return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
-        if now - self._get_progress_time() > _PROGRESS_TIMEOUT_SECONDS:
+        if self._is_token_late(now):
             # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
             max_seconds = min(job.predict_wait_seconds(now) for job in jobs) // 2
             if max_seconds >= _MIN_LEAD_SECONDS:
