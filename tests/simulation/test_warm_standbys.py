@@ -1,5 +1,7 @@
 """Work that is done before a worker fails: warm standbys, early tokens and short prefill chunks."""
 
+from math import inf
+
 import pytest
 from msgspec.structs import replace
 
@@ -32,6 +34,12 @@ def start_stream(cluster, token_count=40, **fields):
     client = open_stream(cluster, **fields)
     cluster.run_until(lambda: len(client.token_ids) >= token_count)
     return client, cluster.get_assigned_worker(client)
+
+
+@pytest.fixture
+def single_pool(monkeypatch):
+    """Workers stay at the router to which they connect."""
+    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
 
 
 def list_standbys(cluster):
@@ -175,6 +183,59 @@ def test_new_streams_prefer_the_worker_that_was_measured_to_decode_faster():
     cluster.run_until(lambda: all(client.is_finished for client in cluster.clients))
 
     assert start_stream(cluster, prompt_length=20)[1] is fast_worker
+
+
+@pytest.mark.parametrize(("warm_standbys", "expected_worker_count"), [("never", 4), ("always", 2)])
+@pytest.mark.usefixtures("single_pool")
+def test_new_streams_leave_workers_empty_only_while_standbys_need_slots(warm_standbys, expected_worker_count):
+    cluster = create_cluster(4, warm_standbys, slot_count=3, decode_tokens_per_second=400)
+    for _ in range(4):
+        start_stream(cluster, token_count=1, prompt_length=20)
+
+    assert len({cluster.get_assigned_worker(client) for client in cluster.clients}) == expected_worker_count
+
+
+@pytest.mark.usefixtures("single_pool")
+def test_standbys_that_delay_other_streams_prefill_one_after_another():
+    cluster = create_cluster(worker_count=3, warm_standbys="during_losses", decode_tokens_per_second=20, slot_count=4)
+    remote_workers = [cluster.add_worker(router=router) for router in 2 * cluster.routers[1:]]
+    cluster.advance_time(history.MIN_IDLE_CONNECTION_SECONDS)
+    assert len({start_stream(cluster, token_count=1)[1] for _ in range(3)}) == 3
+    for worker in remote_workers:
+        worker.drop()
+
+    for expected_standby_count in (1, 2, 3):
+        cluster.run_until(lambda count=expected_standby_count: len(list_standbys(cluster)) >= count)
+        ready_count = sum(job.prefill_position > 0.8 * PROMPT_LENGTH for job in list_standbys(cluster))
+        assert (len(list_standbys(cluster)), ready_count) == (expected_standby_count, expected_standby_count - 1)
+
+
+@pytest.mark.parametrize(("lost_worker_count", "expects_replacement"), [(0, False), (4, True)])
+def test_silent_worker_is_suspected_sooner_while_the_fleet_loses_workers(lost_worker_count, expects_replacement):
+    cluster = create_cluster(warm_standbys="never", round_trip_seconds=0.01)
+    remote_workers = [cluster.add_worker(router=router) for router in 2 * cluster.routers[1:]]
+    cluster.advance_time(history.MIN_IDLE_CONNECTION_SECONDS + 1)
+    for remote_worker in remote_workers[:lost_worker_count]:
+        remote_worker.drop()
+    _, worker = start_stream(cluster, token_count=200, prompt_length=20)
+    assert not list_standbys(cluster)
+
+    worker.drop(is_silent=True)
+    cluster.advance_time(0.15)
+
+    assert bool(list_standbys(cluster)) == expects_replacement
+
+
+def test_long_prefill_at_a_usual_speed_keeps_its_worker_and_its_standby():
+    cluster = create_cluster(worker_count=1)
+    client = open_stream(cluster, prompt_length=12_000)
+    cluster.advance_time(1)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=4000)
+
+    cluster.run_until(lambda: client.token_ids, timeout_seconds=30)
+
+    assert cluster.get_assigned_worker(client) is cluster.workers[0]
+    assert len(list_standbys(cluster)) == 1
 
 
 def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():

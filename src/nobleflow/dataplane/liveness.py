@@ -10,8 +10,8 @@ MAX_MARGIN_SECONDS = 2.0
 
 _BASE_MARGIN_SECONDS = 0.025
 _STEP_TOLERANCE = 1.1
-_MAX_SHORT_CHUNK_SECONDS = 0.3
-"""A longer chunk keeps a report interval of slack, because a false alarm during it could reach the fence."""
+_MAX_SHORT_STEP_SECONDS = 0.3
+"""A longer step keeps a report interval of slack, because a false alarm during it could reach the fence."""
 _FALSE_ALARM_DECAY_PER_PING = 0.994
 _PING_SEQUENCE_MODULUS = 1 << 30
 _PING_SEQUENCES_PER_SECOND = 10_000
@@ -40,6 +40,8 @@ class WorkerRow(TableRow):
     """The longest time between the reports of an idle worker."""
     requested_idle_interval_seconds: float
     """It applies once the latest ping is echoed."""
+    report_delay_seconds: float
+    """How long after a step its report may follow."""
     margin_seconds: float
     """How late a frame may be before the worker is suspected."""
     round_trip_seconds: float
@@ -89,9 +91,13 @@ def expect_report(worker: WorkerRow) -> None:
 def expect_step(worker: WorkerRow, step_seconds: float, now: float) -> None:
     """The end of a step of `step_seconds` is reported with the next report at the latest, and a chunk's at once."""
     if not worker.silence_timeout_seconds:
-        delay_seconds = step_seconds * _STEP_TOLERANCE + REPORT_INTERVAL_SECONDS
-        if worker.min_step_seconds and step_seconds < _MAX_SHORT_CHUNK_SECONDS:
-            delay_seconds = max(step_seconds * _STEP_TOLERANCE, 1.5 * REPORT_INTERVAL_SECONDS)
+        delay_seconds = step_seconds * _STEP_TOLERANCE
+        if step_seconds >= _MAX_SHORT_STEP_SECONDS:
+            delay_seconds += REPORT_INTERVAL_SECONDS
+        elif worker.min_step_seconds:
+            delay_seconds = max(delay_seconds, 1.5 * worker.report_delay_seconds)
+        else:
+            delay_seconds += worker.report_delay_seconds
         worker.step_deadline = now + delay_seconds + worker.margin_seconds
 
 

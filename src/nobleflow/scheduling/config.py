@@ -31,7 +31,7 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     # `always` also protects a storm's first seconds, and pays that cost on calm days. See journal/standby-cost.md.
     warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
     """When a second worker prefills the streams whose handoff would be slow. Only `never` leaves standby slots idle."""
-    warm_standby_seconds: PositiveSeconds = 0.55
+    warm_standby_seconds: PositiveSeconds = 0.66
     """A stream gets a warm standby from this prefill time on the fastest workers. Long typical prompts raise it."""
     usual_loss_share_per_minute: Share = 0.005
     """The share of workers that leave in a minute on a calm day. Clearly more losses start warm standbys."""
@@ -39,17 +39,17 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Place new streams by predicted time to first token, and apply max_interference_seconds."""
     slow_worker_replacement: bool = True
     """Replace a live worker that has become far slower than its pool."""
-    reserve_share: Share = 0.007
+    reserve_share: Share = 0.005
     """The share of workers, quickest for a long handoff first, that new streams use last."""
     headroom_share: Share = 0.03
     """The share of slots that admission leaves free for handoffs."""
     fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.65
     """The shortest stall at which a late worker is replaced; 10% less during losses. Less costs volunteers more pay."""
-    handoff_target_seconds: PositiveSeconds = 0.3
+    handoff_target_seconds: PositiveSeconds = 0.45
     """A handoff takes the slowest worker that is predicted to respond within this time."""
     comparison_threshold_seconds: PositiveSeconds = 0.47
-    """If a handoff is predicted to take longer, a few other pools are asked for a quicker worker."""
-    max_interference_seconds: PositiveSeconds = 0.2
+    """If a handoff is predicted to take longer, the neighboring pools are asked for a quicker worker."""
+    max_interference_seconds: PositiveSeconds = 0.18
     """The longest prefill chunk that a job should impose on a worker's other streams."""
     max_first_token_seconds: PositiveSeconds = 2.8
     """Admission counts the free slots of a worker as blocked during a prefill that is longer than this."""

@@ -101,6 +101,7 @@ def report_positions(registry, *positions, now):
 
 def test_prefill_progress_moves_the_step_deadline_and_only_its_end_is_an_event():
     registry = start_prefill(1400)
+    registry.worker.report_delay_seconds = 0.1
     assert report_positions(registry, 200, 500, 400, now=10.0) == []
     assert registry.job.prefill_position == 500
     assert registry.worker.seconds_per_work == pytest.approx(1 / compute_prefill_work(500))

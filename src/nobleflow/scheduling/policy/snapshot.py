@@ -22,12 +22,12 @@ class PoolSnapshot(NamedTuple):
     median_slot_count: int = 1
     share_per_job: float = 0.0
     """Converts a worker's `recent_job_count` into its share of the pool's recent prompts."""
+    has_reserve: bool = False
 
 
 class WorkerView(Protocol):
     estimates: WorkerEstimates
     row: WorkerRow
-    idle_slot_count: int
     stream_count: int
     standby_count: int
 
@@ -38,5 +38,3 @@ class WorkerView(Protocol):
     def predict_standby_seconds(self, context_token_count: int, now: float) -> float: ...
 
     def sum_unready_standby_work(self) -> float: ...
-
-    def get_shortest_standby_work(self) -> float: ...

@@ -1,22 +1,20 @@
-"""Which contexts get a warm standby, and how many start at once. journal/warm-standbys.md has the measurements."""
+"""Which contexts get a warm standby, and how many start at once. journal/standby-cost.md has the measurements."""
 
+from collections.abc import Iterable
 from math import inf, sqrt
 from typing import NamedTuple
 
 from nobleflow.protocol.generation import count_prefill_tokens
-from nobleflow.scheduling.policy.snapshot import PoolSnapshot
+from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerView
 
-_STANDBY_SLOT_THRESHOLD_FACTOR = 0.42
+_STANDBY_SLOT_THRESHOLD_FACTOR = 0.35
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
-_AMPLE_IDLE_SHARE = 0.07
-_AMPLE_SPARE_SHARE = 0.1
-"""Below these shares of the pool's slots, only ever longer contexts get a standby."""
-_MAX_PREFILLING_SHARE = 0.2
-"""Of the workers. A standby's prefill slows their streams, which then hold their slots for longer."""
+_AMPLE_SHARE = 0.1
+"""If fewer of the pool's slots are spare, or idle, only ever longer contexts get a standby."""
+_MAX_DELAYED_SHARE = 0.065
+"""It spreads the prefills at the alarm's start, and so limits the dip in throughput. Less protects streams later."""
 AT_RISK_FACTOR = 1.25
 """A context this much above the threshold would stall for long. Only that is worth a standby in another pool."""
-_MAX_BURST_FACTOR = 1.5
-"""A standby that starts during a burst is too late for it, and its chunks delay the handoffs."""
 
 
 class StandbyThresholds(NamedTuple):
@@ -33,15 +31,16 @@ def compute_standby_thresholds(
     if spare_share <= 0:
         return StandbyThresholds()
     work = warm_standby_seconds * pool.prefill_scale / pool.quick_seconds_per_work
-    work /= sqrt(min(1, spare_share / _AMPLE_SPARE_SHARE))
+    work /= sqrt(min(1, spare_share / _AMPLE_SHARE))
     return StandbyThresholds(
         count_prefill_tokens(0, work * _STANDBY_SLOT_THRESHOLD_FACTOR),
-        count_prefill_tokens(0, work / sqrt(min(1, idle_share / _AMPLE_IDLE_SHARE))) if idle_share > 0 else inf,
+        count_prefill_tokens(0, work / sqrt(min(1, idle_share / _AMPLE_SHARE))) if idle_share > 0 else inf,
     )
 
 
-def count_standby_starts(worker_count: int, prefilling_standby_count: int, burst_factor: float) -> int:
-    """Return how many standbys a pool grants until its next review."""
-    if burst_factor > _MAX_BURST_FACTOR:
-        return 0
-    return int(1 + _MAX_PREFILLING_SHARE * worker_count) - prefilling_standby_count
+def compute_delay_budget(pool: PoolSnapshot, stream_count: int, workers: Iterable[WorkerView]) -> float:
+    """Return how many more of the pool's `stream_count` streams may wait for the chunks of a standby."""
+    delayed_count = sum(
+        worker.stream_count for worker in workers if worker.standby_count and worker.sum_unready_standby_work()
+    )
+    return _MAX_DELAYED_SHARE * pool.prefill_scale * stream_count - delayed_count

@@ -97,9 +97,9 @@ class SlotAcquirer:
         return acquisition
 
     def request_quicker_slots(self, request: RequestSlot) -> None:
-        """Ask a few neighbors once, for a stream that has a slot. Their offers belong to no acquisition."""
+        """Ask the neighbors once, for a stream that has a slot. Their offers belong to no acquisition."""
         loads = self._directory.get_neighbor_loads(request.pool_key)
-        for process_id in self._sample_pools(loads, request, _COMPARED_POOL_COUNT):
+        for process_id in self._sample_pools(loads, request, len(loads)):
             self._outbox.send(process_id, request)
 
     def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:

@@ -25,8 +25,8 @@ from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerRows
 from nobleflow.scheduling.policy.standbys import (
     AT_RISK_FACTOR,
     StandbyThresholds,
+    compute_delay_budget,
     compute_standby_thresholds,
-    count_standby_starts,
 )
 from nobleflow.scheduling.slots.fair_share import WalletShares
 from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
@@ -70,8 +70,9 @@ class WorkerPool:
         self._losses = LossMonitor(config.usual_loss_share_per_minute)
         self._first_prefills: dict[Job, WorkerState] = {}
         self._typical_prefill_work = self.snapshot.typical_prefill_work
-        self._idle_slot_count = self._standby_slot_count = self._standby_start_count = 0
-        self._lends_ordinary_slots = False
+        self._idle_slot_count = self._standby_slot_count = 0
+        self._delay_budget, self._grants_standbys = 0.0, False
+        self.lends_ordinary_slots = False
         """To warm standbys."""
         self._exported_shares: dict[ProcessId, float] = {}
         self._remote_demand_count = 0
@@ -146,7 +147,8 @@ class WorkerPool:
 
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
-        self._standby_start_count -= request.priority is Priority.STANDBY
+        if request.priority is Priority.STANDBY:
+            self._delay_budget -= worker.stream_count
         self.affinity.record_turn(request, worker.worker_id, self.slot_count)
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
@@ -215,10 +217,11 @@ class WorkerPool:
         return 0 if token_count == inf else int(token_count)
 
     def compute_standby_thresholds(self) -> StandbyThresholds:
-        if self._standby_start_count <= 0 or not self.slot_count:
+        if not self._grants_standbys or not self.slot_count:
             return StandbyThresholds()
         spare_share = self.count_spare_slots(Priority.STANDBY) / self.slot_count
-        idle_share = self._idle_slot_count / self.slot_count if self._lends_ordinary_slots else 0
+        lends_slot = self.lends_ordinary_slots and self._delay_budget >= 0
+        idle_share = self._idle_slot_count / self.slot_count if lends_slot else 0
         thresholds = compute_standby_thresholds(
             self.snapshot, self._config.warm_standby_seconds, spare_share, idle_share
         )
@@ -262,16 +265,14 @@ class WorkerPool:
 
         score, worker_count = load.loss_score + others.loss_score, load.worker_count + others.worker_count
         self.is_losing_workers = self._losses.update_alarm(score, worker_count, now)
-        self._lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
-        self._exported_shares, self._standby_start_count = {}, 0
-        if self._lends_ordinary_slots:
+        self.lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
+        has_slots = self.lends_ordinary_slots or (self._standby_slot_count > 0 and mode != "never")
+        # A standby that starts during a burst is too late for it, and its chunks delay the handoffs.
+        self._grants_standbys, self._exported_shares = has_slots and self.compute_burst_factor(now) == 1, {}
+        if self.lends_ordinary_slots:
             shares = compute_exported_shares(load, neighbor_loads.values())
             self._exported_shares = dict(zip(neighbor_loads, shares, strict=True))
-        if self._lends_ordinary_slots or (self._standby_slot_count and mode != "never"):
-            prefilling_count = sum(job.is_standby for worker in self.workers for job in worker.prefilling_jobs)
-            self._standby_start_count = count_standby_starts(
-                load.worker_count, prefilling_count, self.compute_burst_factor(now)
-            )
+            self._delay_budget = compute_delay_budget(self.snapshot, self.used_slot_count, self.workers)
 
     def rank_workers(self) -> None:
         """Take the snapshot, and choose the reserve and the step time that counts as slow."""
@@ -282,6 +283,7 @@ class WorkerPool:
         self._row_indexes = None
         median_seconds_per_work = workers[(len(workers) - 1) // 2].estimates.seconds_per_work
         job_count = sum(worker.history.recent_job_count for worker in workers)
+        reserve_count = int(len(workers) * self._config.reserve_share)
         self.snapshot = snapshot = PoolSnapshot(
             median_seconds_per_work,
             workers[int(len(workers) * _QUICK_SHARE)].estimates.seconds_per_work,
@@ -289,12 +291,13 @@ class WorkerPool:
             max(1.0, self._typical_prefill_work * median_seconds_per_work / _REFERENCE_PREFILL_SECONDS),
             median_low(worker.slot_count for worker in workers),
             1 / min(max(job_count, _RECENT_JOB_COUNT / 10), _RECENT_JOB_COUNT),
+            has_reserve=reserve_count > 0,
         )
         # The reserve is quickest for the shortest context that is worth a standby.
         work = self._config.warm_standby_seconds * snapshot.prefill_scale / snapshot.quick_seconds_per_work
         measured = [worker for worker in workers if worker.row.is_prefill_measured]
         measured.sort(key=lambda worker: worker.row.round_trip_seconds + work * worker.row.seconds_per_work)
-        reserve = set(measured[: int(len(workers) * self._config.reserve_share)])
+        reserve = set(measured[:reserve_count])
         self._median_step_seconds = median_low(worker.row.decode_step_seconds for worker in workers)
         for worker in workers:
             worker.estimates.rank_decode_speed(self._median_step_seconds)

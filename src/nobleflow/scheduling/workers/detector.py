@@ -8,7 +8,7 @@ report; this class decides what a missed one means.
 from math import inf
 
 from nobleflow.dataplane.liveness import MAX_MARGIN_SECONDS, expect_report, expect_step, update_margin
-from nobleflow.protocol.worker import PING_INTERVAL_SECONDS
+from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, SchedulingConfig
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
@@ -31,13 +31,22 @@ class FailureDetector:
         row.heard_at = row.reviewed_at = now
         row.idle_interval_seconds = row.requested_idle_interval_seconds = PING_INTERVAL_SECONDS
         row.report_deadline = now + 2 * PING_INTERVAL_SECONDS + max(row.margin_seconds, row.silence_timeout_seconds)
-        row.step_deadline, row.step_count = inf, -1
+        row.step_deadline, row.step_count, row.report_delay_seconds = inf, -1, REPORT_INTERVAL_SECONDS
 
     def expect_reply(self, now: float) -> None:
         """A frame was sent at `now` that the worker answers at once."""
         row = self._worker.row
         if not (row.silence_timeout_seconds or row.is_silent):
             row.report_deadline = min(row.report_deadline, now + row.round_trip_seconds + row.margin_seconds)
+
+    def expect_hold(self, hold_seconds: float) -> None:
+        """While the fleet loses workers, a step's report is awaited only for the hold that the worker was asked for.
+
+        That time at most halves with each ping, because the worker applies the previous hold until the ping arrives.
+        """
+        row = self._worker.row
+        seconds = max(hold_seconds, row.report_delay_seconds / 2) if self._jobs.pool.is_losing_workers else inf
+        row.report_delay_seconds = min(seconds, REPORT_INTERVAL_SECONDS)
 
     def expect_first_step(self, now: float) -> None:
         """Start the step deadline if the generator was idle until `now`."""

@@ -24,7 +24,6 @@ from nobleflow.scheduling.messages import (
     AssignJob,
     ExtendJob,
     PrepareJob,
-    Priority,
     RelayRuns,
     ReportTimeout,
     RequestSlot,
@@ -41,7 +40,6 @@ from nobleflow.scheduling.workers.worker_state import WorkerState
 INITIAL_HOLD_PERIOD_SECONDS = 30.0
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
-_HANDOFF_CHUNK_FACTOR = 1.25
 
 
 class ProtocolError(Exception):
@@ -70,6 +68,7 @@ class WorkerSession:
         hold_seconds = self._context.token_hold_seconds
         if now < self.worker.connected_at + INITIAL_HOLD_PERIOD_SECONDS:
             hold_seconds = max(hold_seconds, self._initial_hold_seconds)
+        self.detector.expect_hold(hold_seconds)
         self.connection.send_frame(Ping(sequence, hold_seconds, idle_report_interval_seconds))
 
     # Frames from the worker.
@@ -150,8 +149,7 @@ class WorkerSession:
         job.may_use_standby_slot = job.is_standby
         config = self._context.config
         if config.interference_limit:
-            factor = _HANDOFF_CHUNK_FACTOR if request.priority == Priority.HANDOFF else 1.0
-            job.max_chunk_seconds = config.max_interference_seconds * factor
+            job.max_chunk_seconds = config.max_interference_seconds
         self.jobs.add_job(job, now)
         self._evict_standbys(now)
 

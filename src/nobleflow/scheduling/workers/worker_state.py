@@ -165,9 +165,6 @@ class WorkerState:
             if job.is_standby and job.context_token_count - job.prefill_position > _MAX_TOP_UP_TOKENS
         )
 
-    def get_shortest_standby_work(self) -> float:
-        return compute_prefill_work(self.find_shortest_standby().context_token_count)
-
     def get_condition(self, job: Job) -> Condition:
         if self.is_silent:
             return "silent"
