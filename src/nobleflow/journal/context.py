@@ -30,11 +30,13 @@ class Context:
     commit_durations: CommitDurations
     send_message: Callable[[ProcessId, JournalMessage], None]
     request_flush: Callable[[], None]
+    get_timeout_factor: Callable[[], float]
+    """It multiplies every wait for a peer, while their messages are late."""
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
     """The holders that a segment's id does not name. The catalog stores this."""
 
     def get_election_timeout(self) -> float:
-        return self.config.election_timeout_seconds * self.peers.timeout_factor
+        return self.config.election_timeout_seconds * self.get_timeout_factor()
 
     def list_other_holders(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the other processes that are or were members, or were given a copy after the close."""

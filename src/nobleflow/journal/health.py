@@ -33,8 +33,6 @@ class RunningClock:
 
 class PeerHealth:
     def __init__(self, clock: RunningClock) -> None:
-        self.timeout_factor = 1.0
-        """Multiplies every wait for a peer."""
         self._clock = clock
         self._expiry_times: dict[ProcessId, float] = {}
 

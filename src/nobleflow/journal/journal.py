@@ -57,6 +57,7 @@ class Journal:
         send_message: Callable[[ProcessId, JournalMessage], None],
         request_flush: Callable[[], None],
         list_alive_peers: Callable[[Iterable[ProcessId]], Sequence[ProcessId]],
+        get_timeout_factor: Callable[[], float] = lambda: 1.0,
     ) -> None:
         """Scan the disk. No callback runs yet. Raises OSError, or FormatVersionError for files of another release.
 
@@ -77,6 +78,7 @@ class Journal:
             commit_durations=CommitDurations(),
             send_message=send_message,
             request_flush=request_flush,
+            get_timeout_factor=get_timeout_factor,
         )
         files = storage.list_files()
         self._write_ahead_log = WriteAheadLog(context.storage, files, config.journal_file_bytes, running_clock)
@@ -231,10 +233,6 @@ class Journal:
 
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         return self._context.peers.is_failing(process_id)
-
-    def set_timeout_factor(self, factor: float) -> None:
-        """Wait this many times as long for peers, because their messages are late."""
-        self._context.peers.timeout_factor = factor
 
     def list_failing_peers(self) -> list[ProcessId]:
         return self._context.peers.list_failing_peers()

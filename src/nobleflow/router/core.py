@@ -183,6 +183,7 @@ class RouterCore:
             list_alive_peers=lambda origin_ids: [
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
+            get_timeout_factor=lambda: self._congestion.timeout_factor,
         )
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)
@@ -267,8 +268,6 @@ class RouterCore:
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
         self._congestion.check_timeouts(now)
-        timeout_factor = self._congestion.timeout_factor
-        self.journal.set_timeout_factor(timeout_factor)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
@@ -279,7 +278,7 @@ class RouterCore:
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
         self._reachability.check_timeouts(read_at, now)
-        self._redundancy.review_segments(now, timeout_factor, is_draining=self._drain is not None)
+        self._redundancy.review_segments(now, self._congestion.timeout_factor, is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
