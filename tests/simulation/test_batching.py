@@ -6,7 +6,7 @@ from statistics import median
 
 import pytest
 
-from nobleflow.router import core_load
+from nobleflow.router import core, core_load
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
 from tests.simulation.cluster.clients import Client
@@ -109,6 +109,15 @@ def test_prefill_starts_without_a_tick_between_the_reservation_and_the_worker(bu
     busy_cluster.advance_time(ROUND_TRIP_SECONDS)
 
     assert busy_cluster.workers[0].agent.jobs
+
+
+def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monkeypatch):
+    review_times = []
+    monkeypatch.setattr(core, "compute_batching_share", lambda _: review_times.append(busy_cluster.events.now) or 1.0)
+
+    busy_cluster.advance_time(10)
+
+    assert len(review_times) / len(busy_cluster.routers) == pytest.approx(40, abs=3)
 
 
 def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearly_full(busy_cluster):

@@ -292,7 +292,6 @@ class RouterCore:
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         if now >= self._next_stream_check_at:
-            self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
             self._check_streams(read_at, now)
         if self._drain:
             self._drain.advance(now)
@@ -428,6 +427,7 @@ class RouterCore:
         self._ticks.request_flush()
 
     def _check_streams(self, read_at: float, now: float) -> None:
+        self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
         # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
         self._stream_check_count += 1
         streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS, now)
