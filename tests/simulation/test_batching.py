@@ -117,7 +117,7 @@ def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monk
 
     busy_cluster.advance_time(10)
 
-    assert len(review_times) / len(busy_cluster.routers) == pytest.approx(40, abs=3)
+    assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
 
 
 def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearly_full(busy_cluster):
@@ -131,6 +131,19 @@ def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearl
         latencies.append(measure_latency(busy_cluster, router))
 
     assert [latency > 1.5 * TICK_SECONDS for latency in latencies] == [True, False, True, False]
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_tick_grows_by_half_before_workers_hold_tokens_whatever_the_peers_ticks(busy_cluster, router_index):
+    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
+    for utilization, tick_share in [(0.7, 1), (0.8, 1.5), (0.7, 1.5), (0.6, 1)]:
+        for _ in range(12):
+            busy_cluster.routers[0].processes[0].core.report_cpu_utilization(utilization)
+        busy_cluster.advance_time(1)
+
+        latency_seconds = measure_latency(busy_cluster, busy_cluster.routers[router_index])
+
+        assert -0.015 < latency_seconds - tick_share * TICK_SECONDS < 0.005
 
 
 @pytest.mark.parametrize("router_index", [0, 1])

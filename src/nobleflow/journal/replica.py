@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_UNAPPLIED_COUNT = 64
 _MAX_REPORTED_BYTES = 1 << 20
-_HEARTBEAT_SILENCE_SHARE = 0.15
+_HEARTBEAT_SILENCE_SHARE = 0.19
 """Of the election timeout, and more than a tick. Entries that were sent more recently stand in for a heartbeat."""
 
 

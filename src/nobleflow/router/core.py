@@ -19,7 +19,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
-from nobleflow.journal.messages import Append, JournalMessage
+from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage import Storage, StorageCompletion
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
@@ -28,7 +28,13 @@ from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
-from nobleflow.router.core_load import LoadShedder, compute_batching_share, compute_hold_share, compute_tick_share
+from nobleflow.router.core_load import (
+    LoadShedder,
+    compute_batching_share,
+    compute_hold_share,
+    compute_long_tick,
+    compute_tick_share,
+)
 from nobleflow.router.core_pacing import FramePacer
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
@@ -212,16 +218,9 @@ class RouterCore:
         self._sessions.health.peer_heard_at = now = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
-        for message in messages:
-            if type(message) is TickTime:
-                self._congestion.record_frame(sender_id, message.boot_id, message.seconds, self._read_at, now)
-                self._ticks.advance_clock(message)
-            elif type(message) is RelayRuns:
-                self._ticks.run_barrier.record_frame(sender_id)
-            elif type(message) is NoRuns:
-                self._ticks.run_barrier.remove_peer(sender_id)
-            elif type(message) is Append and message.entries:
-                self._ticks.entry_barrier.record_frame(sender_id)
+        if messages and type(tick_time := messages[-1]) is TickTime:
+            self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._read_at, now)
+            self._ticks.record_frame(sender_id, tick_time, messages)
         self._send_messages()
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
@@ -422,6 +421,8 @@ class RouterCore:
         self._sessions.initial_hold_seconds = hold_seconds = share * self._config.max_token_hold_seconds
         self._sessions.token_hold_seconds = compute_hold_share(self._shedder.utilization) * hold_seconds
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
+        if self._shedder.needs_long_tick:
+            self._ticks.tick_seconds = compute_long_tick(self._ticks.tick_seconds, hold_seconds)
         self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
         self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
         self._ticks.request_flush()
@@ -493,5 +494,5 @@ class RouterCore:
         self._deliver_local_messages()
         batches = self._pacer.select_due_batches(self._outbox.take_batches(), self._clock.monotonic())
         for process_id, messages in batches.items():
-            messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time()))
+            messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time(), self._ticks.tick_seconds))
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from nobleflow.journal.config import JournalConfig
+from nobleflow.router.core_load import MAX_TICK_SECONDS
 from nobleflow.scheduling.config import PositiveSeconds
 from nobleflow.streams.config import StreamConfig
 
@@ -18,7 +19,7 @@ class CoreConfig(StreamConfig, kw_only=True, frozen=True):
     """Silence after which followers replace a segment's leader."""
     journal_min_free_bytes: Annotated[int, Meta(gt=0)] = _JOURNAL_DEFAULTS.journal_min_free_bytes
     """With less free disk space, the router takes no new streams."""
-    max_flush_interval_seconds: Annotated[float, Meta(ge=0, le=0.1)] = 0.06
+    max_flush_interval_seconds: Annotated[float, Meta(ge=0, le=MAX_TICK_SECONDS)] = 0.06
     """Time between two journal batches under load."""
 
     def build_journal_config(self) -> JournalConfig:

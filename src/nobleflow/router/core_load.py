@@ -2,10 +2,16 @@
 
 from math import inf
 
+MAX_TICK_SECONDS = 0.1
+"""Heartbeats and lease renewals are sent in ticks."""
+
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
-_MIN_HOLD_UTILIZATION = 0.7
-_MAX_HOLD_UTILIZATION = 0.85
+_LONG_TICK_START_UTILIZATION = 0.78
+_LONG_TICK_END_UTILIZATION = 0.62
+"""A long tick saves about a fifth, so it ends when the usual one would stay just below the first value."""
+_MIN_HOLD_UTILIZATION = 0.82
+_MAX_HOLD_UTILIZATION = 0.9
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
 _STARVED_LAG_SECONDS = 0.08
@@ -25,11 +31,13 @@ def compute_tick_share(batching_share: float) -> float:
     return next(share for share in (1.0, 0.5, 0.25, 0.0) if batching_share >= share)
 
 
-def compute_hold_share(utilization: float) -> float:
-    """The tick alone batches until the CPU is nearly full. Workers then hold tokens too, which saves reads and writes.
+def compute_long_tick(tick_seconds: float, max_hold_seconds: float) -> float:
+    """For the same added latency, a longer tick saves far more CPU than a hold at the workers. See journal/tick.md."""
+    return min(1.5 * tick_seconds, tick_seconds + max_hold_seconds, MAX_TICK_SECONDS)
 
-    A longer tick would do the same, but the peers' ticks would no longer coincide with it.
-    """
+
+def compute_hold_share(utilization: float) -> float:
+    """If the CPU is nearly full even with long ticks, workers hold tokens too, which saves their packets."""
     return min(max((utilization - _MIN_HOLD_UTILIZATION) / (_MAX_HOLD_UTILIZATION - _MIN_HOLD_UTILIZATION), 0.0), 1.0)
 
 
@@ -42,6 +50,7 @@ class LoadShedder:
     def __init__(self) -> None:
         self.stream_limit = inf
         self.utilization = 0.0
+        self.needs_long_tick = False
         self._lag_seconds = 0.0
 
     def record_timer_lag(self, seconds: float) -> None:
@@ -50,6 +59,8 @@ class LoadShedder:
     def record_utilization(self, ratio: float, stream_count: int) -> None:
         """Called four times a second."""
         self.utilization += (ratio - self.utilization) / 3
+        threshold = _LONG_TICK_END_UTILIZATION if self.needs_long_tick else _LONG_TICK_START_UTILIZATION
+        self.needs_long_tick = self.utilization > threshold
         is_saturated = self.utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS
         if is_saturated or self._lag_seconds > _STARVED_LAG_SECONDS:
             self.stream_limit = max(_BUSY_STREAM_COUNT, 0.99 * min(self.stream_limit, stream_count))

@@ -5,13 +5,15 @@ shares with its peers. It proposes when it has the runs that they relay to it, a
 a token waits for one tick on any path.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 from typing import Protocol
 
 from nobleflow.cluster.outbox import RelayMessage
+from nobleflow.journal.messages import Append
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.scheduling.messages import RelayRuns
 
 # Shares of a tick.
 _MAX_WAIT_SHARE = 0.25
@@ -36,6 +38,8 @@ class TickTime(RelayMessage, tag="t"):
 
     boot_id: int
     seconds: float
+    tick_seconds: float
+    """The sender's. Ticks of different lengths do not coincide, so a receiver waits only if its own is equal."""
 
 
 class Timers(Protocol):
@@ -120,8 +124,19 @@ class TickSchedule:
     def get_tick_time(self) -> float:
         return self._clock.monotonic() + self._clock_offset_seconds
 
-    def advance_clock(self, peer_time: TickTime) -> None:
+    def record_frame(self, sender_id: ProcessId, peer_time: TickTime, messages: Iterable[object]) -> None:
         self._clock_offset_seconds = max(self._clock_offset_seconds, peer_time.seconds - self._clock.monotonic())
+        if peer_time.tick_seconds != self.tick_seconds:
+            self.run_barrier.remove_peer(sender_id)
+            self.entry_barrier.remove_peer(sender_id)
+            return
+        for message in messages:
+            if type(message) is RelayRuns:
+                self.run_barrier.record_frame(sender_id)
+            elif type(message) is NoRuns:
+                self.run_barrier.remove_peer(sender_id)
+            elif type(message) is Append and message.entries:
+                self.entry_barrier.record_frame(sender_id)
 
     def compute_delay(self, period_seconds: float, phase_share: float) -> float:
         """Return the time until the tick clock is next at `phase_share` of a period, unless it is about to be."""
