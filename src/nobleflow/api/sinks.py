@@ -197,7 +197,9 @@ class EventStreamSink(_ConnectionSink):
     def _finish_response(self, events: bytes, *, keeps_connection: bool) -> None:
         self._detach_reader()
         last_data = _frame_events(events, self._is_chunked) + (_LAST_CHUNK if self._is_chunked else b"")
-        self._request.connection.finish_response(last_data, keeps_connection=keeps_connection)
+        self._request.connection.finish_response(
+            last_data, keeps_connection=keeps_connection, is_resumable=self.is_resumable
+        )
 
 
 class EventSourceSink(EventStreamSink):

@@ -28,8 +28,8 @@ SO_ATTACH_FILTER = 26
 BPF_RETURN_CONSTANT = 0x06
 
 
-def build_request(path: str = "/v1/streams", version: str = "1.1", *, omitted_byte_count: int = 0) -> bytes:
-    body = json.dumps(REQUEST).encode()
+def build_request(path: str = "/v1/streams", version: str = "1.1", *, omitted_byte_count: int = 0, **fields) -> bytes:
+    body = json.dumps(REQUEST | fields).encode()
     head = f"POST {path} HTTP/{version}\r\nHost: test\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"
     return head.encode() + b"\r\n\r\n" + body[: len(body) - omitted_byte_count]
 
@@ -276,6 +276,24 @@ async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path:
             await api.server.stop()
             with pytest.raises(ClusterUnreachableError):
                 await answer
+
+
+@pytest.mark.parametrize(("path", "is_resumable"), [("/v1/streams", True), ("/v1/chat/completions", False)])
+async def test_unread_end_of_an_answer_delays_the_exit_only_if_it_cannot_be_resumed(
+    api: Api, path: str, is_resumable: bool
+) -> None:
+    fields = {} if is_resumable else {"stream": True}
+    with await connect_socket(api, build_request(path, **fields), receive_buffer_bytes=4096):
+        stream = await wait_for_reader(api)
+        [reader] = stream.readers
+        stream.append_tokens(*[f" token-{index}" for index in range(40_000)])
+        await wait_until(lambda: reader.is_paused)
+        stream.finish()
+        reader.sink.end(stream.end)
+        assert api.server.has_unfinished_response()
+        api.server.stop_accepting()
+        await asyncio.sleep(0)
+        assert api.server.has_unfinished_response() != is_resumable
 
 
 async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -> None:

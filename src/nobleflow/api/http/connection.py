@@ -68,6 +68,7 @@ class ClientConnection:
         "_is_close_delimited",
         "_is_first_request",
         "_is_input_ended",
+        "_is_resumable",
         "_keepalive",
         "_keeps_connection",
         "_loop",
@@ -95,7 +96,7 @@ class ClientConnection:
         self._keepalive = b""
         """Of the response that has been started."""
         self._sent_prefix_bytes = 0
-        self._awaits_fin = False
+        self._awaits_fin = self._is_resumable = False
         self._is_first_request = self._keeps_connection = True
         self._is_close_delimited = self._is_input_ended = self._has_credential = self.is_writing_paused = False
         self.observer: ConnectionObserver | None = None
@@ -189,7 +190,8 @@ class ClientConnection:
         self._task, self._keepalive = None, keepalive
         self.transport.write(self._encode_head(response) + response.body)
 
-    def finish_response(self, last_data: bytes, *, keeps_connection: bool = True) -> None:
+    def finish_response(self, last_data: bytes, *, keeps_connection: bool = True, is_resumable: bool = False) -> None:
+        self._is_resumable = is_resumable
         if self.transport.is_closing():
             return
         self.transport.write(last_data)
@@ -209,7 +211,9 @@ class ClientConnection:
     def start_drain(self) -> None:
         """Close now if between requests, and otherwise after the current or the first response."""
         self._keeps_connection = False
-        if self._head is None and not self._is_first_request:
+        if self._head is None and self._is_resumable and self.transport.get_write_buffer_size():
+            self.transport.abort()  # A slow client reads the rest from another router.
+        elif self._head is None and not self._is_first_request:
             self.transport.close()
 
     def check_timeout(self, now: float) -> None:
