@@ -103,6 +103,34 @@ def test_overlapping_graceful_restarts_after_a_loss_hang_no_stream(is_power_loss
     assert_progress(cluster, client)
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 0.7, 1.4, 2.1])
+def test_nearly_full_disk_does_not_count_as_a_second_drain(delay_seconds):
+    cluster, client, (stopped, other, paused) = start_stream(3)
+    other.disks[0].free_bytes = cluster.config.journal_min_free_bytes // 2
+    paused.pause()
+    cluster.events.schedule(2.5, paused.resume)
+    cluster.advance_time(delay_seconds)
+    drain_router(cluster, stopped)
+    stopped.kill()
+    assert_progress(cluster, client)
+    assert get_generation(cluster, client) == 0
+
+
+@pytest.mark.parametrize("router_count", [3, 4])
+@pytest.mark.parametrize("drained_index", range(3))
+@pytest.mark.parametrize("unhealthy_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize("free_bytes", [0, 1 << 20])
+def test_drain_does_not_wait_for_a_full_disk(free_bytes, unhealthy_index, drained_index, router_count):
+    cluster, client, members = start_stream(router_count)
+    members[unhealthy_index].disks[0].free_bytes = free_bytes
+    cluster.advance_time(2)
+    drain_router(cluster, members[drained_index])
+    members[drained_index].kill()
+    if drained_index != unhealthy_index:
+        members[drained_index].start()
+    assert_progress(cluster, client)
+
+
 @pytest.mark.parametrize("router_count", [3, 5])
 def test_routine_restart_changes_no_configuration(router_count):
     cluster, client, members = start_stream(router_count)

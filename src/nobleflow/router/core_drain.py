@@ -49,7 +49,7 @@ class Drain:
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
-        if not self._count_remaining_routers():
+        if not self._has_remaining_router():
             return not self._awaits_other_restart()  # All routers stop together, so none can take anything over.
         has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
         is_needed = self._is_needed or self._table.list_led_segments()
@@ -61,7 +61,7 @@ class Drain:
         self._is_needed = now < self._needed_until
         elapsed_seconds = now - self._started_at
         self._may_await_restart = elapsed_seconds < _PEER_RESTART_SECONDS
-        if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._count_remaining_routers():
+        if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
             has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
             is_urgent = not has_serving_peer or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
@@ -79,15 +79,16 @@ class Drain:
             return True
         if journal.list_election_peers().intersection(peer.info.process_id for peer in peers):
             return True
-        return journal.is_repairing() and self._count_remaining_routers() >= REPLICA_COUNT - 1
+        healthy_router_ids = {peer.info.router_id for peer in peers if peer.load.accepts_segments}
+        return journal.is_repairing() and len(healthy_router_ids) + journal.is_storage_healthy() >= REPLICA_COUNT
 
     def _awaits_other_restart(self) -> bool:
         """With a third member absent, the other one must be back, or the two must have removed the third."""
         draining_ids = {peer.info.process_id for peer in self._reachability.list_remote_peers() if _is_draining(peer)}
         return self._may_await_restart and self._table.journal.would_restart_lose_quorum(draining_ids)
 
-    def _count_remaining_routers(self) -> int:
-        return len({peer.info.router_id for peer in self._reachability.list_remote_peers() if not _is_draining(peer)})
+    def _has_remaining_router(self) -> bool:
+        return not all(map(_is_draining, self._reachability.list_remote_peers()))
 
     def _move_readers(self, now: float) -> None:
         readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
