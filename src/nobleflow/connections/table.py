@@ -31,6 +31,7 @@ from nobleflow.connections.tls_context import TlsContext
 from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
+from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
 
 CHECK_INTERVAL_SECONDS = 0.5
 EVICTION_SHARE = 0.02
@@ -184,10 +185,11 @@ class ConnectionTable:
     def _poll_connections(self, epoll_fd: int, *, accepts: bool = True) -> None:
         previous_poll_time, self._polled_at = self._polled_at, time.monotonic()
         handles, others = self._find_ready_connections(epoll_fd)
-        if accepts and _LISTENER_HANDLE in others and self._accept_connections():
+        if accepted_count := self._accept_connections() if accepts and _LISTENER_HANDLE in others else 0:
             # The first bytes have usually arrived with a connection.
             handles, others = self._find_ready_connections(epoll_fd)
-        if len(handles) + len(others) == _MAX_READY_COUNT and epoll_fd == self.batch_epoll_fd:
+        has_backlog = accepted_count == MAX_ACCEPTS_PER_POLL or len(handles) + len(others) == _MAX_READY_COUNT
+        if has_backlog and epoll_fd == self.batch_epoll_fd:
             self.set_deferred(False)
         for start in range(0, len(handles), loops.MAX_READ_COUNT):
             events = self._read_sockets(handles[start : start + loops.MAX_READ_COUNT], loops.REPORT_SECONDS_PER_BYTE)
@@ -334,8 +336,8 @@ class ConnectionTable:
 
     # Admission.
 
-    def _accept_connections(self) -> bool:
-        """Return whether there was any. The listener limits their number."""
+    def _accept_connections(self) -> int:
+        """Return their number, which the listener limits."""
         accepted_count = 0
         # A full table of mostly new connections reads those first, or it would evict them before they authenticate.
         while len(self) < self._max_connections or len(self._queued_new_connections) + accepted_count < len(self) / 2:
@@ -357,7 +359,7 @@ class ConnectionTable:
             connection.protocol = self._create_protocol(connection)
             connection.update_registration()
             self._charge_connection(connection, _ACCEPT_SECONDS)
-        return accepted_count > 0
+        return accepted_count
 
     def _evict_connections(self) -> None:
         count = max(int(EVICTION_SHARE * self._max_connections), 1)

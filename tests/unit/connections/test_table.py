@@ -3,14 +3,17 @@
 import asyncio
 import gc
 import os
+import select
 import socket
 import ssl
+from functools import partial
 from random import Random
 
 import pytest
 
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
 from tests.certificates import create_certificates
 from tests.support import wait_until
 from tests.unit.connections.support import MemoryTlsClient, reset_connection, serve_echo
@@ -48,6 +51,26 @@ async def test_clients_get_only_their_own_bytes_while_rows_and_descriptors_are_r
     await wait_until(lambda: len(server.table) == len(server.table.rows) == 0)
     assert len(server.table.rows.rows) < len(server.protocols) / 2
     assert len({protocol.connection.row.fd for protocol in server.protocols}) < len(server.protocols)
+
+
+@pytest.mark.parametrize("connection_count", [8, 3 * MAX_ACCEPTS_PER_POLL])
+async def test_deferred_table_reads_its_whole_backlog_after_one_poll_or_when_it_resumes(connection_count):
+    async with serve_echo() as server:
+        client_sockets = [server.connect_socket() for _ in range(connection_count)]
+        answer_poll = select.poll()
+        for start_reading in server.table.poll, partial(server.table.set_deferred, False):
+            server.table.set_deferred(True)
+            for client_socket in client_sockets:
+                answer_poll.register(client_socket, select.POLLIN)
+                client_socket.send(b"x")
+            for _ in range(20):
+                await asyncio.sleep(0)
+            assert not answer_poll.poll(0)
+
+            start_reading()
+
+            await wait_until(lambda: len(answer_poll.poll(0)) == connection_count)
+            assert {client_socket.recv(2) for client_socket in client_sockets} == {b"x"}
 
 
 async def test_writes_of_one_pass_leave_in_one_segment(server):
