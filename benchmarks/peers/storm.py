@@ -87,8 +87,8 @@ async def run_system(system: str, seed: int, options: argparse.Namespace) -> Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3, 4, 5, 6])
-    parser.add_argument("--scale", type=float, default=0.03)
+    parser.add_argument("--seeds", type=int, nargs="*", default=range(1, 13))
+    parser.add_argument("--scale", type=float, default=0.015)
     parser.add_argument("--systems", nargs="+", choices=["nobleflow", "dynamo"], default=["nobleflow", "dynamo"])
     parser.add_argument("--router-mode", default="least-loaded", help="Dynamo's --router-mode")
     parser.add_argument("--timeout", type=int, default=2, help="DYN_HTTP_BACKEND_STREAM_TIMEOUT_SECS")

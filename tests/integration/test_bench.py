@@ -179,7 +179,7 @@ async def test_hosts_share_one_schedule_run_their_own_nodes_and_report_their_cra
 async def test_native_parser_takes_the_token_events_of_a_real_router(cluster, api):
     """If their layout changed, runs would stay correct, but Python would parse every event at twice the cost."""
     prompt_fields, _ = api.draw_prompt(1, 10)
-    body = msgspec.json.encode({"model": cluster.model, "max_tokens": 30, "ignore_eos": True, **prompt_fields}).decode()
+    body = msgspec.json.encode({"model": cluster.model, "max_tokens": 99, "ignore_eos": True, **prompt_fields}).decode()
     reader, writer = await asyncio.open_connection(cluster.routers[0].host, cluster.routers[0].port)
     writer.write(
         f"POST {api.CREATE_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {cluster.api_key}\r\n"
@@ -191,8 +191,12 @@ async def test_native_parser_takes_the_token_events_of_a_real_router(cluster, ap
     parser = EventStreamParser()
     while not log.token_count and not parser.is_complete:
         data = log.record_read(await reader.readuntil(b"\n\r\n"), 0)
-        for event in (decode_event(*fields) for fields in parser.parse_events(data)):
-            log.next_offset += len(event.token_ids) if isinstance(event, Tokens) else 0
+        for name, event_id, payload in parser.parse_events(data):
+            if api is chat_api and b'"role"' not in payload:
+                # These workers also write characters of two tokens, which ChatDecoder does not know.
+                log.next_offset = msgspec.json.decode(payload)["sequence_number"]
+            elif isinstance(event := decode_event(name, event_id, payload), Tokens):
+                log.next_offset += len(event.token_ids)
     writer.close()
     assert log.token_count
 
