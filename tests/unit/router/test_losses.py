@@ -25,9 +25,9 @@ def list_alarms(worker_count, loss_factor, seconds, random):
     return alarms
 
 
-@pytest.mark.parametrize("worker_count", [300, 3000, 30_000])
-def test_usual_losses_rarely_raise_the_alarm(worker_count):
-    assert mean(list_alarms(worker_count, 1, 10_000, Random(1))) < 0.1
+@pytest.mark.parametrize(("worker_count", "max_time_share"), [(300, 0.1), (3000, 0.035), (30_000, 0.035)])
+def test_usual_losses_rarely_raise_the_alarm(worker_count, max_time_share):
+    assert mean(list_alarms(worker_count, 1, 10_000, Random(1))) < max_time_share
 
 
 @pytest.mark.parametrize(("worker_count", "max_delay_seconds"), [(1000, 10), (3000, 5), (30_000, 2)])

@@ -13,6 +13,7 @@ _SCORE_MARGIN = 0.5
 _MIN_START_SCORE = 2.0
 """It takes three workers, or two at the same time."""
 _HOLD_SECONDS = 15.0
+"""The alarm outlasts its cause by the usual time between two losses, from `_DECAY_SECONDS` up to this."""
 _BURST_DECAY_SECONDS = 1.0
 _BURST_MIN_SCORE = 1.5
 _BURST_SHARE = 0.008
@@ -49,5 +50,5 @@ class LossMonitor:
         else:
             min_score = max(_MIN_START_SCORE, usual_score + _START_DEVIATIONS * deviation + _SCORE_MARGIN)
         if fleet_score >= min_score:
-            self._alarm_ends_at = now + _HOLD_SECONDS
+            self._alarm_ends_at = now + _DECAY_SECONDS / min(max(usual_score, _DECAY_SECONDS / _HOLD_SECONDS), 1)
         return now < self._alarm_ends_at
