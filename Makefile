@@ -6,6 +6,7 @@ TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
 # The tests start hundreds of interpreters, which must not compile the package again each time.
 unexport PYTHONDONTWRITEBYTECODE
 FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
+CPP_SOURCES := $(FAST_PATH_SOURCES) $(wildcard tests/simulation/fleet/model/*.h tests/simulation/fleet/model/*.cpp)
 
 .PHONY: demo dev test lint format install fastpath lock clean
 
@@ -22,12 +23,12 @@ lint: .venv/installed-dev
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
-	$(BIN)/clang-format --dry-run --Werror $(FAST_PATH_SOURCES)
+	$(BIN)/clang-format --dry-run --Werror $(CPP_SOURCES)
 
 format: .venv/installed-dev
 	$(BIN)/ruff check --fix
 	$(BIN)/ruff format
-	$(BIN)/clang-format -i $(FAST_PATH_SOURCES)
+	$(BIN)/clang-format -i $(CPP_SOURCES)
 
 # Everything that the tests need.
 install: .venv/installed-dev

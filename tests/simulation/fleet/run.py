@@ -10,7 +10,7 @@ from math import inf
 import msgspec
 from msgspec.structs import replace
 
-from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, build_schedule
+from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, build_schedule, get_position_index
 from nobleflow.bench.workload import WorkerDrop, WorkerOutage, WorkerSlowdown
 from nobleflow.dataplane.readers import TokenFormat
 from nobleflow.ledger.rules import apply_operation
@@ -171,7 +171,7 @@ class FleetRun:
     def _add_worker(self, plan):
         routers, worker_class = self.cluster.routers, plan.worker_class
         worker = self.cluster.add_worker(
-            router=self.cluster.random.choice(routers),  # As the kernel spreads connections over processes.
+            router=routers[get_position_index(plan.position, len(routers))],
             round_trip_seconds=plan.rtt_seconds,
             slot_count=worker_class.slots,
             prefill_tokens_per_second=worker_class.prefill_tokens_per_s * plan.speed_factor,
