@@ -74,6 +74,7 @@ class Step:
     operations_per_second: float
     start_time: float
     measured_seconds: float
+    starts_checkpoint: bool
 
 
 @dataclass
@@ -213,14 +214,21 @@ def find_postmaster(directory: Path) -> psutil.Process:
     return psutil.Process(int((directory / "data/postmaster.pid").read_text().split()[0]))
 
 
-async def measure_step(step: Step, servers: dict[str, psutil.Process], auditor: LedgerClient | None) -> int:
+async def measure_step(step: Step, servers: dict[str, psutil.Process], dsn: str, auditor: LedgerClient | None) -> int:
     """Print the figures of one rate, and return the credits that the clients saw charged."""
+    connection = await asyncpg.connect(dsn)
     with ProcessPoolExecutor(LOAD_PROCESS_COUNT, multiprocessing.get_context("spawn")) as pool:
         futures = [asyncio.wrap_future(pool.submit(run_load_process, step)) for _ in range(LOAD_PROCESS_COUNT)]
         await asyncio.sleep(step.start_time + WARM_UP_SECONDS - time.monotonic())
         audit_task = asyncio.create_task(auditor.execute(Audit(), None)) if auditor else None
         cpu_before = {name: read_cpu_seconds(process) for name, process in servers.items()}
-        await asyncio.sleep(step.measured_seconds)
+        wal_position = await connection.fetchval("SELECT pg_current_wal_lsn()")
+        # Unlike CHECKPOINT, a backup starts one that is spread over time, as a timed checkpoint is.
+        sql = "SELECT pg_backup_start('benchmark');" * step.starts_checkpoint + "SELECT pg_sleep(1e6)"
+        with contextlib.suppress(TimeoutError):
+            await connection.execute(sql, timeout=step.measured_seconds)
+        wal_byte_count = await connection.fetchval("SELECT pg_current_wal_lsn()") - wal_position
+        await connection.close()
         cores = {
             name: (read_cpu_seconds(servers[name]) - cpu) / step.measured_seconds for name, cpu in cpu_before.items()
         }
@@ -232,7 +240,7 @@ async def measure_step(step: Step, servers: dict[str, psutil.Process], auditor: 
         f" completed {sum(row.completed_count for row in results) / step.measured_seconds:,.0f}/s,"
         f" p50/p99/max {p50:.0f}/{p99:.0f}/{worst:.0f} ms,"
         f" cores: {', '.join(f'{name} {value:.2f}' for name, value in cores.items())},"
-        f" load average {os.getloadavg()[0]:.0f}"
+        f" WAL {wal_byte_count / step.measured_seconds / 1e6:.1f} MB/s, load average {os.getloadavg()[0]:.0f}"
     )
     return sum(row.charged for row in results)
 
@@ -267,8 +275,17 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
         for rate in arguments.rates:
             client_count, process_rate = arguments.clients // LOAD_PROCESS_COUNT, rate / LOAD_PROCESS_COUNT
             start = time.monotonic() + 3
-            step = Step(address, link_options, client_count, arguments.wallets, process_rate, start, arguments.seconds)
-            charged += await measure_step(step, servers, client if arguments.audit_under_load else None)
+            step = Step(
+                address,
+                link_options,
+                client_count,
+                arguments.wallets,
+                process_rate,
+                start,
+                arguments.seconds,
+                arguments.checkpoint,
+            )
+            charged += await measure_step(step, servers, dsn, client if arguments.audit_under_load else None)
         after = await client.execute(Audit(), None)
         assert not after.violations, after
         assert (before.balances - after.balances, before.reserved) == (charged, after.reserved), (
@@ -289,6 +306,7 @@ def main() -> None:
     parser.add_argument("--receipts", type=int, default=20_000_000)
     parser.add_argument("--standbys", type=int, default=0, help="synchronous standbys")
     parser.add_argument("--audit-under-load", action="store_true", help="start an audit in each measured interval")
+    parser.add_argument("--checkpoint", action="store_true", help="start a checkpoint in each measured interval")
     arguments = parser.parse_args()
     if arguments.clients < LOAD_PROCESS_COUNT:
         parser.error(f"clients={arguments.clients} must be at least {LOAD_PROCESS_COUNT}, one for each load process")

@@ -52,3 +52,16 @@ acknowledged was lost or doubled, and every round recovered by itself, within 5 
 - **The isolated replay hung** at first: SIGTERM is PostgreSQL's smart shutdown, and the ledger service had already connected.
 - **An uncaught driver error in the watchdog ended a node**, and with all three required, the ledger. An unexpected error now
   only sends the node back to the gate.
+
+## A diverged copy beside an empty one
+
+A former primary gets its successor's history file before it is rewound. PostgreSQL then refuses to replay it. When all nodes lost power in that
+state while the third was being cloned, only one copy was readable, and the ledger stayed down.
+
+| Option | Verdict |
+|---|---|
+| Always replay with `recovery_target_timeline=current` | Unsafe. A standby whose last restart point precedes a failover would hide the commits that it has acknowledged since. |
+| Do that only after the refusal | Unsafe. An interrupted `pg_rewind` can cause the same refusal, and that half-copied database could become the primary. |
+| **An unreadable copy reports the last timeline that it can have followed** | Chosen. It is never promoted, and blocks nothing if a readable copy is on a later timeline. |
+
+The first two were rejected by reasoning. If the empty disk was the only one on the later timeline, the operator must still decide.

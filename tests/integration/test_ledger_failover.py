@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import pytest
 
 from benchmarks.ledger_load import LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.client import LedgerUnavailableError
-from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.node.binaries import build_server_command, find_postgres_directory
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
 from nobleflow.ledger.node.server_config import REPLICATION_USER, build_dsn
@@ -157,6 +158,35 @@ async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluste
         await cluster.restart(rolled_back, disk="snapshot")
         await assert_ledger_is_unavailable(cluster, 6)
         await cluster.restart(primary)
+
+
+async def test_cluster_forms_again_while_one_node_is_empty_and_another_has_diverged(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = await start_ledger(start_cluster)
+    async with run_verified_load(cluster) as load:
+        diverged, intact, emptied = await wait_until_fully_replicated(cluster)
+        processes = list_descendants(diverged.pid)
+        await cluster.kill([diverged])
+        await wait_until(lambda: not any(process.is_running() for process in processes))
+        await load.wait_for_progress()
+        history_paths = await wait_until(lambda: list(intact.data_directory.glob("servers/postgres/pg_wal/*.history")))
+        await cluster.create_wallet(1)
+        await cluster.kill([intact, emptied])
+
+        # Before it rewinds a former primary, Patroni completes its crash recovery and starts it as a standby.
+        directory = diverged.data_directory / "servers/postgres"
+        (directory / "postmaster.pid").unlink()
+        single_user_mode = [find_postgres_directory() / "postgres", "--single", "-D", directory, "postgres"]
+        command = build_server_command(single_user_mode, directory, parent_death_signal="KILL")
+        await asyncio.to_thread(subprocess.run, command, stdin=subprocess.DEVNULL, cwd=directory, check=True)
+        for path in history_paths:
+            shutil.copyfile(path, directory / "pg_wal" / path.name)
+
+        await cluster.restart(emptied, disk="empty")
+        for node in (diverged, intact):
+            await cluster.restart(node)
+    assert "is not a child of this server" in diverged.read_log()
 
 
 async def test_empty_nodes_never_create_a_second_cluster_and_copy_a_restored_backup(

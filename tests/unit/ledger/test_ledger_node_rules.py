@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from nobleflow.ledger.node.config import parse_members
+from nobleflow.ledger.node.database import find_max_timeline
 from nobleflow.ledger.node.recovery import (
     DatabaseCopy,
     EmptyCopy,
@@ -35,6 +36,7 @@ def build_statuses(*copies: DatabaseCopy) -> dict[str, NodeStatus]:
         (ROLLED_BACK, DEPOSED),
         (ROLLED_BACK, UnreadableCopy()),
         (EmptyCopy(), EmptyCopy()),
+        (EmptyCopy(), UnreadableCopy(max_timeline=2)),
     ],
 )
 def test_newest_database_becomes_the_primary(others: tuple[DatabaseCopy, DatabaseCopy]) -> None:
@@ -54,6 +56,7 @@ def test_all_nodes_propose_the_same_formation_for_equal_databases() -> None:
         (NEWEST, NEWEST, ReadableCopy("another system", 9, 9)),
         (ROLLED_BACK, UnreadableCopy(), UnreadableCopy()),
         (ROLLED_BACK, UnreadableCopy(), EmptyCopy()),
+        (ROLLED_BACK, UnreadableCopy(max_timeline=3), EmptyCopy()),
         (EmptyCopy(), EmptyCopy(), UnreadableCopy()),
     ],
 )
@@ -61,6 +64,26 @@ def test_no_cluster_forms_if_the_newest_commits_may_be_missing(copies: tuple[Dat
     assert select_initializer(dict(zip("abc", copies, strict=True))) is None
     with pytest.raises(FormationError):
         propose_formation(build_statuses(*copies))
+
+
+@pytest.mark.parametrize(
+    ("checkpoint", "recovery_point", "expected_timeline"),
+    [
+        ((1, "0/FF"), (0, "0/0"), 4),
+        ((1, "0/FF"), (3, "1/200"), 4),
+        ((3, "1/100"), (4, "1/300"), 4),
+        ((3, "1/200"), (0, "0/0"), 3),
+        ((1, "0/FF"), (3, "1/201"), 3),
+        ((1, "0/FF"), (2, "0/110"), 3),
+    ],
+)
+def test_only_a_copy_beyond_the_fork_lacks_the_last_timeline(checkpoint, recovery_point, expected_timeline) -> None:
+    control_text = (
+        "Latest checkpoint's TimeLineID:  {}\nLatest checkpoint location:  {}\n"
+        "Min recovery ending loc's timeline:  {}\nMinimum recovery ending location:  {}\n"
+    ).format(*checkpoint, *recovery_point)
+    history_text = "1\t0/100\tno recovery target specified\n\n3\t1/200\tno recovery target specified\n"
+    assert find_max_timeline(control_text, 4, history_text) == expected_timeline
 
 
 def test_exactly_one_of_three_empty_nodes_creates_the_database() -> None:

@@ -91,9 +91,16 @@ class LocalDatabase:
             system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
         except ServerError as error:
             logger.error("database is unreadable", extra={"reason": str(error)})
+            return await self._describe_unreadable_copy()
+        return ReadableCopy(system_id, int(timeline), _parse_wal_position(position))
+
+    async def _describe_unreadable_copy(self) -> UnreadableCopy:
+        try:
+            control_text = await self._launcher.run_tool([self._binaries / "pg_controldata", self._directory])
+            history_path = max(self._directory.glob("pg_wal/*.history"))
+            return UnreadableCopy(find_max_timeline(control_text, int(history_path.stem, 16), history_path.read_text()))
+        except (ServerError, OSError, LookupError, ValueError):
             return UnreadableCopy()
-        high, low = position.split("/")
-        return ReadableCopy(system_id, int(timeline), int(high, 16) << 32 | int(low, 16))
 
     async def _replay_and_identify(self) -> str:
         await self._launcher.run_tool(["/bin/touch", self._directory / "standby.signal"])
@@ -131,6 +138,34 @@ class LocalDatabase:
             except ServerError:
                 await asyncio.sleep(0.1)
         return await self._launcher.run_tool(command)
+
+
+def find_max_timeline(control_text: str, timeline: int, history_text: str) -> int:
+    """Return the last timeline that a copy can have followed, given pg_controldata's output and its last history file.
+
+    A copy that has passed the point where `timeline` forks cannot follow it before pg_rewind has replaced pg_control.
+    """
+    if "WARNING" in control_text:
+        raise ValueError("pg_control is damaged")
+    fields = dict(line.split(":", 1) for line in control_text.splitlines())
+    entries = filter(None, map(str.split, history_text.splitlines()))
+    fork_positions = {int(entry[0]): _parse_wal_position(entry[1]) for entry in entries}
+    reached_points = [
+        (int(fields["Latest checkpoint's TimeLineID"]), _parse_wal_position(fields["Latest checkpoint location"]) + 1),
+        (
+            int(fields["Min recovery ending loc's timeline"]),
+            _parse_wal_position(fields["Minimum recovery ending location"]),
+        ),
+    ]
+    if (own_timeline := max(reached_points)[0]) >= timeline:
+        return own_timeline
+    has_diverged = any(position > fork_positions.get(number, 0) for number, position in reached_points)
+    return timeline - 1 if has_diverged else timeline
+
+
+def _parse_wal_position(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
 
 
 def _quote_value(value: str) -> str:

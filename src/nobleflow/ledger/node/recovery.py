@@ -26,6 +26,9 @@ class EmptyCopy(Struct, frozen=True, tag="empty"):
 class UnreadableCopy(Struct, frozen=True, tag="unreadable"):
     """PostgreSQL could not replay the database. It may hold acknowledged commits."""
 
+    max_timeline: int = 2**32
+    """It holds none of a later timeline."""
+
 
 class ReadableCopy(Struct, frozen=True, tag="readable"):
     system_id: str
@@ -74,11 +77,12 @@ def propose_formation(statuses: Mapping[str, NodeStatus]) -> Formation:
     readable = {name: copy for name, copy in copies.items() if isinstance(copy, ReadableCopy)}
     if len({copy.system_id for copy in readable.values()}) > 1:
         raise FormationError(f"the nodes hold databases of different clusters: {copies}")
-    has_unreadable_copy = any(isinstance(copy, UnreadableCopy) for copy in copies.values())
-    if len(readable) < (2 if has_unreadable_copy else 1):
-        raise FormationError(f"too few databases are readable to find the newest: {copies}")
     # A primary was a synchronous standby of its predecessor, so a later timeline holds every acknowledged commit of
     # an earlier one, even if the earlier one is longer.
+    timeline = max((copy.timeline for copy in readable.values()), default=0)
+    may_lack_commits = any(type(copy) is UnreadableCopy and copy.max_timeline >= timeline for copy in copies.values())
+    if len(readable) < (2 if may_lack_commits else 1):
+        raise FormationError(f"too few databases are readable to find the newest: {copies}")
     primary_name = max(readable, key=lambda name: (readable[name].timeline, readable[name].wal_position))
     return Formation([statuses[name].attempt_id for name in copies], primary_name, readable[primary_name].system_id)
 
