@@ -102,3 +102,14 @@ commit, which adds load to a process that is already late.
 Its faults began at random times, and these windows are one commit long. `inject_fault_at_record` now cuts off, pauses or
 kills the next leader that proposes a chosen type of record, for longer than a takeover. On the earlier code, with the exemption
 removed, 8 of 1,500 seeds failed: six lost an `END`, one a background stream, and one reported the cancellation.
+
+## A receipt that found its connection closed
+
+A client closed a hedge while `ACCEPT` committed, and its first attempt got 429. The stream had a key, so it kept its reservation for
+the resume window: had it been cancelled, a later repeat would have read an empty answer. Its `END` now says that it is withdrawn, and the
+ledger releases the key too. A repeat that has found the key just before gets 503.
+
+The close can also be in the socket, or on its way, when the receipt is written. We considered treating every quick close, or every quick
+close of a hedge, as a missed receipt. But the manual tells servers to disconnect right after `accepted`. So the evidence is TCP's: the
+client's FIN acknowledged no byte of the response. That costs one `getsockopt` per response. A reset that crosses the receipt, and a close
+behind a proxy that has taken the response, prove nothing, and those streams keep the resume window.

@@ -1,8 +1,10 @@
 """A caller that got neither text nor a receipt pays nothing, and closing a keyless OpenAI request cancels it."""
 
+from functools import partial
+
 import pytest
 
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
 from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
@@ -193,6 +195,43 @@ def test_background_stream_waits_for_a_caller_that_left_while_its_acknowledgemen
     cluster.run_until(lambda: client.receipt, step_seconds=0.001)
     client.disconnect()
     cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
+
+
+def close_before_receipt(lead_seconds):
+    """Return the cluster, and a client with a key that closed this long before its receipt was due."""
+    fields = {"answer_length": 5, "idempotency_key": "key"}
+    receipt_delay_seconds = list_kill_delays(fields, lambda client: client.receipt)[-3]
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    cluster.advance_time(receipt_delay_seconds - lead_seconds)
+    client.disconnect()
+    assert client.receipt is None
+    return cluster, client
+
+
+@pytest.mark.parametrize("lead_seconds", [0.0006, 0.002, 0.003, 0.004, 0.008])
+def test_reservation_is_released_if_the_caller_closed_before_its_receipt(lead_seconds):
+    cluster, client = close_before_receipt(lead_seconds)
+
+    cluster.advance_time(REATTACHMENT_SECONDS + 1)
+
+    assert get_wallet_amounts(cluster) == (0, 0)
+    client.connect()
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
+
+
+@pytest.mark.parametrize("delay_seconds", [1, REATTACHMENT_SECONDS + 1])
+def test_repeat_gets_its_answer_while_the_stream_of_a_missed_receipt_is_withdrawn(delay_seconds, monkeypatch):
+    cluster, client = close_before_receipt(0.0006)
+    process = cluster.routers[0].processes[0]
+    link = process.core._ledger
+    monkeypatch.setattr(link, "reserve", partial(process.machine.call_later, 2, link.reserve))
+    cluster.advance_time(delay_seconds)
+
+    client.connect(cluster.routers[1])
+
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
+    assert (len(client.token_ids), client.responses[1].status) == (5, 200 if delay_seconds == 1 else 503)
 
 
 def test_repeat_of_a_background_response_that_has_ended_is_not_reported_as_queued():

@@ -78,6 +78,8 @@ class StreamEnd(Struct, array_like=True, gc=False):
     reason: DoneReason | InterruptionReason
     token_count: int
     prompt_token_count: int
+    is_withdrawn: bool = False
+    """No caller got the receipt. The reservation and its idempotency key are released, so a repeat starts anew."""
 
     @property
     def is_interrupted(self) -> bool:

@@ -24,6 +24,7 @@ class Caller:
         "_lends_slot_at",
         "_recorded_at",
         "_request",
+        "_sole_reader_id",
         "_unread_since",
         "has_closed",
         "is_acknowledged",
@@ -39,6 +40,8 @@ class Caller:
         self.is_acknowledgement_committed = self.is_acknowledged
         self._lacks_receipt = not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
+        self._sole_reader_id: int | None = None
+        """The reader that created the stream, until another attaches."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
         self._unread_since = self._recorded_at = now
@@ -53,6 +56,17 @@ class Caller:
     @property
     def awaits_whole_answer(self) -> bool:
         return self._request.is_buffered and not self.is_acknowledged
+
+    @property
+    def can_withdraw(self) -> bool:
+        """A background or buffered stream instead waits for a repeat of its request."""
+        return self._lacks_receipt and not (self._request.is_background or self._request.is_buffered)
+
+    def set_sole_reader(self, reader_id: int) -> None:
+        self._sole_reader_id = reader_id
+
+    def is_sole_reader(self, reader_id: int) -> bool:
+        return reader_id == self._sole_reader_id
 
     def acknowledge_receipt(self) -> bool:
         """Return whether that needs an ACKNOWLEDGE."""
@@ -69,7 +83,9 @@ class Caller:
             self.is_acknowledged = self.is_acknowledgement_committed = False
         return is_revoked
 
-    def handle_reader(self) -> None:
+    def handle_reader(self, reader_id: int) -> None:
+        if reader_id != self._sole_reader_id:
+            self._sole_reader_id = None
         self.has_closed = False
         self._lacks_receipt &= not self.is_acknowledgement_committed
 
@@ -109,7 +125,7 @@ class Caller:
                 return "cancelled"
         is_key_derived = request.cancels_on_close and request.transport_attempt is None
         has_own_key = request.idempotency_key is not None and not is_key_derived
-        if self._lacks_receipt and not has_own_key and unread_seconds > REATTACHMENT_SECONDS:
+        if self._lacks_receipt and (self.can_withdraw or not has_own_key) and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
         is_expired = self.get_unread_seconds(now) > resume_window_seconds
         has_waited = unread_seconds > min(resume_window_seconds, MIN_INHERITED_WINDOW_SECONDS)

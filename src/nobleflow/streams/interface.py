@@ -34,7 +34,7 @@ class ReaderControl(Protocol):
 
     def resume(self) -> None: ...
 
-    def close(self, *, is_by_client: bool = False) -> None:
+    def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
         """Idempotent; the sink gets no further call. `is_by_client`: it closed the connection, which did not fail."""
 
 

@@ -10,7 +10,7 @@ from math import inf
 
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.ledger import SettleResult
+from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
@@ -98,6 +98,7 @@ class StreamLeader:
         self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
         self._handoff.use_slot(registry_id, offer, now)
         self._subscriptions.add_caller(subscription)
+        self._caller.set_sole_reader(subscription.reader_id)
         self._review_consumers(now)
 
     def resume_stream(self, now: float) -> None:
@@ -193,6 +194,10 @@ class StreamLeader:
 
     # The end and the money.
 
+    @property
+    def _is_withdrawn(self) -> bool:
+        return self._phase >= Phase.ENDING and self._caller.can_withdraw and not self._writer.row.next_offset
+
     def end_stream(self, reason: DoneReason | InterruptionReason, now: float, prompt_token_count: int = 0) -> None:
         if self._caller.awaits_whole_answer and reason in ("stop", "length"):
             if self._apply_event(Event.ANSWER_BUFFERED, now):
@@ -200,7 +205,7 @@ class StreamLeader:
                 self._segment.watch_tokens(self)
             self._deliver_whole_answer(now)
         elif self._apply_event(Event.END_PROPOSED, now):
-            self._segment.append_record(End(self._stream_index, reason, prompt_token_count))
+            self._segment.append_record(End(self._stream_index, reason, prompt_token_count, self._is_withdrawn))
 
     def handle_committed_tokens(self) -> None:
         if not self._finish_reason:
@@ -224,11 +229,15 @@ class StreamLeader:
 
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)
+        if self.state.end and self.state.end.is_withdrawn:
+            withdrawal = WithdrawReservation(self.receipt, self.request.wallet_id)
+            self._context.ledger.reserve(withdrawal, self._receive_settle_result)
+            return
         operation = build_settlement(self.state.build_summary())
         self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
         self._context.ledger.settle(operation, self._receive_settle_result)
 
-    def _receive_settle_result(self, result: SettleResult) -> None:
+    def _receive_settle_result(self, result: SettleResult | ReserveResult) -> None:
         if self._apply_event(Event.LEDGER_ANSWERED, self._context.clock.monotonic()) and result.status == "conflict":
             self._is_settlement_refused = True
             self._context.metrics.count_settlement_conflict()
@@ -237,10 +246,13 @@ class StreamLeader:
     # Readers.
 
     def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
+        if self._is_withdrawn:
+            self._subscriptions.answer_request(process_id, request, now, is_withheld=self.state.end is None)
+            return
         # Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
         is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
-            self._caller.handle_reader()
+            self._caller.handle_reader(request.reader_id)
             if not request.is_searching or process_id == self._context.outbox.local_id:
                 if self.state.info and not request.is_buffered:
                     self._acknowledge_receipt(now)
@@ -252,6 +264,8 @@ class StreamLeader:
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
         self._subscriptions.remove_reader(request.reader_id)
+        if request.has_missed_receipt and self._caller.is_sole_reader(request.reader_id) and self._phase < Phase.ENDING:
+            self._send_receipt(now)  # It finds no reader.
         if request.cancels and self._subscriptions.is_empty and not self._caller.consumes_without_reader:
             self._caller.handle_cancelling_close()
         self._review_consumers(now)

@@ -46,6 +46,7 @@ class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
     reader_id: int
     cancels: bool = False
     """The client closed a request that has `cancels_on_close`. It is repeated until `ReleaseReader` answers."""
+    has_missed_receipt: bool = False
 
 
 class Query(RelayMessage, tag="r_query"):

@@ -140,10 +140,11 @@ class Reader:
             self._output.set_enabled(self.is_started and not is_paused)
             self.subscribe(self._context.clock.monotonic())
 
-    def close(self, *, is_by_client: bool = False) -> None:
+    def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
         if not self.is_closed and self.lease is not None:
-            message = Unsubscribe(self._receipt, self.reader_id, is_by_client and self.cancels_on_close)
-            if message.cancels:
+            cancels = is_by_client and self.cancels_on_close
+            message = Unsubscribe(self._receipt, self.reader_id, cancels, has_missed_receipt)
+            if cancels:
                 self._context.pending_closes[self.reader_id] = self.lease, message
             if self.lease.source_id is not None:
                 self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
@@ -168,6 +169,9 @@ class Reader:
         self._context.leases.confirm_lease(lease, source_id, update.granted_id, now)
         if not self.is_started:
             if update.info is None or update.info.receipt != self._receipt:
+                return
+            if update.end and update.end.is_withdrawn:
+                self.fail(RequestError("unavailable", "the stream of an earlier attempt is being withdrawn"))
                 return
             self.is_started = True
             self._owner_wallet_id = update.info.wallet_id

@@ -88,6 +88,7 @@ class End(StreamRecord, tag=6):
     reason: DoneReason | InterruptionReason
     prompt_token_count: int = 0
     """As counted by the workers that refused the prompt; otherwise 0, and that of the last ASSIGN applies."""
+    is_withdrawn: bool = False
 
 
 class Settled(StreamRecord, tag=7):

@@ -161,7 +161,7 @@ class StreamState:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
             log.epoch = ENDED_EPOCH
-            self.end = StreamEnd(record.reason, log.token_count, self.prompt_token_count)
+            self.end = StreamEnd(record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn)
         else:
             self._apply_reader_record(record)
 
