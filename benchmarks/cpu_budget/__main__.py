@@ -76,6 +76,7 @@ def run_sampled_bench(python, bench_options, directory):
     subprocess.check_call(["gcc", *options, source_file, "-o", directory / "sampler.so"])
     shutil.copy(recorder.__file__, directory / "sitecustomize.py")
     command = [python, "-P", "-m", "nobleflow", "bench", WORKLOAD_FILE, "--tls", "--scale=0.047", "--duration=70"]
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job's children would ignore it.
     with subprocess.Popen([*command, *bench_options], env={**os.environ, "PYTHONPATH": str(directory)}) as bench:
         while len(result_files := list(directory.glob("*.json"))) < ROUTER_COUNT:
             if bench.poll() is not None:
