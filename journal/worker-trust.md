@@ -30,6 +30,10 @@ cheapest, and a quiet pool gives every prompt to its cheapest worker. Slots beyo
 worker's share of the pool's recent prompts raises it. A process keeps this history in memory, by worker id. A worker that visits
 every process gets the starting allowance at each; the ledger could close that gap, at the cost of a read for each `hello`.
 
+A declared decode speed still won prompts, because the first measurement was averaged with it. Its test passed only by its seed: over
+eight seeds, one liar among 30 workers got 13 to 25 of 300 prompts. That mean now starts no lower than the pool's median or the
+measurement, and the liar gets 10 to 15.
+
 ## Blank output is never charged
 
 The allowance of eight tokens that render nothing was journaled as it came. If every worker wrote only such tokens, the user paid for
