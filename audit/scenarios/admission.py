@@ -39,11 +39,13 @@ def start_flood(testbed: Testbed, api_keys: list[str], body: JsonObject, pause_s
 async def expect_light_wallet_served(testbed: Testbed, flood_outcomes: Counter[str]) -> None:
     api_key = await testbed.create_wallet("light")
     await asyncio.sleep(3)
-    outcomes: Counter[str] = Counter()
+    errors = {}
     for index in range(60):
-        outcomes[describe_outcome(await testbed.read_new_stream(api_key, build_body(6, f"Question {index}")))] += 1
+        reading = await testbed.read_new_stream(api_key, build_body(6, f"Question {index}"))
+        if not is_complete(reading, 6):
+            errors[index] = reading.error or reading.end
         await asyncio.sleep(0.25)
-    testbed.expect("the light wallet is served", outcomes["length"] == 60, light=outcomes, flood=flood_outcomes)
+    testbed.expect("the light wallet is served", not errors, errors=errors, flood=flood_outcomes)
     testbed.expect("the flood is never interrupted", not flood_outcomes["interrupted"])
 
 
@@ -136,10 +138,9 @@ async def check_streams_without_readers(testbed: Testbed) -> None:
     closed = [await testbed.read_new_stream(closing_key, build_body(900), close_after_tokens=2) for _ in range(30)]
     await asyncio.sleep(0.5)
     readings = await asyncio.gather(*(testbed.read_new_stream(other_key, build_body(120)) for _ in range(15)))
-    outcomes, stall_seconds = Counter(map(describe_outcome, readings)), max(map(measure_longest_stall, readings))
-    testbed.expect(
-        "others do not wait", outcomes["length"] == 15 and stall_seconds < 2, ends=outcomes, stall=stall_seconds
-    )
+    outcomes = Counter(map(describe_outcome, readings))
+    testbed.expect("others are served", outcomes["length"] == 15, ends=outcomes)
+    testbed.expect_stall("other streams", max(map(measure_longest_stall, readings)), 2)
     await asyncio.sleep(12)
     resumed = await asyncio.gather(*(testbed.resume_stream(closing_key, r.receipt) for r in closed if r.receipt))
     outcomes = Counter(map(describe_outcome, resumed))
@@ -218,8 +219,7 @@ async def check_many_readers(testbed: Testbed) -> None:
         testbed.start_task(read_raw(index, f"/v1/chat/completions/{ended.receipt}?stream=true"))
     await asyncio.gather(*(task for _, task in witnesses))
     readings: list[Reading] = [reading for reading, _ in witnesses]
-    stall_seconds = max(map(measure_longest_stall, readings))
-    is_unaffected = stall_seconds < 1 and all(is_complete(reading, 14_000) for reading in readings)
-    testbed.expect("other streams are unaffected", is_unaffected, stall_seconds=stall_seconds, statuses=statuses)
+    testbed.expect("other streams complete", all(is_complete(r, 14_000) for r in readings), statuses=statuses)
+    testbed.expect_stall("other streams", max(map(measure_longest_stall, readings)), 1)
     authors = [await testbed.list_authors(reading.receipt) for reading in readings]
     testbed.expect("no worker is replaced", all(len(worker_ids) == 1 for worker_ids in authors))

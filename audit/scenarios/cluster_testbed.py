@@ -37,9 +37,11 @@ class ClusterTestbed(Testbed):
         self.admin_token = read_admin_token(self.secrets_file)
         self.management_token = (await self.run_cli("secrets", "management-token", self.secrets_file))[1].strip()
 
-    async def start_service(self, router_count: int, *router_options: object, worker_count: int = 6) -> str:
+    async def start_service(
+        self, router_count: int, *router_options: object, worker_count: int = 6, has_tls: bool = False
+    ) -> str:
         """Start a cluster with workers, and return an API key of the wallet `user`."""
-        self.create_cluster(router_count, *router_options)
+        self.create_cluster(router_count, *router_options, has_tls=has_tls)
         await self.start_cluster()
         self.workers = await self.start_workers(worker_count)
         return await self.create_wallet("user")

@@ -3,9 +3,11 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import hashlib
 import itertools
 import json
+import ssl
 import struct
 import sys
 from dataclasses import dataclass
@@ -29,6 +31,15 @@ def parse_stream_key(receipt: str) -> bytes:
 def build_receipt(stream_key: bytes, wallet_id: str) -> str:
     tag = hashlib.blake2s(stream_key + wallet_id.encode(), digest_size=5).digest()
     return "nf_" + base64.b32hexencode(stream_key + tag).decode().lower()
+
+
+@functools.cache
+def build_client_hello(group_name: str) -> bytes:
+    context, output = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
+    context.set_ecdh_curve(group_name)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="a").do_handshake()
+    return output.read()
 
 
 @dataclass
@@ -60,6 +71,12 @@ class Sender:
 
     async def send_nothing(self) -> None:
         await self.exchange_bytes(b"G", self.random.choice([8400, 8400, 8400, 8400, 8400, 8401]))
+
+    async def send_tls_handshakes(self) -> None:
+        reader, writer = await asyncio.open_connection(self.host, 8400)
+        with contextlib.closing(writer):
+            writer.write(build_client_hello(self.random.choice(["X25519", "prime256v1", "secp384r1", "secp521r1"])))
+            await reader.read(1)
 
     async def send_long_queries(self) -> None:
         await self.exchange_bytes(self.build_request("GET /readyz?" + "a=%zz&" * 1300) * 3, response_count=3)

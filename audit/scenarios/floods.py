@@ -7,7 +7,7 @@ from collections import Counter
 
 from audit.records import MAIN_MODEL
 from audit.scenarios.cluster_testbed import ClusterTestbed
-from audit.scenarios.testbed import build_body, describe_outcome, measure_longest_stall
+from audit.scenarios.testbed import build_body, describe_outcome, measure_longest_stall, wait_until
 from audit.worker import STEP_SECONDS
 
 FLOOD_SECONDS = 10
@@ -22,11 +22,14 @@ async def start_sender(testbed: ClusterTestbed, name: str, *arguments: str) -> a
 
 async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
     """The sender has the other users' source address, as behind a load balancer, and a wallet without credits."""
-    api_key = await testbed.start_service(3, "--max-connections", 800, "--max-worker-connections", 800)
+    if sender_name == "tls_handshakes":
+        api_key = await testbed.start_service(3, has_tls=True)
+    else:
+        api_key = await testbed.start_service(3, "--max-connections", 800, "--max-worker-connections", 800)
     url = testbed.api.router_urls[0]
     streams = [testbed.open_stream(api_key, build_body(3000, model=MAIN_MODEL), router_url=url) for _ in range(6)]
     empty_key, (_, credential) = await testbed.create_wallet("empty", 0), await testbed.enroll_worker()
-    await asyncio.sleep(2)
+    await wait_until(lambda: all(reading.events for reading, _ in streams))
     start_time = time.time()
     sender = await start_sender(testbed, sender_name, empty_key, credential, streams[0][0].receipt)
     await asyncio.sleep(2)
@@ -37,14 +40,15 @@ async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
         await asyncio.sleep(0.4)
     (new_worker,) = await testbed.start_workers(1, worker_urls=testbed.worker_urls[:1])
     outcomes = Counter(map(describe_outcome, await asyncio.gather(*requests)))
-    await asyncio.sleep(2)
+    has_joined, end_time = await wait_until(lambda: new_worker.connection), time.time() + 2
+    have_advanced = await wait_until(lambda: all(reading.events[-1].time > end_time for reading, _ in streams))
     testbed.expect("the sender was running", sender.returncode is None, log=testbed.read_log("sender")[-300:])
     testbed.expect("other users are served", outcomes.keys() == {"length"}, outcomes=outcomes)
-    testbed.expect("another worker can join", new_worker.connection)
+    testbed.expect("another worker can join", has_joined)
     for _, task in streams:
         task.cancel()
     await asyncio.wait([task for _, task in streams])
     errors = [reading.error for reading, _ in streams if reading.error]
     stall_seconds = max(measure_longest_stall(reading, start_time=start_time) for reading, _ in streams)
-    is_right = stall_seconds < MAX_STALL_SECONDS and not errors
-    testbed.expect("open streams continue", is_right, stall_seconds=stall_seconds, errors=errors)
+    testbed.expect("open streams continue", have_advanced and not errors, errors=errors)
+    testbed.expect_stall("open streams", stall_seconds, MAX_STALL_SECONDS)

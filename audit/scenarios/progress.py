@@ -6,10 +6,29 @@ import time
 
 from audit.records import MAIN_MODEL
 from audit.scenarios.answers import FROM_PEERS, TO_PEERS
-from audit.scenarios.cluster_testbed import ClusterTestbed
-from audit.scenarios.testbed import build_body, describe_outcome, is_complete
+from audit.scenarios.cluster_testbed import ClusterTestbed, StreamFollower
+from audit.scenarios.testbed import build_body, describe_outcome, is_complete, wait_until
 
 MAX_STALL_SECONDS = 5
+
+
+async def expect_progress(
+    testbed: ClusterTestbed,
+    subject: str,
+    streams: list[StreamFollower],
+    observed_seconds: float,
+    start_time: float = 0,
+    limit_seconds: float = MAX_STALL_SECONDS,
+) -> None:
+    """The streams must still get tokens after `observed_seconds`. Their stalls count from `start_time`."""
+    await asyncio.sleep(observed_seconds)
+    counts = {stream: stream.get_token_count() for stream in streams}
+
+    def has_advanced(stream: StreamFollower) -> bool:
+        return stream.get_token_count() > counts[stream] or describe_outcome(stream.readings[-1]) == "length"
+
+    testbed.expect(f"{subject}: the streams advance", await wait_until(lambda: all(map(has_advanced, streams))))
+    testbed.expect_stall(subject, max(stream.measure_longest_stall(start_time) for stream in streams), limit_seconds)
 
 
 async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) -> None:
@@ -21,9 +40,7 @@ async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) 
         await asyncio.sleep(delay_seconds)
         follower = [node for node in await testbed.list_members(stream.receipt) if node is not leader][-1]
         await follower.kill()
-        await asyncio.sleep(MAX_STALL_SECONDS + 3)
-        stall_seconds = stream.measure_longest_stall()
-        testbed.expect(f"it advances after {method_name}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await expect_progress(testbed, method_name, [stream], 8)
         await getattr(leader, method_name)(False)
         await follower.start()
         await testbed.cluster.wait_for_recovery(testbed.routers, 40)
@@ -35,11 +52,11 @@ async def check_only_one_member_can_write(testbed: ClusterTestbed) -> None:
         api_key = await testbed.create_wallet(f"user-{index}")
         body, url = build_body(3000, model=MAIN_MODEL), testbed.api.router_urls[0]
         reading, task = testbed.open_stream(api_key, body, router_url=url)
-        await asyncio.sleep(1)
+        await wait_until(reading.get_next_offset)
         members = await testbed.list_members(reading.receipt)
         await members[2].kill()
         await getattr(members[index // 2], method_name)(True)
-        await asyncio.wait([task], timeout=MAX_STALL_SECONDS)
+        await asyncio.wait([task], timeout=MAX_STALL_SECONDS + testbed.slack_seconds)
         task.cancel()
         subject = f"{method_name} on member {index // 2}"
         testbed.expect(f"{subject} gives `unavailable`", "unavailable" in reading.error, error=reading.error[:60])
@@ -65,10 +82,7 @@ async def check_leader_dies_during_member_change(testbed: ClusterTestbed) -> Non
         await asyncio.sleep(0.5)
         await leader.kill()
         await first.drop_packets(None, None)
-        start_time = time.time()
-        await asyncio.sleep(MAX_STALL_SECONDS + 2)
-        stall_seconds = stream.measure_longest_stall(start_time)
-        testbed.expect(f"it advances with {delay_seconds=}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await expect_progress(testbed, f"{delay_seconds=}", [stream], 7, time.time())
         await leader.drop_packets(None, None)
         await leader.start()
         await testbed.cluster.wait_for_recovery(testbed.routers, 40)
@@ -86,9 +100,7 @@ async def check_pause_during_graceful_stop(testbed: ClusterTestbed) -> None:
         paused.send_signal(signal.SIGCONT)
         start_time = time.time()
         await stopped.process.wait()
-        await asyncio.sleep(MAX_STALL_SECONDS + 2)
-        stall_seconds = max(stream.measure_longest_stall(start_time) for stream in streams)
-        testbed.expect(f"all advance after {pause_seconds=}", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+        await expect_progress(testbed, f"{pause_seconds=}", streams, 7, start_time)
         await stopped.start()
         await testbed.cluster.wait_for_recovery(testbed.routers, 40)
     testbed.expect("none has ended", not any(stream.readings[-1].end for stream in streams))
@@ -117,8 +129,8 @@ async def check_open_stream_outlives_many_segments(testbed: ClusterTestbed) -> N
         await leader.kill()
         testbed.exclude_routers(*(node for node in testbed.routers if node.process.returncode))
         await asyncio.sleep(10)
-    stall_seconds, end = stream.measure_longest_stall(), stream.readings[-1].end
-    testbed.expect("its members are still replaced", stall_seconds < MAX_STALL_SECONDS and not end, stall=stall_seconds)
+    await expect_progress(testbed, "two dead leaders", [stream], 0)
+    testbed.expect("it has not ended", not stream.readings[-1].end)
 
 
 async def check_force_close_on_lagging_copy(testbed: ClusterTestbed) -> None:
@@ -157,9 +169,7 @@ async def check_each_disk_is_replaced(testbed: ClusterTestbed) -> None:
     rereads = [await testbed.resume_stream(api_key, reading.receipt) for reading in readings if reading.receipt]
     errors = [reading.error for reading in rereads if not is_complete(reading, 10)]
     testbed.expect(f"all {len(rereads)} answers are readable", rereads and not errors, errors=errors[:2])
-    start_time = time.time()
-    await asyncio.sleep(3)
-    testbed.expect("the open streams advance", all(s.measure_longest_stall(start_time) < 2 for s in streams))
+    await expect_progress(testbed, "new disks", streams, 3, time.time(), limit_seconds=2)
 
 
 async def check_removal_while_others_are_unready(testbed: ClusterTestbed) -> None:
@@ -178,10 +188,7 @@ async def check_removal_while_others_are_unready(testbed: ClusterTestbed) -> Non
     await restarted.kill()
     await unready.set_writes_failing(False)
     await restarted.start()
-    start_time = time.time()
-    await asyncio.sleep(MAX_STALL_SECONDS + 5)
-    stall_seconds = stream.measure_longest_stall(start_time)
-    testbed.expect("the stream advances", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+    await expect_progress(testbed, "after the restart", [stream], 10, time.time())
 
 
 async def check_graceful_restart_without_quorum(testbed: ClusterTestbed) -> None:
@@ -196,10 +203,7 @@ async def check_graceful_restart_without_quorum(testbed: ClusterTestbed) -> None
     await unready.set_writes_failing(False)
     await restarted.process.wait()
     await restarted.start()
-    start_time = time.time()
-    await asyncio.sleep(MAX_STALL_SECONDS + 5)
-    stall_seconds = stream.measure_longest_stall(start_time)
-    testbed.expect("the stream advances", stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds)
+    await expect_progress(testbed, "after the restart", [stream], 10, time.time())
 
 
 async def check_removed_router_joins_no_segment(testbed: ClusterTestbed) -> None:
@@ -239,5 +243,6 @@ async def check_only_copy_is_briefly_unreadable(testbed: ClusterTestbed) -> None
     await failing.remount_disk()
     await failing.start()
     await asyncio.sleep(10)
+    await testbed.cluster.wait_for_recovery([failing])
     outcomes = [describe_outcome(await testbed.resume_stream(api_key, reading.receipt)) for reading in readings]
     testbed.expect("the charged answers are readable", outcomes == ["length"] * 5, outcomes=outcomes)

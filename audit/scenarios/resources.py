@@ -86,8 +86,7 @@ async def check_references_to_large_prompt(testbed: ClusterTestbed) -> None:
     while not task.done():
         await asyncio.sleep(0.2)
         samples.append(measure_memory_megabytes(testbed))
-    growth, stall_seconds = max(samples) - samples[0], measure_longest_stall(reading)
+    growth = max(samples) - samples[0]
     testbed.expect("a router's growth is bounded", growth < MAX_GROWTH_MEGABYTES, megabytes=growth)
-    testbed.expect(
-        "another stream continues", is_complete(reading, 300) and stall_seconds < MAX_STALL_SECONDS, stall=stall_seconds
-    )
+    testbed.expect("another stream completes", is_complete(reading, 300), outcome=describe_outcome(reading))
+    testbed.expect_stall("another stream", measure_longest_stall(reading), MAX_STALL_SECONDS)

@@ -3,6 +3,8 @@
 import asyncio
 import fnmatch
 import inspect
+import json
+import re
 import ssl
 import subprocess
 import sys
@@ -24,24 +26,12 @@ from audit.scenarios.workers import run_with_hostile_workers
 
 MODULE_NAMES = ["workers", "admission", "billing", "takeovers", "storage", "credentials", "applications", "operations"]
 MODULE_NAMES += ["models", "answers", "clocks", "progress", "deletion", "declarations", "connections", "resources"]
-# These take about a minute or more, or have time limits that need a quiet machine.
-MANUAL_PATTERNS = ["floods.*", "clocks.*", "answers.refusal_is_final", "progress.each_disk_*", "progress.failing_*"]
-MANUAL_PATTERNS += ["progress.leader_dies_*", "progress.only_*", "progress.open_stream_*", "progress.pause_*"]
-MANUAL_PATTERNS += ["resources.references_*"]
 SCENARIO_TIMEOUT_SECONDS = 300
+MAX_ITERATION_CPU_SECONDS = 0.5
 Scenario = Callable[[Testbed], Awaitable[None]]
 
 
 def find_scenarios() -> dict[str, Scenario]:
-    """Return those that `make test` runs."""
-    return {name: item for name, item in find_all_scenarios().items() if not matches_any(name, MANUAL_PATTERNS)}
-
-
-def matches_any(name: str, patterns: list[str]) -> bool:
-    return any(fnmatch.fnmatch(name, pattern) for pattern in patterns)
-
-
-def find_all_scenarios() -> dict[str, Scenario]:
     scenarios: dict[str, Scenario] = {
         f"workers.{worker_type.__name__}": partial(run_with_hostile_workers, worker_type)
         for worker_type in HOSTILE_WORKER_TYPES
@@ -54,12 +44,19 @@ def find_all_scenarios() -> dict[str, Scenario]:
     return scenarios
 
 
-async def run_scenario(name: str, directory: Path) -> bool:
+def measure_longest_iteration(log: str) -> float:
+    """Return the most CPU seconds that one stall of a router's event loop has used."""
+    stalls = map(json.loads, re.findall(r'"seconds_by_cause": ({.*?})', log))
+    return max((seconds.get("code", 0) + seconds.get("garbage_collection", 0) for seconds in stalls), default=0)
+
+
+async def run_scenario(name: str, directory: Path, slack_seconds: float) -> bool:
     ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     connector = aiohttp.TCPConnector(limit=0, force_close=True, ssl=ssl_context)
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
-        scenario = find_all_scenarios()[name]
+        scenario = find_scenarios()[name]
         testbed = inspect.signature(scenario).parameters["testbed"].annotation(directory, session, ssl_context)
+        testbed.slack_seconds = slack_seconds
         async with asyncio.timeout(SCENARIO_TIMEOUT_SECONDS):
             await testbed.start()
             await scenario(testbed)
@@ -68,24 +65,31 @@ async def run_scenario(name: str, directory: Path) -> bool:
             testbed.expect("no process logs a defect", not defects, defects=defects[:2])
         exits = testbed.list_unplanned_exits()
         testbed.expect("no server process exits by itself", not exits, exits=exits[:2])
+        cpu_seconds = measure_longest_iteration(testbed.read_log("router-*"))
+        testbed.expect("no event loop iteration is long", cpu_seconds < MAX_ITERATION_CPU_SECONDS, cpu=cpu_seconds)
         for task in testbed.tasks:
             task.cancel()
         await asyncio.gather(*testbed.tasks, return_exceptions=True)
         return not testbed.has_failed
 
 
-def run_scenarios(patterns: list[str], output_directory: Path, job_count: int) -> bool:
+def build_scenario_command(name: str, directory: Path, slack_seconds: float) -> list[str]:
+    options = [f"--output-directory={directory}", f"--slack-seconds={slack_seconds}"]
+    return build_isolated_command(["scenarios", name, *options])
+
+
+def run_scenarios(patterns: list[str], output_directory: Path, job_count: int, slack_seconds: float) -> bool:
     def run_isolated(name: str) -> bool:
         directory = output_directory.resolve() / name
         directory.mkdir(parents=True)
-        command = build_isolated_command(["scenarios", name, "--output-directory", str(directory)])
+        command = build_scenario_command(name, directory, slack_seconds)
         start_time = time.monotonic()
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
         outcome = "FAILED" if result.returncode else "passed"
         print(f"== {name}: {outcome} in {time.monotonic() - start_time:.0f} s\n{result.stdout}", end="", flush=True)
         return result.returncode == 0
 
-    names = [name for name in find_all_scenarios() if matches_any(name, patterns)]
+    names = [name for name in find_scenarios() if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
     if not names:
         sys.exit(f"no scenario matches {patterns=}")
     with ThreadPoolExecutor(job_count) as executor:

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import inspect
 import json
 import os
 import signal
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -52,9 +53,10 @@ def measure_longest_stall(reading: Reading, *, start_time: float = 0) -> float:
     return round(max(end - start for start, end in zip(times, [*times[1:], reading.close_time], strict=True)), 2)
 
 
-async def wait_until(predicate: Callable[[], Awaitable[object]], timeout_seconds: float) -> bool:
+async def wait_until(predicate: Callable[[], object], timeout_seconds: float = 30) -> bool:
+    """`predicate` may be asynchronous."""
     deadline = time.time() + timeout_seconds
-    while not await predicate():
+    while not (await result if inspect.isawaitable(result := predicate()) else result):
         if time.time() > deadline:
             return False
         await asyncio.sleep(0.2)
@@ -75,6 +77,7 @@ class Testbed:
         self.tasks: list[asyncio.Task] = []
         self.worker_count = 0
         self.has_failed = False
+        self.slack_seconds = 0.0
         self.environment = os.environ | {
             "NOBLEFLOW_SECRETS_FILE": str(self.secrets_file),
             "NOBLEFLOW_LEDGER_ADDRESSES": LEDGER_ADDRESS,
@@ -83,6 +86,10 @@ class Testbed:
     def expect(self, expectation: str, condition: object, **evidence: object) -> None:
         self.has_failed |= not condition
         print(f"{'ok    ' if condition else 'FAILED'} {expectation} {evidence or ''}", flush=True)
+
+    def expect_stall(self, subject: str, seconds: float, limit_seconds: float) -> None:
+        limit_seconds += self.slack_seconds
+        self.expect(f"{subject}: the stall is below {limit_seconds} s", seconds < limit_seconds, seconds=seconds)
 
     def start_task(self, coroutine: Coroutine) -> asyncio.Task:
         self.tasks.append(asyncio.create_task(coroutine))
@@ -208,6 +215,8 @@ class Testbed:
             workers.append(worker_type(record, credential, worker_urls or self.worker_urls, Random(worker_id)))
             workers[-1].ssl_context = self.ssl_context
             self.start_task(workers[-1].serve())
+        # The first interval ends with the first `welcome`, which a refused worker never gets.
+        await wait_until(lambda: all(worker.record.disconnected_intervals for worker in workers), 10)
         await asyncio.sleep(1)
         return workers
 
@@ -219,11 +228,7 @@ class Testbed:
             (self.directory / f"{worker_id}.credential").write_text(credential)
             await self.start_agent(worker_id, router_url or self.worker_urls[index % 3], *options)
             worker_ids.append(worker_id)
-
-        async def are_connected() -> bool:
-            return all("Connected" in self.read_log(worker_id) for worker_id in worker_ids)
-
-        await wait_until(are_connected, 30)
+        await wait_until(lambda: all("Connected" in self.read_log(worker_id) for worker_id in worker_ids))
         await asyncio.sleep(1)
         return worker_ids
 

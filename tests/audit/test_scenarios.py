@@ -7,9 +7,11 @@ import sys
 import pytest
 
 from audit.cluster import REPOSITORY
-from audit.local import build_isolated_command
-from audit.scenarios.runner import SCENARIO_TIMEOUT_SECONDS, find_scenarios
+from audit.scenarios.runner import SCENARIO_TIMEOUT_SECONDS, build_scenario_command, find_scenarios
 from nobleflow.localcluster import PrivilegeError
+
+SLACK_SECONDS = 5
+"""Other tests share the machine, so a stall limit is only a timeout here. The CPU time of the event loop is bounded."""
 
 
 @pytest.mark.timeout(SCENARIO_TIMEOUT_SECONDS + 60)
@@ -17,7 +19,7 @@ from nobleflow.localcluster import PrivilegeError
 def test_scenario_meets_its_expectations(name, tmp_path):
     if os.geteuid():
         raise PrivilegeError("a scenario's namespaces need root")
-    command = build_isolated_command(["scenarios", name, "--output-directory", str(tmp_path)])
+    command = build_scenario_command(name, tmp_path, SLACK_SECONDS)
 
     result = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
