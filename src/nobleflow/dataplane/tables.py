@@ -3,6 +3,7 @@
 A kernel sees a table as an array of records. The control plane sees one row as a ctypes structure on the same bytes.
 """
 
+import contextlib
 import ctypes
 import mmap
 from collections import defaultdict
@@ -93,7 +94,11 @@ class RowField(Generic[Value]):
 
 def reserve_memory(size_bytes: int) -> mmap.mmap:
     """Return zeroed address space, which costs memory only where it is written. So a table never has to move."""
-    return mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+    memory = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+    # Huge pages would round each small table up to 2 MiB. A kernel without them refuses the advice.
+    with contextlib.suppress(OSError):
+        memory.madvise(mmap.MADV_NOHUGEPAGE)
+    return memory
 
 
 class Table(Generic[TableRowType, Owner]):

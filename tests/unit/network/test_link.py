@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import tracemalloc
 from collections.abc import AsyncIterator
 from dataclasses import replace
 from pathlib import Path
@@ -33,6 +34,17 @@ def build_options(*secret_names: str) -> LinkOptions:
     return LinkOptions("test/1", Secrets([name * 32 for name in secret_names or "a"], [], []))
 
 
+def build_option_pair(directory: Path, has_tls: bool) -> tuple[LinkOptions, LinkOptions]:
+    """Return the server's and the client's."""
+    if not has_tls:
+        return build_options(), build_options()
+    ca_file, cert_file, key_file = create_certificates(directory)
+    return (
+        replace(build_options(), tls_context=create_server_context(cert_file, key_file)),
+        replace(build_options(), tls_context=create_client_context(ca_file)),
+    )
+
+
 @contextlib.asynccontextmanager
 async def run_server(options: LinkOptions) -> AsyncIterator[tuple[str, list[Recorder]]]:
     recorders: list[Recorder] = []
@@ -50,11 +62,7 @@ async def run_server(options: LinkOptions) -> AsyncIterator[tuple[str, list[Reco
 
 @pytest.mark.parametrize("has_tls", [False, True])
 async def test_frames_arrive_whole_and_in_order_before_the_close(tmp_path: Path, has_tls: bool) -> None:
-    server_options = client_options = build_options()
-    if has_tls:
-        ca_file, cert_file, key_file = create_certificates(tmp_path)
-        server_options = replace(server_options, tls_context=create_server_context(cert_file, key_file))
-        client_options = replace(client_options, tls_context=create_client_context(ca_file))
+    server_options, client_options = build_option_pair(tmp_path, has_tls)
     random = Random(1)
     frames = [random.randbytes(random.choice([0, 1, 100, 70_000, 1_000_000])) for _ in range(50)]
     async with run_server(server_options) as (address, recorders):
@@ -72,11 +80,7 @@ async def test_handler_defect_is_not_reported_as_a_connection_error(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_tls: bool, method: str
 ) -> None:
     """A router stops for an exception without a protocol, and only logs one with a protocol."""
-    server_options = client_options = build_options()
-    if has_tls:
-        ca_file, cert_file, key_file = create_certificates(tmp_path)
-        server_options = replace(server_options, tls_context=create_server_context(cert_file, key_file))
-        client_options = replace(client_options, tls_context=create_client_context(ca_file))
+    server_options, client_options = build_option_pair(tmp_path, has_tls)
     defect = AssertionError("broken invariant")
     monkeypatch.setattr(Recorder, method, Mock(side_effect=defect))
     contexts: list[dict[str, object]] = []
@@ -87,6 +91,22 @@ async def test_handler_defect_is_not_reported_as_a_connection_error(
         link.close()
         await wait_until(lambda: contexts)
     assert contexts == [{"message": "link handler failed", "exception": defect}]
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_read_of_a_small_frame_allocates_no_large_buffer(tmp_path: Path, has_tls: bool) -> None:
+    """Shrinking such buffers fragments the heap (journal/memory.md)."""
+    server_options, client_options = build_option_pair(tmp_path, has_tls)
+    async with run_server(server_options) as (address, recorders):
+        link = await connect_link(address, client_options, Recorder)
+        tracemalloc.start()
+        try:
+            link.send_frame(b"frame")
+            await wait_until(lambda: recorders[0].frames)
+            _, peak_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes < 128 << 10
 
 
 async def test_frames_survive_every_split_of_the_byte_stream() -> None:
