@@ -95,7 +95,6 @@ class Membership(MemberView):
         is_joining = known is None or not known.is_alive or known.info.boot_id != info.boot_id
         self._merge_records([info], record.heartbeat)
         if is_joining:
-            # This also shows a process whose clock is behind the version of its previous boot.
             self._host.send_membership_message(info.process_id, Gossip(self._build_heartbeats()))
         return None
 
@@ -103,6 +102,9 @@ class Membership(MemberView):
         if isinstance(message, Gossip):
             if unknown_ids := self._merge_heartbeats(message.heartbeats):
                 self._host.send_membership_message(sender, MemberQuery(unknown_ids))
+            if (member := self._members.get(sender)) and not member.is_alive:
+                # Its clock may be behind the version of its previous boot, which it must learn to exceed.
+                self._host.send_membership_message(sender, MemberRecords([], self._build_heartbeats([sender])))
             self._announcements.receive_announcements(message.announcements)
         elif isinstance(message, MemberQuery):
             self._send_records(sender, message.process_ids)

@@ -54,6 +54,17 @@ def test_new_boot_replaces_the_old_one_whatever_its_clock(clock_skew_seconds: fl
         assert cluster.is_converged()
 
 
+def test_boot_whose_clock_is_behind_joins_although_the_answers_to_its_links_are_lost(monkeypatch) -> None:
+    cluster = start_converged_cluster(3)
+    with monkeypatch.context() as patch:
+        for process in cluster.processes.values():
+            patch.setattr(process, "send_membership_message", lambda *_: None)
+        cluster.start_process("r2", clock_skew_seconds=-3600)
+        cluster.advance_time(3)
+    cluster.advance_time(2)
+    assert cluster.is_converged()
+
+
 def test_partition_heals_without_seeds() -> None:
     cluster = start_converged_cluster(8)
     del cluster.processes["r0:0"], cluster.processes["r1:0"]
