@@ -131,6 +131,22 @@ def test_drain_does_not_wait_for_a_full_disk(free_bytes, unhealthy_index, draine
     assert_progress(cluster, client)
 
 
+def test_client_that_keeps_resuming_at_a_draining_router_does_not_prolong_the_drain():
+    def resume_stream():
+        cluster.events.schedule(0.3, resume_stream)
+        client.disconnect()
+        client.connect(router)
+
+    cluster, client, (router, *_) = start_stream(3)
+    resume_stream()
+    [process] = router.processes
+    process.core.start_drain()
+    cluster.advance_time(4)
+    for _ in range(30):
+        cluster.advance_time(0.01)
+        assert process.core.is_drained()
+
+
 @pytest.mark.parametrize("router_count", [3, 5])
 def test_routine_restart_changes_no_configuration(router_count):
     cluster, client, members = start_stream(router_count)

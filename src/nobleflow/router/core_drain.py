@@ -45,13 +45,15 @@ class Drain:
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
         self._may_await_restart = True
+        self._early_readers: set[Reader] = set()
+        """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
         if not self._has_remaining_router():
             return not self._awaits_other_restart()  # All routers stop together, so none can take anything over.
-        has_resumable_reader = any(reader.sink.is_resumable for reader in self._reader_registry.readers.values())
+        has_resumable_reader = not self._early_readers.isdisjoint(self._list_resumable_readers())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
@@ -71,6 +73,8 @@ class Drain:
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
             self._registry.move_workers(_MOVES_PER_TICK, now)
             self._move_readers(now)
+        else:
+            self._early_readers = set(self._list_resumable_readers())
 
     def _is_needed_by_segment(self) -> bool:
         """Return whether a segment can still elect a leader or replace a member, which it could not after this exit."""
@@ -90,15 +94,17 @@ class Drain:
     def _has_remaining_router(self) -> bool:
         return not all(map(_is_draining, self._reachability.list_remote_peers()))
 
+    def _list_resumable_readers(self) -> list[Reader]:
+        return [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
+
     def _move_readers(self, now: float) -> None:
-        readers = [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
         times = self._redirect_times
-        for reader in islice((item for item in readers if item.is_started and item not in times), _MOVES_PER_TICK):
+        for reader in self._list_resumable_readers():
+            if not (reader.is_started and reader in self._early_readers) or now > times.get(reader, now):
+                reader.redirect_client("this router is draining; resume on another")
+        for reader in islice((item for item in self._list_resumable_readers() if item not in times), _MOVES_PER_TICK):
             times[reader] = now + _READER_MOVE_SECONDS
             self._reader_registry.request_move(reader)
-        for reader in readers:
-            if not reader.is_started or now > times.get(reader, now):
-                reader.redirect_client("this router is draining; resume on another")
 
 
 def _is_draining(peer: Peer) -> bool:
