@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--load-processes", type=int, default=2)
     local.add_argument("--no-node-faults", action="store_true", help="only workers and clients fail")
     local.add_argument("--changes", action="store_true", help="models, wall clocks, disks and members change too")
+    local.add_argument("--procedures", action="store_true", help="follow the runbooks instead of injecting faults")
     local.add_argument("--tls", action="store_true", help="on every connection")
     local.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     load.add_argument("--host-index", type=int, choices=range(32), metavar="0..31", default=0)

@@ -12,6 +12,7 @@ import time
 from audit.changes import ChangeInjector
 from audit.cluster import REPOSITORY, RESUME_WINDOW_SECONDS, Cluster
 from audit.faults import FaultInjector
+from audit.procedures import ProcedureRunner
 from audit.records import write_record
 
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
@@ -71,7 +72,8 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
         for load in loads:
             load.send_signal(signal.SIGUSR1)
 
-    injector = (ChangeInjector if options.changes else FaultInjector)(cluster, options.seed, crash_workers)
+    injector_type = ProcedureRunner if options.procedures else ChangeInjector if options.changes else FaultInjector
+    injector = injector_type(cluster, options.seed, crash_workers)
     failures = injector.record.failures
     try:
         if not options.no_node_faults:
