@@ -10,7 +10,7 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
 
     worker_count: int
     free_slot_count: int
-    spare_slot_count: int
+    available_slot_count: int
     """Slots that new requests may use: the free and the unread ones, beyond the headroom for handoffs."""
     preemptible_slot_count: int = 0
     used_slot_count: int = 0

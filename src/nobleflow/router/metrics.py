@@ -143,7 +143,7 @@ METRIC_DEFINITIONS = (
     Definition(
         "pool_spare_slots",
         "Free slots beyond the headroom for handoffs.",
-        _map_pools("spare_slot_count"),
+        _map_pools("available_slot_count"),
         label="model",
     ),
     Definition(

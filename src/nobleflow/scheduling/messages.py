@@ -46,7 +46,7 @@ class Priority(IntEnum):
     ADMISSION = 3
     UNREAD = 4
     OPTIONAL = 5
-    """The current worker is slow but alive, so only a spare slot is worth taking."""
+    """The current worker is slow but alive, so only a slot beyond the headroom is worth taking."""
     STANDBY = 6
     """A warm standby. Its slot counts as free."""
 

@@ -10,7 +10,7 @@ from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerView
 _STANDBY_SLOT_THRESHOLD_FACTOR = 0.35
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
 _AMPLE_SHARE = 0.1
-"""If fewer of the pool's slots are spare, or idle, only ever longer contexts get a standby."""
+"""If fewer of the pool's slots are available, or idle, only ever longer contexts get a standby."""
 _MAX_DELAYED_SHARE = 0.065
 """It spreads the prefills at the alarm's start, and so limits the dip in throughput. Less protects streams later."""
 AT_RISK_FACTOR = 1.25
@@ -25,13 +25,13 @@ class StandbyThresholds(NamedTuple):
 
 
 def compute_standby_thresholds(
-    pool: PoolSnapshot, warm_standby_seconds: float, spare_share: float, idle_share: float
+    pool: PoolSnapshot, warm_standby_seconds: float, available_share: float, idle_share: float
 ) -> StandbyThresholds:
-    """Of the pool's slots, new streams may take `spare_share`, and new standbys `idle_share`."""
-    if spare_share <= 0:
+    """Of the pool's slots, new streams may take `available_share`, and new standbys `idle_share`."""
+    if available_share <= 0:
         return StandbyThresholds()
     work = warm_standby_seconds * pool.prefill_scale / pool.quick_seconds_per_work
-    work /= sqrt(min(1, spare_share / _AMPLE_SHARE))
+    work /= sqrt(min(1, available_share / _AMPLE_SHARE))
     return StandbyThresholds(
         count_prefill_tokens(0, work * _STANDBY_SLOT_THRESHOLD_FACTOR),
         count_prefill_tokens(0, work / sqrt(min(1, idle_share / _AMPLE_SHARE))) if idle_share > 0 else inf,

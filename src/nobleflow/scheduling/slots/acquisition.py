@@ -149,7 +149,7 @@ class SlotAcquirer:
             for process_id in acquisition.awaited_ids:
                 self._skip_pool(process_id, request, now)
             wave = self._select_wave(acquisition, now)
-            has_free_slot = any(load.spare_slot_count > load.preemptible_slot_count for load in wave.values())
+            has_free_slot = any(load.available_slot_count > load.preemptible_slot_count for load in wave.values())
             if policy.borrows_before_preempting and not has_free_slot:
                 offer = grant_slot(request, local_id, now)
         if offer.worker_id is not None:
@@ -213,10 +213,10 @@ class SlotAcquirer:
 def _count_advertised_slots(load: PoolLoad, request: RequestSlot) -> float:
     """All slots that must be preempted count less than one that is free."""
     if request.priority is Priority.STANDBY:
-        return load.spare_slot_count * (0 < load.min_standby_tokens <= request.context_token_count)
+        return load.available_slot_count * (0 < load.min_standby_tokens <= request.context_token_count)
     if POLICIES[request.priority].uses_headroom:
         return load.free_slot_count + load.preemptible_slot_count / (1 + load.slot_count)
-    return load.spare_slot_count
+    return load.available_slot_count
 
 
 def _rank_acquisition(acquisition: _Acquisition) -> tuple[int, float, int]:

@@ -91,7 +91,7 @@ class SlotAllocator:
         if policy.has_wallet_share:
             if denial := pool.check_share(request.wallet_id, request.priority, now):
                 return denial
-        elif not policy.uses_headroom and pool.count_spare_slots(request.priority) <= 0:
+        elif not policy.uses_headroom and pool.count_available_slots(request.priority) <= 0:
             return "full"
         # The slot for a new wallet must be a free one, because the reader of an unread job may return.
         kept_count = (
@@ -109,7 +109,7 @@ class SlotAllocator:
         worker, max_seconds = slot[0], self._config.max_first_token_seconds
         if policy.has_wallet_share and worker.estimates.predict_prefill_seconds(0, token_count) > max_seconds:
             # A long prefill makes all free slots of its worker useless, so it must fit the wallet's share with them.
-            blocked_count = min(worker.free_slot_count, pool.count_spare_slots(request.priority))
+            blocked_count = min(worker.free_slot_count, pool.count_available_slots(request.priority))
             if pool.count_slots_within_share(request.wallet_id, request.priority, now) < blocked_count:
                 return "above_share"
         if request.avoids_contention and (

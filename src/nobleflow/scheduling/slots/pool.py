@@ -169,15 +169,18 @@ class WorkerPool:
     def remove_demand(self, receipt: str) -> None:
         self.demand.pop(receipt, None)
 
-    def count_spare_slots(self, priority: Priority = Priority.ADMISSION) -> int:
+    def count_available_slots(self, priority: Priority = Priority.ADMISSION) -> int:
         """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
-        policy, spare_count = POLICIES[priority], self.free_slot_count - len(self.demand) - self._remote_demand_count
+        policy, available_count = (
+            POLICIES[priority],
+            self.free_slot_count - len(self.demand) - self._remote_demand_count,
+        )
         for preempted in policy.preempts:
-            spare_count += len(self.preemptible_jobs[preempted])
+            available_count += len(self.preemptible_jobs[preempted])
         if policy.uses_headroom:
-            return spare_count
+            return available_count
         # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
-        return spare_count - int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
+        return available_count - int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
 
     def keeps_new_wallet_slot(self, now: float) -> bool:
         return now - self._last_join_at < self._new_wallet_slot_seconds
@@ -191,16 +194,16 @@ class WorkerPool:
         dominant_usage = self.shares.get_dominant_usage(self.slot_count)
         if dominant_usage >= usage + 2:
             return "below_share"
-        return "above_share" if dominant_usage or self.count_spare_slots(priority) > 0 else "full"
+        return "above_share" if dominant_usage or self.count_available_slots(priority) > 0 else "full"
 
     def count_slots_within_share(self, wallet_id: str, priority: Priority, now: float) -> int:
-        spare_count, usage = self.count_spare_slots(priority), self.shares.compute_usage(wallet_id)
-        if not usage or spare_count <= 0:
-            return spare_count
+        available_count, usage = self.count_available_slots(priority), self.shares.compute_usage(wallet_id)
+        if not usage or available_count <= 0:
+            return available_count
         wallet_count = max(self.shares.count_lighter_wallets(wallet_id, usage, now), self.keeps_new_wallet_slot(now))
         if not wallet_count:
-            return spare_count
-        return spare_count - wallet_count - self.shares.count_blocked_slots()
+            return available_count
+        return available_count - wallet_count - self.shares.count_blocked_slots()
 
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """Return the process to ask before this one, if any."""
@@ -219,11 +222,11 @@ class WorkerPool:
     def compute_standby_thresholds(self) -> StandbyThresholds:
         if not self._grants_standbys or not self.slot_count:
             return StandbyThresholds()
-        spare_share = self.count_spare_slots(Priority.STANDBY) / self.slot_count
+        available_share = self.count_available_slots(Priority.STANDBY) / self.slot_count
         lends_slot = self.lends_ordinary_slots and self._delay_budget >= 0
         idle_share = self._idle_slot_count / self.slot_count if lends_slot else 0
         thresholds = compute_standby_thresholds(
-            self.snapshot, self._config.warm_standby_seconds, spare_share, idle_share
+            self.snapshot, self._config.warm_standby_seconds, available_share, idle_share
         )
         return thresholds if self._standby_slot_count else thresholds._replace(standby_slot=inf)
 
@@ -236,7 +239,7 @@ class WorkerPool:
         return PoolLoad(
             len(self.workers),
             self.free_slot_count,
-            max(0, self.count_spare_slots()),
+            max(0, self.count_available_slots()),
             sum(map(len, self.preemptible_jobs.values())) + bool(self.overflow_worker_count),
             self.used_slot_count,
             self.slot_count,
@@ -256,7 +259,7 @@ class WorkerPool:
         # largest with a slot does so. A worker may have brought that slot here since that pool's last heartbeat.
         has_larger_pool = any(
             other.free_slot_count
-            and other.spare_slot_count
+            and other.available_slot_count
             and (other.slot_count, id_) > (load.slot_count, self._local_id)
             for id_, other in neighbor_loads.items()
         )
