@@ -110,6 +110,37 @@ def test_pool_admits_at_once_after_a_late_step_of_its_only_worker():
     assert [client.end for client in clients] == [("stop", 1)] * 2
 
 
+@pytest.mark.parametrize("router_index", [0, 1])
+@pytest.mark.parametrize("delay_seconds", [0, 0.8], ids=["during_the_hold", "before_the_request"])
+def test_request_waits_for_the_only_worker_while_its_report_is_late(router_index, delay_seconds):
+    cluster = create_cluster(1)
+    for router in cluster.routers:
+        router.write_seconds = 0.4
+    cluster.workers[0].outage_until = cluster.events.now + 1.2
+    [session] = cluster.routers[0].processes[0].core.get_worker_sessions().values()
+    time_left = session.worker.row.report_deadline - cluster.routers[0].processes[0].machine.monotonic()
+    cluster.advance_time(delay_seconds or time_left - 0.05)
+
+    client = cluster.open_stream(router=cluster.routers[router_index], answer_length=1)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 1)
+
+
+def test_requests_wait_for_the_late_answer_of_the_only_pool():
+    cluster = create_cluster(1)
+    network, pool_process = cluster.network, cluster.routers[0].processes[0]
+    send = network.send
+    network.send = lambda sender, *arguments: cluster.events.schedule(
+        0.3 * (sender is pool_process), send, sender, *arguments
+    )
+
+    count_prompts(cluster, 2, 0.2, router=cluster.routers[1], answer_length=1)
+    cluster.run_until(lambda: all(client.is_finished for client in cluster.clients))
+
+    assert [client.end for client in cluster.clients] == [("stop", 1)] * 2
+
+
 @pytest.mark.parametrize(("delay_count", "max_quarantined_count"), [(1, 0), (12, 6)])
 def test_slow_network_quarantines_few_workers_at_a_time(delay_count, max_quarantined_count):
     cluster = create_cluster(30)

@@ -24,12 +24,13 @@ JobRefusal = RefusalReason | Literal["preempted"]
 """Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot."""
 
 
-Denial = Literal["full", "unsuitable", "above_share", "below_share", "contended"]
+Denial = Literal["full", "unsuitable", "above_share", "below_share", "contended", "suspected"]
 """Why a pool offers no slot.
 
 unsuitable   Its free workers are excluded or too slow for this request.
 below_share  Another wallet uses far more, so the next slot is kept for this one.
 contended    The prompt would wait behind long prefills, or slow other streams for long.
+suspected    Most of its workers are late, and their next report would free a slot.
 """
 
 

@@ -45,8 +45,8 @@ class _Acquisition:
     seeker: SlotSeeker
     handle_denials: DenialHandler | None
     started_at: float
-    denials: dict[ProcessId, Denial] = field(default_factory=dict)
-    """The pools that this round has asked. One that has not answered counts as full."""
+    denials: dict[ProcessId, Denial | None] = field(default_factory=dict)
+    """The pools that this round has asked, with None until they answer."""
     awaited_ids: set[ProcessId] = field(default_factory=set)
     next_wave_at: float = -inf
 
@@ -81,11 +81,7 @@ class SlotAcquirer:
         if policy.retry_seconds is not None:
             self._has_queued_acquisitions = True
             self._outbox.request_flush()
-        elif (
-            pool
-            and (process_id := pool.select_emptier_pool(request, self._random))
-            and self._may_ask(acquisition, process_id, now)
-        ):
+        elif pool and (process_id := pool.select_emptier_pool(request, self._random)):
             self._send_wave(acquisition, [process_id], now)
         else:
             self._advance(acquisition, now)
@@ -111,10 +107,10 @@ class SlotAcquirer:
             return False
         if offer.worker_id is not None:
             self._complete(acquisition, sender_id, offer, now)
-        elif sender_id in acquisition.awaited_ids:
-            acquisition.awaited_ids.remove(sender_id)
+        elif sender_id in acquisition.denials:
+            acquisition.awaited_ids.discard(sender_id)
             acquisition.denials[sender_id] = offer.denial
-            if offer.denial == "full" and acquisition.policy.retry_seconds is not None:
+            if offer.denial == "full":
                 self._skip_pool(sender_id, acquisition.request, now)
             if not acquisition.awaited_ids:
                 acquisition.next_wave_at = -inf
@@ -160,10 +156,13 @@ class SlotAcquirer:
             acquisition.denials, acquisition.awaited_ids = {}, set()
             acquisition.next_wave_at = now + policy.retry_seconds
             acquisition.request = replace(request, is_last_resort=policy.limits_admission)
+        elif None in acquisition.denials.values() and now < acquisition.started_at + EXHAUSTION_SECONDS:
+            acquisition.next_wave_at = acquisition.started_at + EXHAUSTION_SECONDS
         else:
             self.cancel_acquisition(request.receipt)
             if acquisition.handle_denials:
-                acquisition.handle_denials(request.receipt, {offer.denial, *acquisition.denials.values()}, now)
+                denials = {denial or "full" for denial in (offer.denial, *acquisition.denials.values())}
+                acquisition.handle_denials(request.receipt, denials, now)
 
     def _complete(self, acquisition: _Acquisition, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self.cancel_acquisition(offer.receipt)
@@ -172,7 +171,7 @@ class SlotAcquirer:
     def _send_wave(self, acquisition: _Acquisition, process_ids: Collection[ProcessId], now: float) -> None:
         acquisition.awaited_ids, acquisition.next_wave_at = set(process_ids), now + _OFFER_TIMEOUT_SECONDS
         for process_id in process_ids:
-            acquisition.denials[process_id] = "full"
+            acquisition.denials[process_id] = None
             self._outbox.send(process_id, acquisition.request)
 
     def _select_wave(self, acquisition: _Acquisition, now: float) -> dict[ProcessId, PoolLoad]:
@@ -207,7 +206,8 @@ class SlotAcquirer:
         return process_id not in acquisition.denials and now >= self._skipped_until.get(key, -inf)
 
     def _skip_pool(self, process_id: ProcessId, request: RequestSlot, now: float) -> None:
-        self._skipped_until[process_id, request.pool_key, request.priority] = now + _DENIAL_MEMORY_SECONDS
+        if POLICIES[request.priority].retry_seconds is not None:  # Any other would fail without having asked it.
+            self._skipped_until[process_id, request.pool_key, request.priority] = now + _DENIAL_MEMORY_SECONDS
 
 
 def _count_advertised_slots(load: PoolLoad, request: RequestSlot) -> float:

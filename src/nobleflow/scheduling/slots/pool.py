@@ -191,10 +191,15 @@ class WorkerPool:
         self.shares.record_request(wallet_id, usage, now)
         if self.count_slots_within_share(wallet_id, priority, now) > 0:
             return None
+        if not self.free_slot_count and self.used_slot_count < self.slot_count and self._are_most_workers_late():
+            return "suspected"
         dominant_usage = self.shares.get_dominant_usage(self.slot_count)
         if dominant_usage >= usage + 2:
             return "below_share"
         return "above_share" if dominant_usage or self.count_available_slots(priority) > 0 else "full"
+
+    def _are_most_workers_late(self) -> bool:
+        return 2 * sum(worker.is_silent or worker.is_overdue for worker in self.workers) >= len(self.workers)
 
     def count_slots_within_share(self, wallet_id: str, priority: Priority, now: float) -> int:
         available_count, usage = self.count_available_slots(priority), self.shares.compute_usage(wallet_id)

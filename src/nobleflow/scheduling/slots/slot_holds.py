@@ -23,7 +23,7 @@ from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
 
 MAX_WAIT_SECONDS = 2.0
-"""How long a wallet below its share waits for a slot that a heavier wallet must give up."""
+"""How long a request waits for a slot that a heavier wallet must give up, or whose worker is late."""
 MAX_WAITING_REQUESTS_PER_WALLET = 16
 _HOLD_TIMEOUT_SECONDS = LEASE_TIMEOUT_SECONDS - RENEWAL_INTERVAL_SECONDS
 """A hold is given up here before its registry gives it up."""
@@ -140,11 +140,12 @@ class SlotHolds:
             hold.request = replace(request, avoids_contention=False)
             self._acquire_slot(hold, now)
             return
-        if "below_share" in denials and now < hold.wait_until:
+        has_late_worker = "suspected" in denials or ("unsuitable" in denials and request.excluded_worker_ids)
+        if (has_late_worker or "below_share" in denials) and now < hold.wait_until:
             receipts = self._waiting_receipts.setdefault(request.wallet_id, set())
             if receipt in receipts or len(receipts) < MAX_WAITING_REQUESTS_PER_WALLET:
                 receipts.add(receipt)
-                hold.deadline = now + RETRY_SECONDS
+                hold.request, hold.deadline = replace(request, excluded_worker_ids=()), now + RETRY_SECONDS
                 return
         is_full_for_all = all(denial == "full" for denial in denials)
         self._denied_wallets.add((request.pool_key, _ALL_WALLETS if is_full_for_all else request.wallet_id), now)
@@ -152,7 +153,7 @@ class SlotHolds:
         self.listener.handle_denial(receipt)
 
     def _release_slot(self, hold: Hold) -> None:
-        """The worker is not asked again, so that the `StopJob` cannot reach a later hold."""
+        """The worker is not asked again in this round, so that the `StopJob` cannot reach a later hold."""
         if hold.slot and (worker_id := hold.slot[1].worker_id):
             self._outbox.send(hold.slot[0], StopJob(hold.request.receipt, worker_id, 0))
             hold.request = replace(hold.request, excluded_worker_ids=(*hold.request.excluded_worker_ids, worker_id))
