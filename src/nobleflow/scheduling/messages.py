@@ -84,8 +84,6 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     worker_id: str | None = None
     first_token_seconds: float = 0.0
     denial: Denial = "full"
-    cost: float = 0.0
-    """Of a warm standby, so that pools can bid for it."""
 
 
 class JobMessage(RelayMessage):

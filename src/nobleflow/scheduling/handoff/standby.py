@@ -13,7 +13,6 @@ _MAX_LAG_SECONDS = 0.08
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""
 _RETRY_SECONDS = 1.0
-_BID_SECONDS = 0.02
 _MAX_STARTS_PER_ROUND = 24
 _SHORT_CHUNK_FACTOR = 1.2
 """Predictions assume whole chunks. A standby is usually on a slow worker, where the time limit adds many."""
@@ -22,7 +21,7 @@ _SHORT_CHUNK_FACTOR = 1.2
 class WarmStandby:
     """Implements SlotSeeker."""
 
-    __slots__ = ("_candidates", "_context", "_cost", "_primary", "_retry_at", "_stream", "job")
+    __slots__ = ("_candidates", "_context", "_primary", "_retry_at", "_stream", "job")
 
     def __init__(self, context: HandoffContext, stream: ManagedStream, candidates: Candidates) -> None:
         self._context = context
@@ -31,7 +30,7 @@ class WarmStandby:
         self.job: JobProxy | None = None
         self._primary: JobProxy | None = None
         """Set while it is healthy, so that the stream may get a standby."""
-        self._retry_at, self._cost = -inf, inf
+        self._retry_at = -inf
 
     def count_unprotected_tokens(self, pool_key: str, now: float) -> int:
         """Return the context's length if the stream could use a standby of `pool_key` now, and otherwise 0."""
@@ -45,20 +44,10 @@ class WarmStandby:
         slack_seconds = 0.0 if primary.has_written else max(0.0, primary.predicted_at - now)
         request = self._candidates.build_slot_request(SlotQuery(Priority.STANDBY), primary, slack_seconds)
         self._context.acquirer.start_acquisition(request, self, now)
-        if self.job:
-            self._context.acquirer.request_quicker_slots(request)
-
-    def exchange_job(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> bool:
-        """Take a neighbor's bid if it costs less. Return whether it did."""
-        if not self.job or offer.priority is not Priority.STANDBY or offer.cost >= self._cost:
-            return False
-        self.job.send_stop()
-        self.use_slot(registry_id, offer, now)
-        return True
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self.job = JobProxy.from_offer(self._context.outbox, self._stream, registry_id, offer, now)
-        self._cost = offer.cost
+        self.job.send_prepare(now)
 
     def follow_primary(self, primary: JobProxy, now: float) -> None:
         """The primary is healthy. After a false alarm, take the standby back from the candidates."""
@@ -106,8 +95,6 @@ class WarmStandby:
                 self._candidates.attempts.exclude_worker(job.worker_id)
             job.send_stop()
             self.job, self._retry_at = None, now + _RETRY_SECONDS
-        elif not job.is_prepared and now > job.condition_since + _BID_SECONDS:
-            job.send_prepare(now)
         elif job.report and job.is_accepted:
             missing_count = self._stream.next_offset - job.report.prefix_token_count
             if missing_count * job.report.seconds_per_token > _MAX_LAG_SECONDS:

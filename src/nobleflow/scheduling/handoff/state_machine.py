@@ -199,7 +199,6 @@ class Handoff:
     def receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
         is_taken = self._candidates.exchange_job(registry_id, offer, self._primary, now)
-        is_taken = is_taken or self.standby.exchange_job(registry_id, offer, now)
         if not is_taken and not self._find_unassigned_job(registry_id, offer.worker_id):
             self._decline_job(registry_id, offer.worker_id, 0)
 
@@ -332,9 +331,7 @@ class Handoff:
         candidates, primary = self._candidates, self._primary
         self.has_timeouts = self.standby.job is not None or candidates.attempts.awaits_progress
         self.deadline, self.quiet_until = inf, -inf
-        if self.standby.job and not self.standby.job.is_prepared:
-            self.deadline = now
-        elif is_steady:
+        if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
                 self.quiet_until = self._get_progress_time() + _DETACHED_PROGRESS_TIMEOUT_SECONDS
         elif candidates.is_active or state is State.DETACHED:

@@ -71,23 +71,12 @@ class SlotAllocator:
             max_seconds = max(_LONG_STALL_SECONDS, 2 * median_seconds)
         if max_seconds is not None and seconds > max_seconds:
             return OfferSlot(request.receipt, request.priority, denial="unsuitable")
-        cost = 0.0
-        if is_standby:
-            bounds, compute_cost = placement.build_standby_costs(
-                pool.snapshot,
-                pool.get_rows(),
-                request.context_token_count,
-                request.slack_seconds,
-                now,
-                uses_any_slot=True,
-            )
-            cost = compute_cost(worker, bounds.item(pool.workers.index(worker)))
         session = self._sessions[worker.worker_id]
         if victim:
             session.preempt_job(victim, now)
         session.hold_slot(request, leader_id, now)
         pool.record_grant(request, worker)
-        return OfferSlot(request.receipt, request.priority, worker.worker_id, seconds, cost=cost)
+        return OfferSlot(request.receipt, request.priority, worker.worker_id, seconds)
 
     def review_pools(self, now: float) -> None:
         """Call it a few times a second."""
