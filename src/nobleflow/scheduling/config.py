@@ -27,8 +27,15 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
     early_decode: bool = True
     """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
-    # In a simulated storm, `never` gives a p99 of 1.37 s and answers of 15.1 s; `during_losses` 0.91 s and 17.3 s.
-    # `always` also protects a storm's first seconds, and pays that cost on calm days. See journal/standby-cost.md.
+    # In the model of game-release's storm (journal/standby-cost.md), where a calm day's answers take 14.6 s:
+    #
+    #                   Stall p99   Mean duration   Dip in throughput   Discarded worker time
+    #   never           1.24 s      14.8 s          None                None
+    #   during_losses   0.86 s      16.4 s          8 to 9%             9%, during the storm
+    #   always          0.81 s      16.3 s          None                10%, on calm days too
+    #
+    # Choose `always` if losses come in bursts without warning, and `never` if no prompt should reach a second volunteer
+    # before its first one is late.
     warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
     """When a second worker prefills the streams whose handoff would be slow. Only `never` leaves standby slots idle."""
     warm_standby_seconds: PositiveSeconds = 0.66

@@ -18,7 +18,7 @@ from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 from nobleflow.scheduling.workers.history import HistoryTable
 
-MIN_GAIN_SECONDS = 0.05
+MIN_GAIN_SECONDS = 0.03
 _MAX_DEMAND_FAILURES = 3
 """After this many failed workers the request may be at fault, so its search no longer limits admission."""
 

@@ -13,7 +13,7 @@ _AMPLE_SHARE = 0.1
 """If fewer of the pool's slots are available, or idle, only ever longer contexts get a standby."""
 _MAX_DELAYED_SHARE = 0.065
 """It spreads the prefills at the alarm's start, and so limits the dip in throughput. Less protects streams later."""
-AT_RISK_FACTOR = 1.25
+AT_RISK_FACTOR = 1.5
 """A context this much above the threshold would stall for long. Only that is worth a standby in another pool."""
 
 

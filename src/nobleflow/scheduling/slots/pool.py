@@ -276,7 +276,7 @@ class WorkerPool:
         self.lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
         has_slots = self.lends_ordinary_slots or (self._standby_slot_count > 0 and mode != "never")
         # A standby that starts during a burst is too late for it, and its chunks delay the handoffs.
-        self._grants_standbys, self._exported_shares = has_slots and self.compute_burst_factor(now) == 1, {}
+        self._grants_standbys, self._exported_shares = has_slots and self.compute_burst_factor(now) < 2, {}
         if self.lends_ordinary_slots:
             shares = compute_exported_shares(load, neighbor_loads.values())
             self._exported_shares = dict(zip(neighbor_loads, shares, strict=True))

@@ -138,7 +138,7 @@ struct Pool {
     auto compute_factor = [&](double count) {
       return std::sqrt(std::min(1.0, count / slot_count / parameters.ample_share));
     };
-    if (spare_slot_count <= 0 || compute_burst_factor() > 1) return NEVER;
+    if (spare_slot_count <= 0 || compute_burst_factor() >= 2) return NEVER;
     double work = get_standby_work() / compute_factor(spare_slot_count);
     if (is_standby_slot) return count_tokens(work * parameters.standby_slot_threshold_factor);
     if (!lends_ordinary_slots || delay_budget < 0 || idle_slot_count <= 0) return NEVER;
