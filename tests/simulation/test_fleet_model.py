@@ -23,9 +23,8 @@ def test_model_predicts_a_storm_on_the_production_code(tmp_path):
     workload = replace(workload, warmup_s=15, duration_s=45, faults=[storm], requests=requests)
     config = CoreConfig(warm_standbys="always")
 
-    model_samples = ModelRun(
-        compile_model(tmp_path), workload, config, scale=SCALE, pool_count=POOL_COUNT
-    ).collect_samples({})
+    model = ModelRun(compile_model(tmp_path), workload, config, scale=SCALE, pool_count=POOL_COUNT)
+    model_samples = model.collect_samples({})
     samples, counts = FleetRun(workload, config, scale=SCALE, router_count=POOL_COUNT).run_workload()
 
     samples["discarded"] = [counts["discarded_seconds"] / (counts["worker_seconds"] - counts["discarded_seconds"])]

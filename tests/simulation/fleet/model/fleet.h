@@ -18,7 +18,7 @@ constexpr double BATCH_COST_RATIO = 0.15, WORK_PER_SQUARED_TOKEN = 1e-4;
   F(late_cost) F(late_seconds) F(standby_cost) F(reserve_cost) F(quick_worker_slowness) F(exposure_cost) \
   F(standby_speed_cost) F(standby_stream_cost) \
   F(standby_slot_threshold_factor) F(ample_share) F(max_delayed_share) F(at_risk_factor) \
-  F(gain) F(max_share) F(tolerated_difference) F(ample_spare_ratio) \
+  F(gain) F(max_share) F(tolerated_difference) F(ample_available_ratio) \
   F(burst_decay_seconds) F(burst_min_score) F(burst_share) F(max_burst_factor) \
   F(reference_prefill_seconds) F(quick_share) F(max_top_up_tokens) F(max_lag_seconds) F(max_starts_per_round) \
   F(min_gain_seconds)

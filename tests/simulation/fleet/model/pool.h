@@ -15,7 +15,7 @@ struct Pool {
   std::vector<Worker*> workers;  // The connected ones, fastest prefill first.
   std::vector<Pool*> neighbors;
   double median_seconds_per_work = 1, quick_seconds_per_work = 1, prefill_scale = 1, median_slot_count = 1;
-  double slot_count = 1, spare_slot_count = 0, idle_slot_count = 0, delay_budget = 0;
+  double slot_count = 1, available_slot_count = 0, idle_slot_count = 0, delay_budget = 0;
   double burst_score = 0, last_loss_time = 0;
   bool has_reserve = false, lends_ordinary_slots = false;
 
@@ -47,7 +47,7 @@ struct Pool {
       idle_slot_count += std::max(0, worker->count_idle_slots());
       if (worker->unready_standby_work > 0) delayed_count += worker->stream_count;
     }
-    spare_slot_count = slot_count * (1 - parameters.headroom_share) - stream_count;
+    available_slot_count = slot_count * (1 - parameters.headroom_share) - stream_count;
     delay_budget = parameters.max_delayed_share * prefill_scale * stream_count - delayed_count;
   }
 
@@ -65,13 +65,15 @@ struct Pool {
     return 1 + (parameters.max_burst_factor - 1) * std::clamp(ratio, 0.0, 1.0);
   }
 
-  double get_spare_ratio() const { return std::min(spare_slot_count / slot_count, parameters.ample_spare_ratio); }
+  double get_available_ratio() const {
+    return std::min(available_slot_count / slot_count, parameters.ample_available_ratio);
+  }
 
   // Returns the pool that a new stream asks first. `sample` is uniform in [0, 1).
   Pool* select_first_pool(double sample) {
     if (!lends_ordinary_slots) return this;
     auto compute_share = [&](Pool* other) {
-      double difference = other->get_spare_ratio() - get_spare_ratio() - parameters.tolerated_difference;
+      double difference = other->get_available_ratio() - get_available_ratio() - parameters.tolerated_difference;
       return parameters.gain * std::max(0.0, difference) / (neighbors.size() + 1);
     };
     double total_share = 0;
@@ -83,7 +85,7 @@ struct Pool {
   }
 
   Worker* select_first_worker(const Stream& stream) const {
-    if (spare_slot_count <= 0) return nullptr;
+    if (available_slot_count <= 0) return nullptr;
     double work = compute_work(stream.prompt_token_count) / prefill_scale;
     double exponent = std::min(prefill_scale, parameters.max_speed_exponent);
     double quick_limit = has_reserve ? 0 : parameters.quick_worker_slowness * quick_seconds_per_work;
@@ -138,8 +140,8 @@ struct Pool {
     auto compute_factor = [&](double count) {
       return std::sqrt(std::min(1.0, count / slot_count / parameters.ample_share));
     };
-    if (spare_slot_count <= 0 || compute_burst_factor() >= 2) return NEVER;
-    double work = get_standby_work() / compute_factor(spare_slot_count);
+    if (available_slot_count <= 0 || compute_burst_factor() >= 2) return NEVER;
+    double work = get_standby_work() / compute_factor(available_slot_count);
     if (is_standby_slot) return count_tokens(work * parameters.standby_slot_threshold_factor);
     if (!lends_ordinary_slots || delay_budget < 0 || idle_slot_count <= 0) return NEVER;
     return count_tokens(work / compute_factor(idle_slot_count));

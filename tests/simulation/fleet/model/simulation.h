@@ -38,7 +38,7 @@ struct Simulation {
     for (Pool* other : stream.pool->neighbors)
       if (!worker) worker = other->select_first_worker(stream);
     if (!worker) return;
-    worker->pool->spare_slot_count--;
+    worker->pool->available_slot_count--;
     stream.predicted_at = now + ADMISSION_SECONDS + worker->predict_wait_seconds() +
                           worker->predict_prefill_seconds(0, stream.prompt_token_count);
     add_job(*worker, stream, ADMISSION_SECONDS, false);
@@ -84,7 +84,7 @@ struct Simulation {
     return stalls;
   }
 
-  // A stream that finds no slot is interrupted, so the model does not apply to a fleet that loses most of its spare
+  // A stream that finds no slot is interrupted, so the model does not apply to a fleet that loses most of its available
   // slots.
   void drop_worker(Worker& worker) {
     decode_tokens(worker);
@@ -155,7 +155,7 @@ struct Simulation {
       Stream& stream = *worker.jobs[index].stream;
       if (!worker.jobs[index].is_decoding() || stream.token_count < stream.answer_token_count - 1e-6) continue;
       stream.ended_at = now + worker.round_trip_seconds / 2;
-      worker.pool->spare_slot_count++;
+      worker.pool->available_slot_count++;
       remove_job(stream, false);
       remove_job(stream, true);
     }
