@@ -55,3 +55,23 @@ or was lost: only the former stops the clock. Under six kinds of fault in the si
 
 Limits: the skew between two leaders' clocks is part of a takeover's stall. A pause of a router that only relays a stream
 counts once its lease of 1.5 s has expired with no other reader, so not for a client that hedges sooner. The alert on stalls of the event loop covers that.
+
+## The audit's scenarios in CI
+
+Nineteen scenarios were outside `make test`, because they were long or had a limit on a stall that needs a quiet machine.
+
+| Option | Verdict |
+|---|---|
+| Keep the limits | At a load average of 50 to 140, 2 of 132 floods exceeded 0.54 s. The median was 0.24 s, and the longest 0.63 s. |
+| Subtract each process's wait for a CPU | Not built. It misses the hypervisor and a shared disk. |
+| **Add 5 s to each limit in CI, and bound the CPU time of a loop iteration** | Chosen. The bound is 0.5 s in every scenario, and the most in over 300 runs was 0.19 s. |
+
+So CI no longer sees a stall below 5 s that consists of short iterations. The command without slack does, and the simulator bounds the time of a takeover.
+The first runs found [a slow header](work-accounting.md#what-failed). Four other failures had these causes:
+
+| Test | Cause | Evidence |
+|---|---|---|
+| `admission.many_readers` | Its 2,490 readers shared the client's event loop with the measured streams. They now have a thread. | A stall of 3.65 s while no router logged one. On two shared CPUs, 1.5 s before and 0.55 s after. |
+| `admission.many_empty_wallets_flood` | The first burst of empty wallets held the slots for longer than the scenario's 3 s. 884e9fe [fixed that](admission.md). | On one CPU, its parent failed 1 of 3 runs, at requests 0 and 3. The flood itself got 371 to 744 answers of 429, and now none. |
+| `progress.failing_leader_disk_then_dead_follower` | It killed a follower after 9 s, but detecting and replacing the leader takes 8.4 to 9.8 s. It now waits for that, for up to 12 s. | The routers' logs |
+| `test_floods.py` | The flood ran on the test's event loop between a request's connect and its send, so the connection was evicted as idle. | Inferred from a close without a reset. It then passed ten times. |

@@ -6,6 +6,8 @@ import signal
 from collections import Counter
 from pathlib import Path
 
+import aiohttp
+
 from audit.records import JsonObject, Reading
 from audit.scenarios.testbed import (
     ROUTER_HOSTS,
@@ -17,6 +19,7 @@ from audit.scenarios.testbed import (
     describe_outcome,
     is_complete,
     measure_longest_stall,
+    wait_until,
 )
 
 MEBIBYTE = 1 << 20
@@ -195,6 +198,28 @@ async def check_incomplete_bodies(testbed: Testbed) -> None:
     testbed.expect("another wallet is served", is_complete(reading, 5), outcome=describe_outcome(reading))
 
 
+async def read_paths(paths: list[str], api_key: str, measured_tasks: list[asyncio.Task]) -> Counter[int]:
+    """Start 800 readers a second, read until `measured_tasks` are done, and return the statuses."""
+    statuses: Counter[int] = Counter()
+
+    async def read_path(index: int) -> None:
+        await asyncio.sleep(index / 800)
+        async with session.get(ROUTER_URLS[index % 3] + paths[index]) as response:
+            statuses[response.status] += 1
+            while await response.content.readany():
+                pass
+
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0), headers=build_headers(api_key)
+    ) as session:
+        readers = [asyncio.create_task(read_path(index)) for index in range(len(paths))]
+        await wait_until(lambda: all(task.done() for task in measured_tasks), 200)
+        for reader in readers:
+            reader.cancel()
+        await asyncio.gather(*readers, return_exceptions=True)
+    return statuses
+
+
 async def check_many_readers(testbed: Testbed) -> None:
     await testbed.start_agents(2, "--decode-tokens-per-second", 900)
     reader_key, other_key = [await testbed.create_wallet(name) for name in ("reader", "other")]
@@ -203,21 +228,11 @@ async def check_many_readers(testbed: Testbed) -> None:
     running, _ = testbed.open_stream(reader_key, body)
     witnesses = [testbed.open_stream(other_key, build_body(14_000), router_url=url) for url in ROUTER_URLS]
     await asyncio.sleep(1)
-    statuses: Counter[int] = Counter()
-
-    async def read_raw(index: int, path: str) -> None:
-        await asyncio.sleep(index / 800)
-        async with testbed.session.get(ROUTER_URLS[index % 3] + path, headers=build_headers(reader_key)) as response:
-            statuses[response.status] += 1
-            while await response.content.readany():
-                pass
-
-    for index in range(2400):
-        testbed.start_task(read_raw(index, f"/v1/streams/{running.receipt}"))
-    for index in range(45):
-        testbed.start_task(read_raw(index, f"/v1/responses/{ended.receipt}?stream=true"))
-        testbed.start_task(read_raw(index, f"/v1/chat/completions/{ended.receipt}?stream=true"))
-    await asyncio.gather(*(task for _, task in witnesses))
+    paths = [f"/v1/{route}/{ended.receipt}?stream=true" for route in ("responses", "chat/completions")] * 45
+    paths += [f"/v1/streams/{running.receipt}"] * 2400
+    tasks = [task for _, task in witnesses]
+    # On this event loop, the readers would delay the measured streams in the client.
+    statuses = await asyncio.to_thread(asyncio.run, read_paths(paths, reader_key, tasks))
     readings: list[Reading] = [reading for reading, _ in witnesses]
     testbed.expect("other streams complete", all(is_complete(r, 14_000) for r in readings), statuses=statuses)
     testbed.expect_stall("other streams", max(map(measure_longest_stall, readings)), 1)
