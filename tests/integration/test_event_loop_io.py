@@ -7,6 +7,8 @@ TRACER_MODULE = """
 import os, sys, threading, traceback
 
 def report_call(name, target):
+    if isinstance(target, int):
+        target = os.readlink(f"/proc/self/fd/{target}")
     is_file = not str(target).startswith(("/proc/", "/dev/shm"))
     if threading.current_thread() is threading.main_thread() and is_file:
         callers = [frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe())]
