@@ -330,6 +330,11 @@ class Journal:
         if replicas := list(filter(self._replica_set.is_apply_due, self._replicas.values())):
             self._replica_set.replay_entries(replicas)
 
+    def apply_followed_entries(self) -> None:
+        """Call it when no commit waits for this process. Otherwise a later `Append` would wait for this work."""
+        self._context.clock.advance_time()
+        self._replica_set.apply_groups()
+
     def send_entries(self) -> None:
         self._context.clock.advance_time()
         unacknowledged_bytes: dict[ProcessId, int] = {}

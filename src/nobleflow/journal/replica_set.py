@@ -16,7 +16,9 @@ from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
-FOLLOWER_APPLY_COUNT = 12
+FOLLOWER_GROUP_COUNT = 10
+"""`apply_groups` applies a follower's entries once it has this many."""
+FOLLOWER_APPLY_COUNT = 14
 """A serving follower applies entries in groups of up to this many. See journal/cpu-per-request.md."""
 MAX_EAGER_APPLY_COUNT = 16
 """A longer backlog is replayed by `flush`, a slice at a time."""
@@ -70,19 +72,24 @@ class ReplicaSet:
         """Only a leader must go on while the archive queue is behind."""
         return replica.get_unapplied_count() > 0 and (replica.leadership is not None or not self._store.is_congested())
 
-    def is_apply_due(self, replica: Replica) -> bool:
+    def is_apply_due(self, replica: Replica, group_count: int = FOLLOWER_APPLY_COUNT) -> bool:
         """While entries keep coming, the newest is uncommitted. A heartbeat that commits it ends the group."""
         is_following = replica.leadership is None and replica.leader_id is not None and replica.close_notice is None
         is_deferrable = is_following and replica.commit_index < replica.log.last_index and replica.is_serving()
-        return replica.commit_index - replica.applied_index >= (FOLLOWER_APPLY_COUNT if is_deferrable else 1)
+        return replica.commit_index - replica.applied_index >= (group_count if is_deferrable else 1)
 
-    def apply_eagerly(self, replica: Replica) -> None:
+    def apply_groups(self) -> None:
+        for replica in list(self.by_id.values()):
+            if replica.commit_index - replica.applied_index >= FOLLOWER_GROUP_COUNT:
+                self.apply_eagerly(replica, FOLLOWER_GROUP_COUNT)
+
+    def apply_eagerly(self, replica: Replica, group_count: int = FOLLOWER_APPLY_COUNT) -> None:
         if (configuration := replica.excluding_configuration) is not None:
             self.send_configuration(replica.segment_id, configuration, configuration.member_ids)
             self._store.leave_segment(replica.segment_id, configuration)
             self.remove_replica(replica)
             return
-        if not self.is_apply_due(replica):
+        if not self.is_apply_due(replica, group_count):
             return
         if replica.get_unapplied_count() <= MAX_EAGER_APPLY_COUNT:
             while self.can_apply(replica):

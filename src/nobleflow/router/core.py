@@ -251,9 +251,11 @@ class RouterCore:
         if not tick_seconds:
             self._check_timeouts(self._checked_at)
             self._send_messages()
-        elif self._next_stream_check_at - tick_seconds / 2 <= now < self._checked_at + tick_seconds:
-            self._check_streams(self._checked_at, now)
-            self._deliver_local_messages()
+        elif now < self._checked_at + tick_seconds:
+            self.journal.apply_followed_entries()
+            if now >= self._next_stream_check_at - tick_seconds / 2:
+                self._check_streams(self._checked_at, now)
+                self._deliver_local_messages()
 
     def compute_timer_delay(self) -> float:
         """The periodic work runs halfway between two ticks, where it delays no token."""
