@@ -70,8 +70,8 @@ def test_busy_process_batches_frames_and_disk_writes():
 
 
 @pytest.fixture
-def busy_cluster(monkeypatch):
-    """Every process ticks, and the wall clocks differ by thirds of a tick."""
+def busy_cluster(monkeypatch, request):
+    """Every process ticks, and the wall clocks differ by thirds of a tick. The parameter is a CPU utilization."""
     monkeypatch.setattr(core_load, "_IDLE_STREAM_COUNT", -1)
     monkeypatch.setattr(core_load, "_BUSY_STREAM_COUNT", 0)
     cluster = SimulatedCluster()
@@ -80,7 +80,7 @@ def busy_cluster(monkeypatch):
         router.start()
         cluster.advance_time(TICK_SECONDS / 3)
     cluster.run_until(cluster.is_ready)
-    cluster.advance_time(1)
+    report_utilization(cluster, getattr(request, "param", 0.0))
     cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=70, round_trip_seconds=ROUND_TRIP_SECONDS)
     cluster.advance_time(2)
     return cluster
@@ -97,8 +97,6 @@ def measure_latency(cluster, router):
 
 @pytest.mark.parametrize("router_index", [0, 1, 2])
 def test_token_waits_for_one_tick_whether_or_not_it_is_relayed(busy_cluster, router_index):
-    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
-
     assert TICK_SECONDS / 2 < measure_latency(busy_cluster, busy_cluster.routers[router_index]) < TICK_SECONDS + 0.005
 
 
@@ -120,26 +118,32 @@ def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monk
     assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
 
 
-def test_workers_hold_tokens_only_on_a_new_connection_and_while_the_cpu_is_nearly_full(busy_cluster):
-    router = busy_cluster.routers[0]
-    latencies = [measure_latency(busy_cluster, router)]
-    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
-    for utilization in (0.6, 0.9, 0.6):
-        for _ in range(12):
-            router.processes[0].core.report_cpu_utilization(utilization)
-        busy_cluster.advance_time(1)
-        latencies.append(measure_latency(busy_cluster, router))
+def report_utilization(cluster, utilization):
+    for _ in range(16):
+        cluster.routers[0].processes[0].core.report_cpu_utilization(utilization)
+    cluster.advance_time(1)
 
-    assert [latency > 1.5 * TICK_SECONDS for latency in latencies] == [True, False, True, False]
+
+def test_workers_hold_tokens_only_while_the_cpu_is_nearly_full(busy_cluster):
+    for utilization, is_hold_expected in [(0.6, False), (0.92, True), (0.6, False)]:
+        report_utilization(busy_cluster, utilization)
+
+        assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.6 * TICK_SECONDS) == is_hold_expected
+
+
+@pytest.mark.parametrize(("busy_cluster", "is_hold_expected"), [(0.2, False), (0.6, True)], indirect=["busy_cluster"])
+def test_new_worker_holds_tokens_at_first_unless_the_process_has_cpu_to_spare(busy_cluster, is_hold_expected):
+    assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.5 * TICK_SECONDS) == is_hold_expected
+
+    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
+
+    assert measure_latency(busy_cluster, busy_cluster.routers[0]) < TICK_SECONDS + 0.005
 
 
 @pytest.mark.parametrize("router_index", [0, 1])
 def test_tick_grows_by_half_before_workers_hold_tokens_whatever_the_peers_ticks(busy_cluster, router_index):
-    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
-    for utilization, tick_share in [(0.7, 1), (0.8, 1.5), (0.7, 1.5), (0.6, 1)]:
-        for _ in range(12):
-            busy_cluster.routers[0].processes[0].core.report_cpu_utilization(utilization)
-        busy_cluster.advance_time(1)
+    for utilization, tick_share in [(0.8, 1), (0.852, 1.5), (0.7, 1.5), (0.6, 1)]:
+        report_utilization(busy_cluster, utilization)
 
         latency_seconds = measure_latency(busy_cluster, busy_cluster.routers[router_index])
 

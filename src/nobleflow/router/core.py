@@ -32,6 +32,7 @@ from nobleflow.router.core_load import (
     LoadShedder,
     compute_batching_share,
     compute_hold_share,
+    compute_initial_hold_share,
     compute_long_tick,
     compute_tick_share,
 )
@@ -420,7 +421,8 @@ class RouterCore:
 
     def _adapt_batching(self) -> None:
         share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
-        self._sessions.initial_hold_seconds = hold_seconds = share * self._config.max_token_hold_seconds
+        hold_seconds = share * self._config.max_token_hold_seconds
+        self._sessions.initial_hold_seconds = compute_initial_hold_share(self._shedder.utilization) * hold_seconds
         self._sessions.token_hold_seconds = compute_hold_share(self._shedder.utilization) * hold_seconds
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
         if self._shedder.needs_long_tick:

@@ -7,11 +7,11 @@ MAX_TICK_SECONDS = 0.1
 
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
-_LONG_TICK_START_UTILIZATION = 0.78
-_LONG_TICK_END_UTILIZATION = 0.62
-"""A long tick saves about a fifth, so it ends when the usual one would stay just below the first value."""
-_MIN_HOLD_UTILIZATION = 0.82
-_MAX_HOLD_UTILIZATION = 0.9
+_LONG_TICK_START_UTILIZATION = 0.85
+_LONG_TICK_END_UTILIZATION = 0.66
+"""A long tick saves about a sixth, so it ends when the usual one would stay just below the first value."""
+_MIN_HOLD_UTILIZATION = 0.85
+_MIN_INITIAL_HOLD_UTILIZATION = 0.4
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
 _STARVED_LAG_SECONDS = 0.08
@@ -38,7 +38,12 @@ def compute_long_tick(tick_seconds: float, max_hold_seconds: float) -> float:
 
 def compute_hold_share(utilization: float) -> float:
     """If the CPU is nearly full even with long ticks, workers hold tokens too, which saves their packets."""
-    return min(max((utilization - _MIN_HOLD_UTILIZATION) / (_MAX_HOLD_UTILIZATION - _MIN_HOLD_UTILIZATION), 0.0), 1.0)
+    return min(max((utilization - _MIN_HOLD_UTILIZATION) / (_SATURATED_UTILIZATION - _MIN_HOLD_UTILIZATION), 0.0), 1.0)
+
+
+def compute_initial_hold_share(utilization: float) -> float:
+    """A process with CPU to spare, such as one that has restarted and gets its workers back, asks for no hold."""
+    return float(utilization > _MIN_INITIAL_HOLD_UTILIZATION)
 
 
 class LoadShedder:
