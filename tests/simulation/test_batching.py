@@ -6,9 +6,11 @@ from statistics import median
 
 import pytest
 
+from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router import core, core_load
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
+from nobleflow.streams import segment_allocator
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
@@ -116,6 +118,42 @@ def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monk
     busy_cluster.advance_time(10)
 
     assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
+
+
+@pytest.mark.parametrize(("streams_per_segment", "expected_segment_count"), [(1, 4), (100, 2)])
+def test_leader_with_four_open_segments_keeps_each_twice_as_long(
+    monkeypatch, streams_per_segment, expected_segment_count
+):
+    monkeypatch.setattr(segment_allocator, "STREAMS_PER_OPEN_SEGMENT", streams_per_segment)
+    cluster = SimulatedCluster(router_count=5, config=CoreConfig(segment_duration_seconds=2)).start()
+    for _ in range(8):
+        cluster.add_worker(slot_count=5)
+    cluster.advance_time(2)
+
+    def open_streams():
+        clients = [cluster.open_stream(router=cluster.routers[0], answer_length=900, max_tokens=900) for _ in range(4)]
+        cluster.advance_time(3)
+        return {parse_receipt(client.receipt).segment_id for client in clients}
+
+    open_streams()
+
+    assert len(open_streams() | open_streams()) == expected_segment_count
+
+
+def test_follower_applies_entries_between_ticks_and_not_before_its_log_write(busy_cluster, monkeypatch):
+    client = busy_cluster.open_stream(router=busy_cluster.routers[0], answer_length=500, max_tokens=500)
+    busy_cluster.run_until(lambda: client.token_ids)
+    journal = busy_cluster.routers[1].processes[0].core.journal
+    replica = journal._replicas[parse_receipt(client.receipt).segment_id]
+
+    def receive_without_applying(*arguments, receive_message=journal.receive_message):
+        applied_index = replica.applied_index
+        receive_message(*arguments)
+        assert replica.applied_index == applied_index
+
+    monkeypatch.setattr(journal, "receive_message", receive_without_applying)
+    busy_cluster.run_until(lambda: replica.applied_index > 50)
+    assert not client.is_finished
 
 
 def report_utilization(cluster, utilization):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.journal.interface import Member
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, ProcessId, build_receipt
+from nobleflow.streams.config import MAX_SEGMENT_DURATION_SECONDS
 from nobleflow.streams.followers import select_follower_pairs
 from nobleflow.streams.records import Intent
 from nobleflow.streams.segments import Segment, SegmentTable
@@ -42,8 +43,9 @@ class SegmentAllocator:
     def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
         """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
         pair_count = min(len(self._table.context.streams) // STREAMS_PER_OPEN_SEGMENT, MAX_OPEN_SEGMENTS)
-        self._pair_index = (self._pair_index + 1) % min(max(pair_count, 1), len(self._follower_pairs))
-        opened = self._get_open_segment(self._pair_index, now)
+        pair_count = min(max(pair_count, 1), len(self._follower_pairs))
+        self._pair_index = (self._pair_index + 1) % pair_count
+        opened = self._get_open_segment(self._pair_index, pair_count, now)
         segment, stream_index = opened.segment, next(opened.stream_indexes)
         segment.count_allocated_receipt(1)
         if stream_index == MAX_STREAMS_PER_SEGMENT - 1:
@@ -72,14 +74,16 @@ class SegmentAllocator:
         if any(member.process_id == process_id for pair in self._follower_pairs for member in pair):
             self._next_review_at = -inf
 
-    def _get_open_segment(self, pair_index: int, now: float) -> _OpenSegment:
+    def _get_open_segment(self, pair_index: int, open_count: int, now: float) -> _OpenSegment:
         opened = self._open_segments.get(pair_index)
         if opened is None or not opened.segment.accepts_streams:
             followers = self._follower_pairs[pair_index]
             unix_time = self._table.context.ledger.get_receipt_time()
             segment = self._table.get_segment(self._table.journal.open_segment(followers, unix_time))
             segment.start_accepting_streams()
-            expires_at = now + self._table.context.config.segment_duration_seconds
+            # A sealed segment costs an entry in every tick until its last stream ends, so seal at most two per period.
+            duration_seconds = self._table.context.config.segment_duration_seconds * max(open_count / 2, 1)
+            expires_at = now + min(duration_seconds, MAX_SEGMENT_DURATION_SECONDS)
             opened = self._open_segments[pair_index] = _OpenSegment(segment, set(followers), expires_at, count())
         return opened
 
