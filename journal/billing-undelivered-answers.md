@@ -109,7 +109,9 @@ A client closed a hedge while `ACCEPT` committed, and its first attempt got 429.
 the resume window: had it been cancelled, a later repeat would have read an empty answer. Its `END` now says that it is withdrawn, and the
 ledger releases the key too. A repeat that has found the key just before gets 503.
 
-The close can also be in the socket, or on its way, when the receipt is written. We considered treating every quick close, or every quick
-close of a hedge, as a missed receipt. But the manual tells servers to disconnect right after `accepted`. So the evidence is TCP's: the
-client's FIN acknowledged no byte of the response. That costs one `getsockopt` per response. A reset that crosses the receipt, and a close
-behind a proxy that has taken the response, prove nothing, and those streams keep the resume window.
+The close can also be in the socket when the receipt is due. A FIN may be a half-close, but not from our clients, so the router then sends
+them no receipt. A close that crosses the receipt still keeps the resume window: it looks like that of a server that disconnects right after
+`accepted`, as the manual recommends.
+
+**A wrong guess.** Commit f70cef9 also withdrew a stream if the client's TCP had acknowledged no byte of the response. A review then made
+a half-closed client read its receipt and reset before its delayed ACK, and it could not resume. A missing acknowledgement proves nothing.

@@ -1,5 +1,6 @@
 """However the ledger slows, its capacity goes to requests that are accepted, and retries stay few."""
 
+from dataclasses import replace
 from math import inf
 
 import pytest
@@ -51,7 +52,7 @@ def test_wallet_that_overloads_the_ledger_shuts_out_no_other_and_its_repeats_are
         load.start_requests(300, [WALLET_ID])
         load.cluster.advance_time(8)
         accepted = [caller for caller in load.callers if caller.is_accepted and caller.request.wallet_id == WALLET_ID]
-        repeats = [load.cluster.send_request(caller.request) for caller in accepted]
+        repeats = [load.cluster.send_request(replace(caller.request, numbers_attempts=False)) for caller in accepted]
         load.callers.clear()
         load.cluster.advance_time(6)
         callers = [caller for caller in load.callers if caller.request.wallet_id != WALLET_ID]

@@ -199,7 +199,7 @@ def test_background_stream_waits_for_a_caller_that_left_while_its_acknowledgemen
 
 def close_before_receipt(lead_seconds):
     """Return the cluster, and a client with a key that closed this long before its receipt was due."""
-    fields = {"answer_length": 5, "idempotency_key": "key"}
+    fields = {"answer_length": 5, "idempotency_key": "key", "numbers_attempts": True}
     receipt_delay_seconds = list_kill_delays(fields, lambda client: client.receipt)[-3]
     cluster = create_cluster()
     client = cluster.open_stream(router=cluster.routers[0], **fields)

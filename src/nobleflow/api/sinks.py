@@ -5,7 +5,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol, cast
 
-from nobleflow.api.http.liveness import has_closed_before_response, read_tcp_progress
 from nobleflow.api.http.messages import Response
 from nobleflow.api.replies import add_common_headers, convert_exception, send_response
 from nobleflow.api.routing import Request
@@ -149,7 +148,7 @@ class AcceptanceSink(RequestSink):
 class EventStreamSink(_ConnectionSink):
     """Sends the whole response, without a task. It writes to the transport, as the data plane does for tokens."""
 
-    __slots__ = ("_encoder", "_is_chunked", "_is_started", "_row", "_start_progress", "is_resumable")
+    __slots__ = ("_encoder", "_is_chunked", "_is_started", "_row", "is_resumable")
 
     def __init__(self, request: Request, encoder: EventEncoder) -> None:
         super().__init__(request)
@@ -161,7 +160,11 @@ class EventStreamSink(_ConnectionSink):
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._row = output.row
         encoder, transport = self._encoder, self._request.connection.transport
-        self._start_progress = read_tcp_progress(transport.socket)
+        if self._reader and ATTEMPT_HEADER in self._request.head.headers and not transport.is_established():
+            # Our clients never half-close. Only a receipt that is not written is known not to have arrived.
+            self._reader.close(is_by_client=not self._row.next_offset, has_missed_receipt=True)
+            self.handle_disconnect(is_by_client=True)
+            return
         events = encoder.encode_start(info) or encoder.keepalive
         output.connect(transport.write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
         output.queue_token_events(transport.write_queue, transport.handle)
@@ -186,13 +189,9 @@ class EventStreamSink(_ConnectionSink):
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         # Such a client also closes connections that it will resume. Once it has a token, it cancels by the receipt.
-        is_resuming = (
-            self.has_started_reader() and ATTEMPT_HEADER in self._request.head.headers and self._row.next_offset
-        )
-        reader, socket = self._reader, self._request.connection.transport.socket
-        if is_by_client and reader and reader.is_started and has_closed_before_response(socket, self._start_progress):
-            reader.close(is_by_client=not is_resuming, has_missed_receipt=True)
-        super().handle_disconnect(is_by_client=is_by_client and not is_resuming)
+        if self._reader and self._is_started and ATTEMPT_HEADER in self._request.head.headers and self._row.next_offset:
+            is_by_client = False
+        super().handle_disconnect(is_by_client=is_by_client)
         self._request.connection.reset()
 
     def _start_response(self, response: Response) -> None:

@@ -9,9 +9,8 @@ from tests.simulation.cluster.events import OrderedChannel
 
 UPSTREAM_DELAY_SECONDS = 0.001
 
-# The fields state, retransmits, probes, last_ack_recv and bytes_acked of Linux's struct tcp_info.
-_TCP_INFO = struct.Struct("BxBB52xI60xQ")
-_TCP_ESTABLISHED, _TCP_CLOSE_WAIT = 1, 8
+# The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("2xBB52xI")
 
 
 class SimulatedSocket:
@@ -22,8 +21,6 @@ class SimulatedSocket:
     def __init__(self, events):
         self._events = events
         self.silent_since = inf
-        self.state = _TCP_ESTABLISHED
-        self.acknowledged_bytes = 0
 
     def setsockopt(self, *arguments):
         pass
@@ -31,8 +28,7 @@ class SimulatedSocket:
     def getsockopt(self, level, option, size):
         assert (level, option) == (socket.IPPROTO_TCP, socket.TCP_INFO)
         silence_seconds = max(self._events.now - self.silent_since, 0)
-        fields = self.state, min(int(silence_seconds), 255), 0, int(1000 * silence_seconds), self.acknowledged_bytes
-        return _TCP_INFO.pack(*fields)[:size].ljust(size, b"\0")
+        return _TCP_INFO.pack(min(int(silence_seconds), 255), 0, int(1000 * silence_seconds)).ljust(size, b"\0")
 
 
 class SimulatedConnectionTable:
@@ -80,7 +76,7 @@ class ClientTransport:
 
     def send_fin(self):
         """Close the socket, which then answers any data with a reset."""
-        self._is_closed_by_client, self.socket.state = True, _TCP_CLOSE_WAIT
+        self._is_closed_by_client = True
         self._send_upstream(lambda: self._protocol.eof_received(is_tls_alert=False))
 
     def stop_answering(self):
@@ -100,8 +96,6 @@ class ClientTransport:
             self._events.schedule(0, self._receiver.receive_data, bytes(data))
             if self._is_closed_by_client:
                 self._send_upstream(self.close, ConnectionResetError())
-            else:
-                self.socket.acknowledged_bytes += len(data)
 
     def close(self, error=None):
         if not self.is_closing():
@@ -111,6 +105,9 @@ class ClientTransport:
             self._events.schedule(0, self._receiver.handle_server_close)
 
     abort = close
+
+    def is_established(self):
+        return not self._is_closed_by_client
 
     def is_closing(self):
         return self.closed_at < inf or not self._process.machine.is_running

@@ -30,6 +30,8 @@ class StreamRequest:
     idempotency_key: str | None = None
     is_sdk: bool = False
     """Whether the request has the retry count header of OpenAI's SDKs."""
+    numbers_attempts: bool = False
+    """As our clients do."""
 
     @property
     def has_key(self):
@@ -42,6 +44,8 @@ class StreamRequest:
 
     def encode_creation(self, retry_count):
         headers = {"Idempotency-Key": self.idempotency_key} if self.idempotency_key else {}
+        if self.numbers_attempts:
+            headers["Nobleflow-Attempt"] = retry_count
         if self.is_sdk:
             headers["X-Stainless-Retry-Count"] = retry_count
         attempt = replace(self, key_id=self.get_attempt_key_id(retry_count))

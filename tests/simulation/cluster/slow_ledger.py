@@ -81,6 +81,7 @@ class RequestLoad:
             answer_length=ANSWER_LENGTH,
             api="chat" if is_sdk else "native",
             is_sdk=is_sdk,
+            numbers_attempts=not is_sdk,
             idempotency_key=None if is_sdk else f"request{next(self._key_numbers)}",
         )
         self.callers.append(Caller(self, request))
@@ -160,9 +161,7 @@ class Caller:
     def _send_attempt(self):
         cluster = self._load.cluster
         attempt = _Attempt(self, cluster.random.choice(cluster.list_processes()))
-        numbered_header = b"Nobleflow-Attempt: %d\r\nIdempotency-Key" % self.attempt_count
-        data = self.request.encode_creation(self.attempt_count).replace(b"Idempotency-Key", numbered_header)
-        attempt.transport.send_request(data)
+        attempt.transport.send_request(self.request.encode_creation(self.attempt_count))
         self._attempts.append(attempt)
         self.attempt_count += 1
         self._load.counts["attempts"] += 1

@@ -6,7 +6,6 @@ polls each reader's TCP state. See journal/half-open-clients.md.
 
 import socket
 import struct
-from typing import NamedTuple
 
 WRITE_BUFFER_BYTES = 16 << 10
 """The limit on unsent bytes, once in the kernel and once in the transport. Beyond it the reader pauses."""
@@ -22,16 +21,6 @@ _TCP_NOTSENT_LOWAT = 25
 
 # The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
 _TCP_INFO = struct.Struct("2xBB52xI")
-# The fields tcpi_state, tcpi_bytes_acked and tcpi_bytes_received.
-_TCP_PROGRESS = struct.Struct("B119xQQ")
-_TCP_ESTABLISHED = 1
-
-
-class TcpProgress(NamedTuple):
-    state: int
-    acknowledged_bytes: int
-    received_bytes: int
-    """A FIN counts as one."""
 
 
 def configure_listener(listener: socket.socket) -> None:
@@ -55,18 +44,3 @@ def compute_recheck_delay(client_socket: socket.socket) -> float | None:
     if remaining_milliseconds <= 0 and (retransmission_count or probe_count >= _MIN_UNANSWERED_PROBES):
         return None
     return max(remaining_milliseconds, 0) / 1000
-
-
-def read_tcp_progress(client_socket: socket.socket) -> TcpProgress:
-    tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_PROGRESS.size)
-    return TcpProgress(*_TCP_PROGRESS.unpack(tcp_info))
-
-
-def has_closed_before_response(client_socket: socket.socket, start: TcpProgress) -> bool:
-    """Return whether a client that has left closed before anything that was written after `start` reached it.
-
-    A FIN acknowledges all that has arrived. A reset does not, so one that follows `start` proves nothing by itself.
-    """
-    end = read_tcp_progress(client_socket)
-    has_closed = start.state != _TCP_ESTABLISHED or end.received_bytes > start.received_bytes
-    return has_closed and end.acknowledged_bytes == start.acknowledged_bytes
