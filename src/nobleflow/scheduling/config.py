@@ -52,7 +52,7 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """The share of slots that admission leaves free for handoffs."""
     fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.65
     """The shortest stall at which a late worker is replaced; 10% less during losses. Less costs volunteers more pay."""
-    handoff_target_seconds: PositiveSeconds = 0.45
+    handoff_target_seconds: PositiveSeconds = 0.3
     """A handoff takes the slowest worker that is predicted to respond within this time."""
     comparison_threshold_seconds: PositiveSeconds = 0.47
     """If a handoff is predicted to take longer, the neighboring pools are asked for a quicker worker."""

@@ -42,8 +42,8 @@ _LATE_COST = 10.0
 Also times the delay of a standby's prefill, times the stall that its stream risks meanwhile.
 """
 _LATE_SECONDS = 1.4
-_STANDBY_COST = 14.0
-"""For each warm standby in an ordinary slot. Streams and standbys then gather on different workers."""
+_STANDBY_COST = 13.0
+"""Each warm standby costs 1, and this much more in an ordinary slot. Streams then gather on other workers."""
 _RESERVE_COST = 100.0
 _QUICK_WORKER_SLOWNESS = 1.2
 """A pool that is too small for a reserve keeps the last slot of such workers for handoffs, as if a standby had it."""
@@ -51,6 +51,7 @@ _QUICK_WORKER_SLOWNESS = 1.2
 # A standby minimizes the sum of these costs.
 _EXPOSURE_COST = 10.0
 """For each second in which its stream has tokens but no ready standby, times the square of the stall that it risks."""
+_ROUND_TRIP_COST = 3.0
 _STANDBY_SPEED_COST = 10.0
 """For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
 _STANDBY_STREAM_COST = 2.3
@@ -107,14 +108,14 @@ def _bound_first_costs(
             continue
         prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
         cost = _DECODE_COST * worker.ranked_step_seconds * (1 + _BATCH_SLOWDOWN * stream_count)
+        is_slot_kept = worker.seconds_per_work < quick_seconds_per_work and worker.free_slot_count == 1 <= stream_count
+        cost += _STANDBY_COST * (worker.free_slot_count - worker.idle_slot_count + is_slot_kept) + worker.standby_count
         cost = (cost - is_packing * _PACKING_DISCOUNT * min(stream_count, median_slot_count)) / scale
         speed = min(median_seconds_per_work / worker.seconds_per_work, _MAX_RELATIVE_SPEED)
         # Slots are declared, so more than the usual number must not make a worker cheaper.
         used_share = (stream_count + 1) / min(worker.slot_count, median_slot_count)
         cost += _SPEED_COST * speed ** min(scale, _MAX_SPEED_EXPONENT) * used_share
         cost += _INTERFERENCE_COST * prefill_seconds * stream_count
-        is_slot_kept = worker.seconds_per_work < quick_seconds_per_work and worker.free_slot_count == 1 <= stream_count
-        cost += _STANDBY_COST * (worker.free_slot_count - worker.idle_slot_count + is_slot_kept)
         cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve
         costs[index] = cost + _compute_delay_cost(prefill_seconds + worker.round_trip_seconds / scale)
     return costs
@@ -182,7 +183,7 @@ def _bound_standby_costs(
         if not has_slot or not (uses_any_slot or worker.has_free_standby_slot) or worker.is_in_reserve:
             continue
         prefill_seconds = work * worker.seconds_per_work
-        cost = _SHARE_COST * share_per_job * worker.recent_job_count
+        cost = _SHARE_COST * share_per_job * worker.recent_job_count + _ROUND_TRIP_COST * worker.round_trip_seconds
         if not worker.has_free_standby_slot:
             cost += _STANDBY_SPEED_COST * median_seconds_per_work / worker.seconds_per_work
             cost += _STANDBY_STREAM_COST * (worker.used_slot_count - worker.standby_count)

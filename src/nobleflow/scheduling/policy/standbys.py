@@ -7,7 +7,7 @@ from typing import NamedTuple
 from nobleflow.protocol.generation import count_prefill_tokens
 from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerView
 
-_STANDBY_SLOT_THRESHOLD_FACTOR = 0.35
+_STANDBY_SLOT_THRESHOLD_FACTOR = 0.38
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
 _AMPLE_SHARE = 0.1
 """If fewer of the pool's slots are available, or idle, only ever longer contexts get a standby."""

@@ -132,8 +132,7 @@ class SlotAllocator:
         elif holder := self._find_cache_holder(pool, request, now):
             return holder
         elif max_seconds is not None or (request.priority is Priority.HANDOFF and config.predictive_handoff):
-            burst_factor = (1 + pool.compute_burst_factor(now)) / 2
-            target_seconds = min(config.handoff_target_seconds * burst_factor, max_seconds or inf)
+            target_seconds = min(config.handoff_target_seconds * pool.compute_burst_factor(now), max_seconds or inf)
             costs = placement.build_replacement_costs(pool.get_rows(), token_count, target_seconds, now)
         elif config.interference_limit:
             costs = placement.build_first_costs(

@@ -98,9 +98,10 @@ struct Pool {
       bool is_slot_kept = worker->seconds_per_work < quick_limit && free_count == 1 && stream_count > 0;
       double cost =
           parameters.decode_cost * worker->measured_step_seconds * (1 + parameters.batch_slowdown * stream_count);
+      cost +=
+          parameters.standby_cost * (free_count - worker->count_idle_slots() + is_slot_kept) + worker->standby_count;
       cost = (cost - lends_ordinary_slots * parameters.packing_discount * stream_count) / prefill_scale;
       cost += parameters.interference_cost * prefill_seconds * stream_count;
-      cost += parameters.standby_cost * (free_count - worker->count_idle_slots() + is_slot_kept);
       cost += parameters.reserve_cost * worker->is_in_reserve;
       cost += seconds * seconds + parameters.late_cost * std::max(0.0, seconds - parameters.late_seconds);
       cost += parameters.late_cost * prefill_seconds * worker->unready_standby_work * quick_seconds_per_work /
@@ -117,7 +118,7 @@ struct Pool {
   // The result's cost is its predicted time to first token, at most `max_seconds`.
   Choice select_replacement(const Stream& stream, double max_seconds) const {
     double token_count = stream.count_context_tokens(), work = compute_work(token_count);
-    double target_seconds = std::min(parameters.handoff_target_seconds * (1 + compute_burst_factor()) / 2, max_seconds);
+    double target_seconds = std::min(parameters.handoff_target_seconds * compute_burst_factor(), max_seconds);
     auto predict_seconds = [&](Worker* worker) {
       return worker->predict_wait_seconds() + worker->predict_prefill_seconds(0, token_count);
     };
@@ -159,6 +160,7 @@ struct Pool {
       if (!has_slot || worker->is_in_reserve || worker == stream.primary) continue;
       double seconds = worker->get_chunk_wait_seconds() + worker->stream_queue_seconds + worker->standby_queue_seconds;
       double cost = weight * std::max(0.0, seconds + worker->predict_prefill_seconds(0, token_count) - slack_seconds);
+      cost += parameters.round_trip_cost * worker->round_trip_seconds;
       if (!worker->has_free_standby_slot()) {
         cost += parameters.standby_speed_cost * median_seconds_per_work / worker->seconds_per_work;
         cost += parameters.standby_stream_cost * worker->stream_count;
