@@ -6,8 +6,10 @@ import signal
 import subprocess
 from collections.abc import Iterator
 
+import msgspec
 import pytest
 
+from nobleflow.api.operations import ClusterStatus
 from nobleflow.localcluster import RouterNode
 from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, Document, Probe, ProbeFactory, Stream
@@ -142,10 +144,7 @@ async def test_status_fails_until_a_replaced_disk_holds_every_stream(start_probe
     await probe.wait_for_segment_phase(stream, "closed")
 
     async def is_healthy() -> bool:
-        status = await get_status(probe)
-        return {router["state"] for router in status["routers"]} == {"serving"} and not (
-            status["totals"]["degraded_segment_count"] or status["totals"]["missing_copy_count"]
-        )
+        return msgspec.convert(await get_status(probe), ClusterStatus).is_healthy()
 
     for router in cluster.routers:
         await cluster.kill([router])
