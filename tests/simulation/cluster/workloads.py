@@ -7,6 +7,7 @@ from tests.simulation.cluster.responses import NativeResponse
 
 OTHER_WALLET_ID = "other"
 POOR_WALLET_ID = "nearly-empty"
+CPU_UTILIZATIONS = (0.5, 0.92, 0.92, 0.7)
 
 
 def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1):
@@ -41,7 +42,16 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
         router.clock_rate = random.uniform(0.99, 1.01)
         # Whole seconds keep the routers' ticks aligned.
         router.unix_offset_seconds = random.choice([random.uniform, random.randint])(-30, 30)
+    vary_cpu_utilization(cluster)
     return cluster.start()
+
+
+def vary_cpu_utilization(cluster):
+    """From now on, each process passes through the usual tick, the long one and the workers' hold, in its own phase."""
+    cluster.events.schedule(0.25, vary_cpu_utilization, cluster)
+    for process in cluster.list_processes():
+        phase = (process.info.boot_id + int(cluster.events.now / 2)) % len(CPU_UTILIZATIONS)
+        process.machine.call_later(0, process.core.report_cpu_utilization, CPU_UTILIZATIONS[phase])
 
 
 def add_small_worker(cluster):
