@@ -28,7 +28,13 @@ tokens needs about 0.4 s there. A waiting reader renews its lease as paused, or 
 
 The [tick of 60 ms](tick.md) made that cost six times as large. 48 simultaneous resumes of 32,000 tokens take 8.5 s, against about 5
 for 0.2.0 and 1.6 without ticks, all on a busy machine. Eight parts per tick gave 4.9 s, but would delay live tokens. So replay is now
-a step of its own, eight times per tick, and no longer runs between the workers' reads and the proposal.
+a step of its own, eight times per tick, and no longer runs between the workers' reads and the proposal. Commit 4acaadf
+ran alternately with its parent, at a load average of over 50. The second run after the change met a slow host.
+
+| 48 simultaneous resumes of 32,000 tokens | Before, s | After, s | Other streams' longest gap, ms, before | After |
+|---|---|---|---|---|
+| Native API | 11.1, 9.3, 9.9 | 2.3, 3.5, 2.3 | 57, 59, 57 | 59, 85, 60 |
+| Responses API | 11.3, 10.4, 12.8 | 5.1, 13.2, 3.6 | 172, 62, 89 | 63, 404, 51 |
 
 ## Free requests stalled paid streams
 Four parts per flush bounded only the later parts of a backlog. The first came with the subscription, a receipt could

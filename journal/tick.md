@@ -55,8 +55,8 @@ the settings do. One run each, none with a violation.
 - **Without a hold, workers send twice the frames.** The load generator paid 20 to 24 µs per token instead of 16 to 18. On the
   one real network path, that of a killed router's clients and workers, the machine sent 60,000 packets/s and dropped 10,000 more.
 
-So the default is 60 ms without a hold, and the hold is the reserve. It grows from 0 to 100 ms as a process's CPU goes from
-70 to 85%. A worker that joins a busy process gets the whole hold for 30 s, because many join when a router fails.
+So the default is 60 ms without a hold. At first the hold was the only reserve, and grew from 0 to 100 ms as a process's CPU went
+from 70 to 85%. A worker that joins a busy process gets the whole hold for 30 s, because many join when a router fails.
 
 ## Two later comparisons
 
@@ -70,10 +70,51 @@ the default and one variant, in opposite orders. All eight runs were valid.
 
 Waiting for the peers saves 5% and, against our guess, lowers the p99 too. A later hold gained nothing.
 
+## A longer tick as the first reserve
+
+The hold is a poor reserve. One of less than a tick saves packets but no write, and the whole hold adds 100 ms. A tick of
+70 ms instead of 60 saves 7% for 10 ms. The first version rejected a longer tick, because ticks of different lengths do not
+coincide, so a follower would wait for entries that are not due.
+
+| Option | Verdict |
+|---|---|
+| The whole cluster agrees on one length | One slow machine would delay every stream. |
+| A busy process skips every second tick | The ticks still coincide, but it adds 60 ms, and timers that run in ticks would be too late. |
+| **Each process chooses 60 or 90 ms, and every frame names the length** | Chosen. A barrier waits only for peers with an equal tick. The others' entries get a log write of their own. |
+
+Commit 8bfecc2 ran beside the earlier policy, at 66,000 TLS tokens/s on each of three routers, which is about 80% of their CPU:
+
+| | Server µs per token | Added latency p50 / p99, ms |
+|---|---|---|
+| 60 ms and the hold | 13.2 | 89 / 241 |
+| 90 ms from 78% CPU, and the hold from 82% | 12.7 | 82 / 219 |
+
+That is one pair, and a smaller gain than we expected. In a second pair the host was contended: both runs were saturated and
+invalid, with a p99 of 0.73 s for the hold and 1.07 s for the long tick. The long tick also saves none of the workers' packets.
+
+**Wrong guess:** that 78% was late enough. At half the peak, on 16 machines of three processes, a storm kept the cores about 73% busy,
+and the p99 was 148 ms. So both reserves now start at 85%, and the long tick ends below 66%. A process under 40%, such as one
+that has restarted and gets its workers back, no longer asks joining workers for a hold. Neither change was timed by itself.
+
+## Where a token waits
+
+A token waits for one tick boundary, on any path, and then for these steps. The figures are milliseconds after the
+boundary, as median and 97th percentile, at commit 8bfecc2 with TLS:
+
+| Tokens/s per process | Workers read | Entries proposed | Log written | Clients' writes start | They end | Added latency p50 / p99 |
+|---|---|---|---|---|---|---|
+| 24,000, eight routers | 6 / 11 | 7 | 16 | 17 / 32 | 22 / 38 | 49 / 89 |
+| 36,000, three routers | 9 / 16 | 10 | 16 | 19 / 37 | 29 / 48 | 51 / 100 |
+| 66,000, with the long tick | 21 / 50 | 24 | 41 | 44 / 80 | 65 / 101 | 82 / 219 |
+
+The log write started 4 to 14 ms after the proposal. Part of that was the follower's own work: it applied a group of earlier
+entries when an append arrived, before the write for which every leader waited. It now applies them between two ticks.
+
+The periodic review of streams also ran twice: between two ticks, as intended, and again before the next proposal, because
+the first did not advance the period.
+
 ## Not built
 
-- **A tick that grows beyond 60 ms with the load.** Ticks of different lengths do not coincide, so a follower would wait for
-  entries that are not due. A hold of 100 ms halves a stream's writes as a doubled tick does, and needs no agreement.
 - **Workers that send in phase with the tick.** With 5 ms of jitter they need a guard of 15 to 20 ms, and must send at each
   step inside it. By calculation that saves a quarter of the frames, and it needs new workers.
 - **A proposal for every stream's first token.** By calculation it would make 60 more commits per second beside 17 ticks, to
