@@ -86,6 +86,7 @@ seconds, for Poisson losses:
 | 4 s; 1 | 13.6; 1,950 | 5.3; 1,740 | 1.4; over 9,000 |
 | 8 s; 0.5 | 10.6; 950 | 5.0; 1,620 | 1.9; over 9,000 |
 
+[A later measurement](standby-cost.md#other-workloads) found far more false alarms at scale 1 than this table.
 A small fleet cannot know sooner: its storm is one loss every 2 s. The model gives 0.93 s at scale 0.03, and 0.85 s if the alarm
 is already raised. With pools of 100, which have five fast workers each, it gives 0.95 s even then.
 

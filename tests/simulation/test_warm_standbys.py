@@ -5,7 +5,7 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.protocol.worker import Assign, Move
+from nobleflow.protocol.worker import Assign, Move, Prepare
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.scheduling.workers import history
 from tests.simulation.cluster.behaviors import FakePrefill
@@ -378,6 +378,24 @@ def test_handoff_prefers_the_slot_of_a_stream_without_a_token_to_a_far_slower_wo
 
     assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
     assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 2
+
+
+@pytest.mark.usefixtures("single_pool")
+def test_handoff_avoids_a_far_slower_worker_also_while_its_first_candidate_does_not_answer():
+    cluster = create_cluster(warm_standbys="never", slot_count=1)
+    client, worker = start_stream(cluster, prompt_length=2000)
+    open_stream(cluster, prompt_length=6000)
+    cluster.advance_time(0.1)
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=400)
+    agent = cluster.add_worker(router=cluster.routers[0]).agent
+    handle_frame = agent.handle_frame
+    agent.handle_frame = lambda frame: isinstance(frame, Prepare) or handle_frame(frame)
+    cluster.advance_time(0.3)
+    worker.drop()
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 3
 
 
 @pytest.mark.parametrize("kills_leader", [False, True])

@@ -124,7 +124,9 @@ class Candidates:
     def build_slot_request(self, query: SlotQuery, primary: JobProxy | None, slack_seconds: float = 0.0) -> RequestSlot:
         stream, excluded_ids = self._stream, self._list_excluded_worker_ids(primary)
         is_needed = query.priority <= Priority.FIRST_WORKER and query.max_first_token_seconds is None
-        is_stalling = is_needed and stream.next_offset > 0 and not self.jobs
+        # While one job at a time is tried, a search beside it means that it has not answered.
+        has_other_job = bool(self.jobs) and self.attempts.count_parallel_jobs() > 1
+        is_stalling = is_needed and stream.next_offset > 0 and not has_other_job
         return RequestSlot(
             stream.receipt,
             self.pool_key,
