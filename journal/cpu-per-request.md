@@ -176,3 +176,83 @@ and an otherwise idle 32-core virtual machine. The four pairs saved 15, 26, 23 a
 
 **A wrong guess:** that a small fleet would do as the harness. Placement and prefill reports only show with the peak's
 workers and prompts.
+
+## Fourth round: the whole request, with TLS
+
+The target was half of release 0.2.0's cost, from the accept to the close, on all three members. **It was missed: 0.85.** Of that
+gain, this round's changes are 6 to 9%.
+
+### Method
+`python -m benchmarks.cpu_budget` runs three TLS routers at 1/64 of the peak each. The kernel signals each event loop after every
+0.5 ms of its CPU time, and a handler records the Python frames. Unlike a timer, that costs nothing per call. Unlike a sampler in
+Python, it sees a system call or a library where it runs. The ledger's process and the routers' other threads are not included.
+
+Four clusters ran at once, on eight cores each of a 32-core AMD EPYC virtual machine, three times. The runs end with the sampling, so
+no checker judged them. In the second, 0.2.0 was overloaded and refused 12% of the requests, so the rows are means of the other two.
+
+| µs per request | 0.2.0, Python 3.11 | 9ea70c7, Python 3.14 | **c1569f4, Python 3.14** | Accepting in every second tick |
+|---|---|---|---|---|
+| The handshake, and reading the request | 712 | 610 | 617 | 570 |
+| Accept, read queue, liveness, close | 386 | 378 | 346 | 306 |
+| HTTP, authentication, the prompt | 329 | 338 | 280 | 261 |
+| Admission and the ledger's client | 215 | 201 | 216 | 192 |
+| Placement and the slot | 286 | 260 | 202 | 176 |
+| The leader and its handoff | 342 | 284 | 292 | 284 |
+| Commands to the worker, and its `Accepted` | 232 | 202 | 177 | 172 |
+| Prefill progress, first and last token | 159 | 146 | 50 | 50 |
+| The reader | 121 | 87 | 95 | 88 |
+| Decoding and applying entries on three members; archive; snapshots | 270 | 284 | 292 | 290 |
+| Young collections | 54 | 56 | 60 | 58 |
+| **The sum in each run** | 3,323, 4,137, 2,887 | 3,088, 2,991, 2,602 | **2,820, 2,753, 2,436** | 2,586, 2,513, 2,307 |
+
+The sums leave out a request's six writes, which now share the tokens' system calls and cannot be told from them. Together with
+pings, they took 506 µs in 0.2.0, and queueing them now takes 102. If sending them were free, the ratio would be 0.75.
+On Python 3.11 the new code costs 7 to 15% more than on 3.14.
+
+### Changes
+| Change | Commit | Bytecodes per request, simulated | Its row, µs |
+|---|---|---|---|
+| The ingress kernel records prefill progress, samples the speed and moves the step deadline. A control frame no longer searches the queued reports. | 7776a70 | 29,781 to 24,787 | -96, and -38 for `Accepted` |
+| Kernels bound the placement cost of every worker from its row, for handoffs and standbys too. The whole pool is compared, not a sample. | 3cba6e2 | 24,787 to 20,283 | -58 |
+| A small buffered body reserves no memory, and its brackets are counted with `memchr` | 9a5395d | | -58 |
+| A queued connection leaves its epoll set only when a second poll finds it | a265b79 | | -32 |
+| `Prepare` is sent when the ledger answers, not at the next tick | c7631a2 | | About +13 |
+
+With the first, second and last of these, the simulated `evening-peak` has a first token after 0.877 s instead of 0.918 at the median,
+and after 2.43 s instead of 2.39 at p99 (14,853 streams of three seeds).
+
+### The alternative: larger batches
+Commit 640f5ca accepts connections in every second tick, so 7 requests instead of 4 pass through each step together. The next commit
+removes it.
+
+| Accepting every | Cost against the same run's baseline | Mean wait added, by calculation |
+|---|---|---|
+| 2 ticks | 0.92, 0.91, 0.95 | 30 ms |
+| 8 ticks | 0.84, 0.81, 0.86 | 210 ms |
+
+Two ticks save 2% of a router. Every first token and every resume after a router's failure would pay for that.
+
+### Tried without a gain, or not built
+The attempts are one run each, with a variant on each of three routers, on a busy host.
+
+| Option | Result |
+|---|---|
+| mimalloc for Python's objects; mimalloc for `malloc` | Within 3% |
+| Young collections after 60 allocations, while the objects are warm | The same total |
+| One read batch of 20 ms, so that handshakes run in a row | The read queue fell from 277 to 210 µs; the handshake and the total did not |
+| Only one signature algorithm; only TLS 1.3 | 191 and 195 µs instead of 196, for a warm first flight in a loop |
+| Placement's fields adjacent in the row | Nothing. Prefetching the rows took a cold scan of 470 workers from 102 to 46 µs, and is kept. |
+| No `INTENT`: a new leader has the ledger withdraw what its segment did not accept | Not built. It saves a commit before the first token, but each takeover would scan a segment's receipts in the ledger. |
+| Reading a few connections together, without the read queue | Not built. An estimated 120 µs, but their time could no longer be [charged to each cause](work-accounting.md). |
+| A router's processes accept in turns from one listener | Not built. It gives larger batches without a wait, but a paused process would delay the others' clients. |
+
+### What remains, and why
+The profile is flat. Apart from the handshake, the collector and the decoding of entries, no function takes over 40 µs by itself.
+Of 1,400 µs in the control code, 720 were in the interpreter's own loop. The handshake's first flight takes 196 µs in a loop, and all
+of its row about 600 in a router, where only about 130 are cryptography.
+
+Half of 0.2.0 is 1,550 µs. The first three rows are 1,240 before a request reaches the core. So the core would have to fall from
+1,380 to 310, while the two steps that moved to rows fell by 66% and 22%. The leader's and the followers' states are still objects.
+
+**A wrong guess: that the count of bytecodes predicts the time.** It fell by 32%, and the time by 8%. The removed bytecodes were loops
+and repeated events, which run on warm code. Those that remain run once for each request.
