@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from math import remainder
 from statistics import median
 
 import pytest
@@ -154,6 +155,23 @@ def test_follower_applies_entries_between_ticks_and_not_before_its_log_write(bus
     monkeypatch.setattr(journal, "receive_message", receive_without_applying)
     busy_cluster.run_until(lambda: replica.applied_index > 50)
     assert not client.is_finished
+
+
+def test_proposal_between_ticks_leaves_a_new_streams_records_to_the_tick(busy_cluster, monkeypatch):
+    router = busy_cluster.routers[0]
+    ticks, journal, phases = router.processes[0].core._ticks, router.processes[0].core.journal, []
+
+    def record_phase(*arguments, propose_entry=journal.propose_entry):
+        phases.append(remainder(ticks.get_tick_time(), TICK_SECONDS))
+        propose_entry(*arguments)
+
+    monkeypatch.setattr(journal, "propose_entry", record_phase)
+    client = busy_cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    while not client.receipt:
+        ticks.request_proposal()
+        busy_cluster.advance_time(0.005)
+
+    assert len(phases) >= 2 and max(map(abs, phases)) < 0.005
 
 
 def report_utilization(cluster, utilization):

@@ -402,9 +402,9 @@ class RouterCore:
             self._relay_receiver_ids = receiver_ids
             self._send_messages()
 
-    def _propose_entries(self) -> None:
+    def _propose_entries(self, is_between_ticks: bool) -> None:
         self._deliver_local_messages()
-        self._table.propose_entries()
+        self._table.propose_entries(is_between_ticks)
         if self._ticks.tick_seconds:
             self.journal.send_entries()
         else:

@@ -99,10 +99,11 @@ class TickSchedule:
         timers: Timers,
         *,
         read_input: Callable[[], None],
-        propose_entries: Callable[[], None],
+        propose_entries: Callable[[bool], None],
         write_log: Callable[[], None],
         replay_backlogs: Callable[[], None],
     ) -> None:
+        """`propose_entries` is told whether the call is between two ticks."""
         self.tick_seconds = 0.0
         """0 while the process is idle."""
         self.run_barrier = _Barrier(clock, timers, self._run_proposal)
@@ -195,13 +196,13 @@ class TickSchedule:
     def _run_proposal(self) -> None:
         self._is_extra_proposal_requested = False
         self._is_proposal_pending, self._is_write_requested = False, bool(self.tick_seconds)
-        self._propose_entries()
+        self._propose_entries(False)
         self.entry_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
 
     def _run_extra_proposal(self) -> None:
         if self._is_extra_proposal_requested and not self._is_proposal_pending:
             self._is_extra_proposal_requested = False
-            self._propose_entries()
+            self._propose_entries(True)
 
     def _start_write(self) -> None:
         if self._is_write_requested:

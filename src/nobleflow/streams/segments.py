@@ -20,7 +20,7 @@ from nobleflow.protocol.ledger import ReleaseSegment, WithdrawReservation
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
-from nobleflow.streams.records import Intent, Open, Record, Reject, Tokens, encode_records
+from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, encode_records
 from nobleflow.streams.snapshots import build_parts, restore_parts
 from nobleflow.streams.state import StreamState, apply_entry, decode_archived_digest
 
@@ -121,6 +121,11 @@ class Segment:
             self._commit_deadline = min(self._commit_deadline, now + _COMMIT_TIMEOUT_SECONDS)
             self._table.journal.propose_entry(self.segment_id, entry)
         self._entries.clear()
+
+    def may_end_stall(self) -> bool:
+        return bool(self._entries) or any(
+            type(record) is Tokens or (type(record) is Assign and record.epoch > 1) for record in self._records
+        )
 
     def handle_commit(self) -> None:
         self._commit_deadline = inf
@@ -285,9 +290,10 @@ class SegmentTable:
         self._dirty_segments[segment] = None
         self.events.request_flush()
 
-    def propose_entries(self) -> None:
-        segments, self._dirty_segments = self._dirty_segments, {}
-        for segment in segments:
+    def propose_entries(self, is_between_ticks: bool) -> None:
+        """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
+        for segment in [item for item in self._dirty_segments if not is_between_ticks or item.may_end_stall()]:
+            del self._dirty_segments[segment]
             segment.propose_entries()
 
     def force_close(self, segment_id: SegmentId) -> None:

@@ -53,7 +53,7 @@ class Process:
         self.schedule.request_proposal()
         self.schedule.run_barrier.record_frame(sender_id)
 
-    def _propose_entries(self):
+    def _propose_entries(self, is_between_ticks):
         self.proposal_times.append(round(self._now * 1000))
         self.schedule.request_write()
 
