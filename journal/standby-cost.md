@@ -74,7 +74,8 @@ unaffected streams' p99 was 0.298 s, after 0.33 at twice the scale.
 
 Older rules that stay, by the p99 without them: new streams avoid standbys' workers (1.207), neighbors' offers (0.975), any reserve (0.894),
 load sharing (0.878), and a threshold that rises when slots are scarce (0.876). The cost of a late first token takes its p99 from 3.09 to 2.33 s.
-The costs of evictions and of disruption, and a standby's cost for its prefill time, gained nothing in the draft and are deleted. Keeping a quick
+The costs of evictions, and a standby's cost for its prefill time, gained nothing in the draft and are deleted. So was the cost of a huge prompt beside other streams,
+wrongly: no tuned workload has such prompts, and an audit scenario then slowed a stream to 5 tokens/s. It is back, with a test. Keeping a quick
 worker's last slot gains 0.06 s in pools of 100 and nothing in pools of 312, so it now applies only where there is no reserve.
 
 ## The frontier

@@ -326,6 +326,18 @@ def test_prefill_of_a_new_stream_barely_stalls_the_others():
     assert client.get_longest_stall() < 0.3
 
 
+def test_huge_prompt_takes_an_idle_worker_although_a_busy_one_is_faster():
+    cluster = create_cluster(worker_count=1, warm_standbys="never", prefill_tokens_per_second=2500)
+    start_stream(cluster, prompt_length=20)
+    idle_worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(0.3)
+
+    open_stream(cluster, prompt_length=30_000)
+    cluster.advance_time(0.5)
+
+    assert idle_worker.agent.jobs
+
+
 def test_long_prompt_gets_the_fast_worker_and_a_short_one_leaves_it_free():
     cluster = create_cluster(worker_count=4, warm_standbys="never")
     fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)

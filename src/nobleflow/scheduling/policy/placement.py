@@ -35,7 +35,7 @@ _BATCH_SLOWDOWN = 0.8
 _PACKING_DISCOUNT = 5.0
 """For each stream of the worker, while standbys need slots. They then find workers on which they delay no stream."""
 _INTERFERENCE_COST = 2.5
-"""For each second of prefill and each stream that it delays."""
+"""For each second of prefill and each stream that it delays. For a huge prompt it is squared, as its delay is."""
 _LATE_COST = 10.0
 """For each second by which the first token is later than `_LATE_SECONDS`.
 
@@ -115,7 +115,8 @@ def _bound_first_costs(
         # Slots are declared, so more than the usual number must not make a worker cheaper.
         used_share = (stream_count + 1) / min(worker.slot_count, median_slot_count)
         cost += _SPEED_COST * speed ** min(scale, _MAX_SPEED_EXPONENT) * used_share
-        cost += _INTERFERENCE_COST * prefill_seconds * stream_count
+        disruption_factor = max(1.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS / 2)
+        cost += _INTERFERENCE_COST * prefill_seconds * stream_count * disruption_factor
         cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve
         costs[index] = cost + _compute_delay_cost(prefill_seconds + worker.round_trip_seconds / scale)
     return costs

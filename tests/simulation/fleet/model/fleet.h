@@ -16,7 +16,7 @@ constexpr double BATCH_COST_RATIO = 0.15, WORK_PER_SQUARED_TOKEN = 1e-4;
   F(comparison_threshold_seconds) F(max_interference_seconds) \
   F(speed_cost) F(max_speed_exponent) F(decode_cost) F(batch_slowdown) F(packing_discount) F(interference_cost) \
   F(late_cost) F(late_seconds) F(standby_cost) F(reserve_cost) F(quick_worker_slowness) F(exposure_cost) \
-  F(standby_speed_cost) F(standby_stream_cost) F(round_trip_cost) \
+  F(standby_speed_cost) F(standby_stream_cost) F(round_trip_cost) F(disruptive_prefill_seconds) \
   F(standby_slot_threshold_factor) F(ample_share) F(max_delayed_share) F(at_risk_factor) \
   F(gain) F(max_share) F(tolerated_difference) F(ample_available_ratio) \
   F(burst_decay_seconds) F(burst_min_score) F(burst_share) F(max_burst_factor) \

@@ -101,7 +101,8 @@ struct Pool {
       cost +=
           parameters.standby_cost * (free_count - worker->count_idle_slots() + is_slot_kept) + worker->standby_count;
       cost = (cost - lends_ordinary_slots * parameters.packing_discount * stream_count) / prefill_scale;
-      cost += parameters.interference_cost * prefill_seconds * stream_count;
+      double disruption_factor = std::max(1.0, prefill_seconds - parameters.disruptive_prefill_seconds / 2);
+      cost += parameters.interference_cost * prefill_seconds * stream_count * disruption_factor;
       cost += parameters.reserve_cost * worker->is_in_reserve;
       cost += seconds * seconds + parameters.late_cost * std::max(0.0, seconds - parameters.late_seconds);
       cost += parameters.late_cost * prefill_seconds * worker->unready_standby_work * quick_seconds_per_work /
