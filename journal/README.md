@@ -18,6 +18,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
+| [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |

@@ -130,3 +130,5 @@ The worst streams were those of the two busiest new leaders, which ran at 95% CP
 
 Journaling for a second without a reader would spare a returning reader one commit. We did not build it, because a client that never
 returns would pay for those tokens.
+
+[The phases of a failover](failover-phases.md) continues from here.

@@ -20,7 +20,9 @@ STARTUP_SECONDS = 15.0
 class BatchBudget:
     """The tables of a process share one, so that neither takes the other's batches for other work."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_failing_peer: Callable[[], bool] = lambda: False) -> None:
+        """Only `has_failing_peer` allows a burst, which any other storm of handshakes would use to stall streams."""
+        self._has_failing_peer = has_failing_peer
         self._startup_end_time = time.monotonic() + STARTUP_SECONDS
         self._queue_seconds = self._credit_seconds = 0.0
         self._credited_at = time.monotonic()
@@ -40,4 +42,5 @@ class BatchBudget:
         if now < self._startup_end_time:
             return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
         burst_seconds = min(BURST_WORK_SHARE * other_seconds, self._credit_seconds, STARTUP_BATCH_SECONDS)
-        return max(min(OTHER_WORK_SHARE * other_seconds, MAX_BATCH_SECONDS), burst_seconds, MIN_BATCH_SECONDS)
+        seconds = min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
+        return burst_seconds if burst_seconds > seconds and self._has_failing_peer() else seconds

@@ -81,7 +81,7 @@ class Driver:
             host=self,
         )
         self.core = guard_methods(core)
-        budget = BatchBudget()
+        budget = BatchBudget(lambda: bool(core.journal.list_failing_peers()))
         self.client_connections, self.worker_connections = ConnectionTable(budget), ConnectionTable(budget, self.core)
         self.read_worker_sockets = self.worker_connections.poll
         self.defer_worker_reads = self.worker_connections.set_deferred

@@ -132,7 +132,8 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
     assert list(counts.values())[-2] == pytest.approx(batch_seconds / 0.003, abs=1)
 
 
-def test_saved_credit_lets_one_burst_exceed_the_share_of_a_saturated_process(cpu_clock):
+@pytest.mark.parametrize(("has_failing_peer", "expected_share"), [(True, 0.6), (False, 0.2)])
+def test_one_burst_exceeds_the_usual_share_only_after_a_peer_has_failed(cpu_clock, has_failing_peer, expected_share):
     def measure_queue_share(queue_seconds):
         started_at, used_seconds = cpu_clock.seconds, 0.0
         while used_seconds < queue_seconds:
@@ -143,10 +144,10 @@ def test_saved_credit_lets_one_burst_exceed_the_share_of_a_saturated_process(cpu
             used_seconds += batch_seconds
         return used_seconds / (cpu_clock.seconds - started_at)
 
-    budget = BatchBudget()
+    budget = BatchBudget(lambda: has_failing_peer)
     for _ in range(2):
         cpu_clock.seconds += 60
-        assert measure_queue_share(1.0) == pytest.approx(0.6)
+        assert measure_queue_share(1.0) == pytest.approx(expected_share)
         measure_queue_share(0.3)
         assert measure_queue_share(5.0) == pytest.approx(0.2, abs=0.005)
 
