@@ -27,7 +27,7 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
     early_decode: bool = True
     """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
-    # In the model of game-release's storm (journal/standby-cost.md), where a calm day's answers take 14.6 s:
+    # In the model of game-release's storm (journal/standby-cost.md), where a calm day's answers take 14.7 s:
     #
     #                   Stall p99   Mean duration   Dip in throughput   Discarded worker time
     #   never           1.24 s      14.8 s          None                None
