@@ -86,8 +86,34 @@ Redirecting clients to the leader was not built: behind a load balancer or `SO_R
 
 ## What still grows
 
-A client that resumes reaches an arbitrary process, which needs a frame per tick from the leader: about 55 frames a second
-when calm, with its leases. That follows the load and not the size, but the links that it opens follow the size.
+On machines, 128 processes sent 3,760 packets a second per machine when calm, and 16 sent 2,960. The simulator now counts the frames
+to non-neighbors apart. The full load would take it about ten hours at 1,024 processes, so `--workers 10 --emulated-workers 280` keeps what
+causes frames (the tick, four open segments and the number of resuming clients) and drops most other streams. One seed each, at
+c268c84; the first row is from just before it.
+
+| Processes | Load | Frames: calm / storm | Of the storm's, to non-neighbors | Links opened in the storm |
+|---|---|---|---|---|
+| 16 | Full, 610 to 660 streams | 207 / 344 | 60 | 0.0 |
+| 64 | Full, 620 to 670 streams | 221 / 365 | 101 | 1.7 |
+| 16 | Emulated | 214 / 258 | 59 | 0.1 |
+| 128 | Emulated | 232 / 295 | 105 | 2.7 |
+| 1,024 | Emulated | 232 / 303 | 113 | 4.2 |
+
+The emulation matches the frames to non-neighbors. It has too few to neighbors, because it has few standbys, but a process has six neighbors
+at any size. So **1,024 processes would send about 376 frames in the storm:** 263 to neighbors, as 64 do at full load, and 113 to others.
+
+Nearly all growth comes from clients that resume. They reach an arbitrary process, which needs a frame per tick from the leader. Among 16
+that is a neighbor almost half of the time, and among 128 hardly ever, so the cost has an upper limit and 128 is close to it.
+Such frames go one way, so each probably also costs a TCP acknowledgement. Gossip stays at 16 frames, and only [its bytes grow](gossip-topology.md#1024-processes).
+
+| Option, at 128 processes | Gain | Outcome |
+|---|---|---|
+| The echo of a delay probe waits for the next renewal | 3 frames | Kept |
+| A resume first asks only the segment's first member | 5 to 8 frames to non-neighbors, and 1.2 links instead of 2.7 | Built and dropped. A killed router's streams then ask the dead member first: their median stall rose from 0.24 to 0.30 s. |
+| Tokens go to non-neighbors in every second tick | About 25 frames, on paper | Not built. It holds tokens back beyond the 100 ms of added latency. |
+| Idle links stay open for longer than 10 s | Most handshakes, on paper | Not built. The open links would grow with the cluster. |
+
+At 200 µs each, the 18 to 37 further frames of 128 processes are under 1% of a core, so they do not explain a CPU ratio of 1.08 to 1.13.
 Rebalancing reads every peer's load every 2 s, and a draining process in every tick.
 
 ## Uneven clusters
