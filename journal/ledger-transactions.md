@@ -143,3 +143,25 @@ maximum. The next table is from a 32-core machine that other jobs shared.
 An audit or a `pg_dump` blocks no write, but holds a snapshot, so writes slow down the longer it runs. During a 27 s audit
 at about the peak, the median batch went from 19 to 25 ms. In a run where the audit had real-time priority too, p99 was
 863 ms. A week of the peak is 2.4 billion receipts, which was not tested; at that size, audit a restored backup.
+
+## Headroom during a checkpoint
+
+After a checkpoint had [slowed the peak's ledger](ledger-overload.md), we traded latency for CPU. The figures above precede this change.
+`--rates 8000 --clients 96 --receipts 1000000 --seconds 15 --checkpoint` ran without standbys or TLS, on six cores of a quiet machine.
+The first row alternated three times with the others, which ran side by side. Cells are medians, with the range of the cores.
+
+| Design | Service and primary, cores | p50 / p99, ms | WAL, MB/s |
+|---|---|---|---|
+| A batch every 20 ms, split from 64 operations per transaction | 1.31 (1.27-1.46) | 34 / 81 | 11.4 |
+| **Every 50 ms, from 128** | 1.12 (1.03-1.15) | 64 / 104 | 11.4 |
+| And clients send every 50 instead of 20 ms | 1.08 (0.99-1.09) | 81 / 127 | 11.4 |
+| The third row, from 64 | 1.21 (1.11-1.22) | 78 / 124 | 11.3 |
+| The third row, with zstd instead of lz4 | 1.15 (1.06-1.16) | 82 / 128 | 10.0 |
+| The third row, with `wal_init_zero` off | 1.06 (1.00-1.09) | 80 / 125 | 11.4 |
+
+The WAL was not reduced. Without a checkpoint it is 6.5 MB/s. Wallets and idempotency keys are written at random, so each operation soon after
+one can log a whole page. Rarer checkpoints would only postpone that burst, and lengthen a crash recovery. The backends' profile is still
+B-tree descents and buffer lookups. Updating rows by their physical address would save three of a request's eleven descents, and was not built.
+
+Three idle nodes took 0.27 cores: 0.11 in etcd, 0.07 in the supervisors, 0.03 in Patroni, and 0.03 for asking each standby 20 times a second
+whether it was promoted. A service now asks that often only while clients search for the primary, which left 0.25, in one pair of runs on a busy machine.

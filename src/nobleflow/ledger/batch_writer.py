@@ -19,7 +19,7 @@ from nobleflow.protocol.ledger import (
     TransactionOperation,
 )
 
-MIN_OPERATIONS_PER_TRANSACTION = 64
+MIN_OPERATIONS_PER_TRANSACTION = 128
 """A batch is not split further: each transaction has a fixed cost (journal/ledger-transactions.md)."""
 
 

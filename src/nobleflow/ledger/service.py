@@ -4,6 +4,7 @@ Nothing is cached across transactions, so a second service on the same database 
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import deque
@@ -32,13 +33,15 @@ from nobleflow.protocol.ledger import (
 
 BATCH_INTERVAL_SECONDS = 0.02
 """The least time between the starts of two batches. An idle service commits at once."""
-SMALL_BATCH_SIZES = range(4, 64)
-SMALL_BATCH_INTERVAL_SECONDS = 0.05
-"""Fixed costs dominate a small batch, so the next one starts later. A lone sequential caller never waits for that."""
+MIN_BUSY_BATCH_SIZE = 4
+BUSY_BATCH_INTERVAL_SECONDS = 0.05
+"""Fewer batches have fewer fixed costs. A lone sequential caller never waits for this."""
 READ_SECONDS = 0.001
 MAX_BATCH_BYTES = 256 * 1024
 """A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
 PROMOTION_POLL_SECONDS = 0.05
+IDLE_PROMOTION_POLL_SECONDS = 1.0
+"""Until a client asks this standby, which it does only while it searches for the active service."""
 RECONNECT_INTERVAL_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
@@ -86,6 +89,7 @@ class LedgerService:
         self._requests: deque[_QueuedRequest] = deque()
         self._has_work = asyncio.Event()
         self._is_active = False
+        self._refused_at = 0.0
         self._writer = writer
         self._write_lock = asyncio.Lock()
 
@@ -103,6 +107,8 @@ class LedgerService:
 
     def receive_request(self, session: "_Session", request: LedgerRequest, byte_count: int) -> None:
         if not self._is_active:
+            self._refused_at = time.monotonic()
+            self._has_work.set()
             session.send_response(request.request_id, None)
             return
         operations: list[TransactionOperation | OperationError] = []
@@ -137,8 +143,18 @@ class LedgerService:
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     logger.warning("ledger service not active", extra={"reason": logged_reason})
-                is_standby = isinstance(error, StandbyError)
-                await asyncio.sleep(PROMOTION_POLL_SECONDS if is_standby else RECONNECT_INTERVAL_SECONDS)
+                if isinstance(error, StandbyError):
+                    await self._wait_for_promotion_poll()
+                else:
+                    await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
+
+    async def _wait_for_promotion_poll(self) -> None:
+        self._has_work.clear()
+        if time.monotonic() < self._refused_at + IDLE_PROMOTION_POLL_SECONDS:
+            await asyncio.sleep(PROMOTION_POLL_SECONDS)
+        else:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_work.wait(), IDLE_PROMOTION_POLL_SECONDS)
 
     async def _run_while_active(self) -> None:
         self._is_active = True
@@ -152,8 +168,8 @@ class LedgerService:
                 operation_count = await self._commit_requests()
                 if not self._requests:
                     self._has_work.clear()
-                if operation_count in SMALL_BATCH_SIZES and not self._requests:
-                    await self._pause_links(start_time + SMALL_BATCH_INTERVAL_SECONDS)
+                if operation_count >= MIN_BUSY_BATCH_SIZE:
+                    await self._pause_links(start_time + BUSY_BATCH_INTERVAL_SECONDS)
                 else:
                     await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
