@@ -261,11 +261,14 @@ def test_force_close_interrupts_and_settles_what_one_member_holds():
     cluster.run_until(lambda: core.journal.get_phase(segment_id) == "closed")
 
 
-def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch):
+@pytest.mark.parametrize("token_count", [10**4, 10**8], ids=["within the context", "beyond the context"])
+def test_worker_that_overstates_the_prompt_gets_no_epoch(monkeypatch, token_count):
     cluster = create_cluster(worker_count=0)
     liar = cluster.add_worker()
     monkeypatch.setattr(
-        liar.agent, "handle_job_accepted", lambda job: liar.agent._link.send(Accepted(job.receipt, job.handle, 10**8))
+        liar.agent,
+        "handle_job_accepted",
+        lambda job: liar.agent._link.send(Accepted(job.receipt, job.handle, token_count)),
     )
     cluster.advance_time(2)
     client = cluster.open_stream(answer_length=50)

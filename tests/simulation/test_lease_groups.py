@@ -61,6 +61,17 @@ def test_flowing_stream_sends_no_renewal_of_its_own():
     assert counts[JobReport] == counts[Subscribe] == 0
 
 
+def test_renewals_in_a_group_keep_a_job_attached():
+    cluster, client = start_relayed_stream()
+    cluster.advance_time(2)
+    [process] = cluster.routers[0].processes
+    handoff, now = process.core._streams[client.receipt]._handoff, process.machine.monotonic()
+
+    handoff.expire_leases(now, now)
+
+    assert handoff._primary.condition == "healthy"
+
+
 @pytest.mark.parametrize(
     "is_match",
     [

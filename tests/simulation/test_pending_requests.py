@@ -142,3 +142,29 @@ def test_reader_that_left_before_the_first_assignment_waits_for_its_slot_and_is_
     cluster.run_until(lambda: client.is_finished and borrower.is_finished)
 
     assert (client.end, borrower.end) == (("stop", 10), ("length", 300))
+
+
+def test_sealed_segment_stays_open_for_a_request_that_waits_for_a_slot():
+    cluster = create_cluster(worker_router_index=1)
+    cluster.routers[1].pause()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=10)
+    cluster.advance_time(0.02)
+    cluster.routers[0].processes[0].core._allocator.seal_segment()
+    cluster.advance_time(0.3)
+
+    cluster.routers[1].resume()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert [response.status for response in client.responses] == [200]
+
+
+def test_only_the_first_request_of_an_empty_wallet_reaches_a_reservation():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("empty", 0)
+
+    for _ in range(3):
+        client = cluster.open_stream(router=cluster.routers[0], wallet_id="empty", answer_length=1)
+        cluster.advance_time(0.5)
+        assert client.error.code == "insufficient_balance"
+
+    assert len(cluster.ledger.state.receipts) == 1

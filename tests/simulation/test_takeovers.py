@@ -30,6 +30,8 @@ def test_preempted_worker_continues_under_a_new_leader():
 
     assert client.end == ("stop", 150)
     assert [entry.cause for entry in cluster.query_stream(client.receipt).assignments] == ["first", "preempted"]
+    cluster.run_until(lambda: cluster.ledger.state.earnings)
+    assert cluster.ledger.state.earnings == {cluster.workers[0].worker_id: 150}
 
 
 def test_stream_that_lent_its_slot_waits_for_it_under_a_new_leader():
