@@ -30,7 +30,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Reconnect storms](reconnect-storms.md) | The order of recovery after a restart of all routers |
 | [Side paths](side-paths.md) | Resumes and other work that can delay live tokens |
 | [Kernel cache](kernel-cache.md) | Starting with the right machine code from any state of the cache |
-| [Memory](memory.md) | Reference cycles, streams that never ended, and what may block the event loop |
+| [Memory](memory.md) | Reference cycles, streams that never ended, holes in the heap, and what may block the event loop |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
 | [Cells](cells.md) | A process's cost in a large cluster: overlapping neighbors against disjoint cells |
 

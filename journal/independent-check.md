@@ -234,7 +234,7 @@ The checker wrote none of the product, and read this release's source before it 
 | 35 | Review of changed tests | The test of finding 27 had its answers halved. With the original length, the liars still ended one answer while the correct worker was busy, and one was paid. | Fixed in 75f5766. The length is restored, and the third answer may be interrupted after 10 s without a free correct worker. |
 | 36 | Seed 9226 | One member lagged and one lost its disk. The third's reads failed for 14 s, so it took its intact items for corrupt, and the others recovered from its snapshot without them. After its reboot it dropped the only copy of about 30 settled answers. | Fixed in 893c228 |
 | 37 | Seed 9249 | One ledger node was being cloned after it had lost its disk, and a second had diverged and was not yet rewound. All three then lost power. PostgreSQL refused to recover the second ("requested timeline 5 is not a child"), so too few copies were readable and the ledger stayed down. | [Fixed](ledger-failover-start-gate.md#a-diverged-copy-beside-an-empty-one) |
-| 38 | A soak of 26 minutes at c4e1958, with TLS and a fault every 20 s | Two routers that never restarted had 142 MB after 2 minutes, 150 after 15 and 155 at the end. The cause is unknown. | Open |
+| 38 | A soak of 26 minutes at c4e1958, with TLS and a fault every 20 s | Two routers that never restarted had 142 MB after 2 minutes, 150 after 15 and 155 at the end. | The links' reads [fragmented the heap](memory.md#holes-in-the-heap). Fixed in 0b1fd7f. |
 
 Random faults alone passed again. With changes, three of the first six runs stranded streams, always through the removal of a router.
 Finding 36 came only after more than 15 further runs had passed. It is the only one that lost tokens, and none repeated or misattributed one.

@@ -42,16 +42,39 @@ Each new leader started the 5 minutes of the resume window again, and the soak p
 
 A reader's return has no record before its first token. If the leader fails in between, the next one counts the earlier absence too, so it always waits at least 60 s.
 
-**The target, flat after 15 minutes of an hour, is still missed.** Live memory is flat, but the resident size grows by about 1.3 MB a minute, and no run lasted the whole hour.
-One router's `mallinfo2` shows that the growth is free space inside glibc's heap:
+## Holes in the heap
 
-| Minute | 11 | 21 | 31 |
-|---|---|---|---|
-| In use, MiB | 49 | 49 | 50 |
-| Free, MiB | 25 | 37 | 50 |
-| Python's blocks | 552,000 | 555,000 | 557,000 |
+Live memory was then flat, but the resident size still grew by up to 1.3 MB a minute. Several soaks ran side by side, and each router recorded
+`mallinfo2`, `malloc_info`, Python's allocator statistics and the sizes of its containers. The growth was free space in glibc's main heap,
+most of all in holes of 128 to 256 KiB: 2 MB after 5 minutes, and 8 to 10 after 15.
 
-Which allocations fragment it is unknown. Not yet tried: `malloc_trim`, whose holes `MADV_COLLAPSE` would fill again; a lower mmap threshold than our 4 MiB; another allocator.
+aiofastnet allocates 256 KiB for each read, and shrinks it to the data. If a lasting object then lands at its start, the rest is too small
+for the next read, which extends the heap. Links now read into one shared buffer (0b1fd7f), and those holes are gone.
+
+Cells are the resident MB of two routers that never restarted.
+
+| Build | Python | 15 minutes | 30 | 45 | 60 |
+|---|---|---|---|---|---|
+| 9ea70c7 | 3.11 | 197, 185 | 200, 203 | 216, 212 | 222, 220 |
+| Only the shared buffer | 3.11 | 183, 176 | 184, 178 | Stopped | |
+| Also the last two options below | 3.14 | 162, 159 | 164, 163 | 168, 165 | 169, 166 |
+| **The same on 99d4357** | 3.11 | 144, 142 | 148, 150 | 150, 150 | 150, 151 |
+| **With PostgreSQL and another seed** | 3.14 | 162, 159 | 166, 165 | 171, 169 | 172, 171 |
+
+The last two runs were valid. The other full hours were not, because the shared machine delayed the load generator. None had a violation or an unplanned exit.
+
+**The resident size still gains 6 to 12 MB after minute 15,** of which 0 to 2 come after minute 45. From minutes 15 and 20 to 40 and 45, Python's live blocks gained
+under 1 MB and its arenas 3, and glibc's memory in use had no trend. Both allocators keep the space of their busiest moment, as when another router is down.
+No run was longer than an hour.
+
+| Other option | Result | Verdict |
+|---|---|---|
+| One malloc arena for all threads | The other arenas have 4 MB together. | Stopped after 4 minutes |
+| An mmap threshold of 300 KB, with a trim threshold of 4 MB | 179 and 183 MB at 15 minutes, against 180 to 197 | The buffers are below it. |
+| `malloc_trim` every 10 s, without huge pages | 132 and 136 MB at 15 minutes, but as much free space | It hides the holes, and loses the huge pages' CPU gain. |
+| The shared buffer without `mallopt` | 177 and 178 MB at 30 minutes | As good, but the ledger's reads from PostgreSQL need the thresholds. |
+| **A trim threshold of 4 MiB instead of 32** | One burst had left 12 MB at the top of a heap. Not measured alone. | Kept |
+| **No huge pages for tables** | Small tables took 2 MiB each, or 26 MB in a process. The cost in CPU was not measured. | Kept |
 
 ## What could block the loop
 
