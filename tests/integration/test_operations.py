@@ -2,6 +2,7 @@
 
 import signal
 
+import aiohttp
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -200,6 +201,20 @@ async def test_force_close_settles_what_the_last_copy_holds(probe: Probe, is_sur
     assert "closing" in (await run_command("segment", "force-close", report["segment_id"], *options)).stdout
     assert await stream.wait_for_end() == {"event": "interrupted", "reason": "journal_lost", "token_count": 20}
     await probe.verify_streams(stream)
+
+
+async def test_force_close_succeeds_before_the_leader_notices_that_its_followers_are_dead(probe: Probe) -> None:
+    cluster = probe.cluster
+    await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    leader = await probe.find_leader(stream)
+
+    await cluster.kill([router for router in cluster.routers if router is not leader])
+    path = f"/admin/segments/{stream.receipt}/force-close"
+    timeout = aiohttp.ClientTimeout(total=30)
+    response = await probe.send_request("POST", path, token=cluster.admin_token, router=leader, timeout=timeout)
+
+    assert response.document.get("outcome") == "closing", response
 
 
 async def test_repeated_force_close_succeeds_in_every_later_state(probe: Probe) -> None:

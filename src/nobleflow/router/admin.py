@@ -172,9 +172,11 @@ class AdminApi:
                 return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
             if any(copy.is_forced_leader() for copy in copies.values()):
                 return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
-            if any(copy.is_leader for copy in copies.values()):
+            has_waited = time.monotonic() >= deadline
+            # A leader that answers alone may have lost its followers a moment ago.
+            if any(copy.is_leader for copy in copies.values()) and (len(copies) > 1 or has_waited):
                 raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
-            if time.monotonic() >= deadline:
+            if has_waited:
                 break
             await asyncio.sleep(_LEADER_POLL_SECONDS)
         if (best_id := select_best_copy(copies)) is not None:
