@@ -24,7 +24,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |
-| [Tick](tick.md) | A long tick that delays no handoff, and the hold as a reserve |
+| [Tick](tick.md) | A long tick that delays no handoff, and a longer tick and the hold as reserves |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
 | [Reconnect storms](reconnect-storms.md) | The order of recovery after a restart of all routers |
@@ -62,6 +62,7 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [HTTP server](http-server.md) | One protocol on llhttp, requests read in batches, and what TLS costs |
 | [Connection table](connection-table.md) | Compiled loops on the sockets and OpenSSL's records, and what a write costs |
 | [Runtime](runtime.md) | Python 3.14 and OpenSSL 3.6, and the CPU per token against 0.2.0 |
+| [Token path's budget](token-path-budget.md) | Every microsecond above the floor, and a second pass that gained little |
 | [Work accounting](work-accounting.md) | Charging time and connections to a source or a credential, instead of a limit for each input |
 | [Half-closed clients](half-closed-clients.md) | Telling a half-close from a disconnect |
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |

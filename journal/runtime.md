@@ -49,5 +49,4 @@ Samples of a router's CPU time by Python frame, on Python 3.11 and a busy host, 
 The gains were expected to multiply: the table's, then 10% from the longer tick, then the runtime's. But the table alone had
 reached 0.73 of its parent commit on Python 3.11, and the later code reaches only 0.83 of 0.2.0 there. The two series ran on
 different machines, so part of that may be noise. Without a hold, workers send over twice as many TLS records, and the
-request path gained features in between. Neither was measured by itself. The next step is to run the present code with both
-settings of the tick and the hold.
+request path gained features in between. [A second pass](token-path-budget.md) has a later series and a full budget.
