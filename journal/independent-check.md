@@ -275,6 +275,70 @@ each passed on some commit of this release, and only that of finding 36 was repe
 | A write takes 1.6 s instead of 1 in the test of search time. | Yes. It keeps the test's own precondition true. |
 | Two mutants are gone. | Yes. One had always survived, and the other is now the correct behavior. |
 
+## The check at 0f90719
+
+The ledger's window, the journal's transfers, the drain and the scheduler had changed since 9ea70c7. A checker who wrote none of them
+read most of those changes, and added `local --procedures`, which follows the runbooks under the audit's load and all its checks.
+Random runs had drained routers for two releases, but never looked at the exit code.
+
+| | Found by | What happened | Afterwards |
+|---|---|---|---|
+| 39 | Seed 21000 | A router restarted with its clock behind that of its previous boot. Its peers took it for dead for the remaining two minutes, and 67 segments stayed degraded. Each peer corrects such a boot in one frame, which a link drops during its reconnection delay. | Fixed in f8788bd |
+| 40 | `--procedures` | In a plain rolling restart, all three drains timed out and exited with 1. Each reader that resumed at the draining router prolonged the drain. | Fixed in 50c66d8: 3 to 8 s |
+| 41 | Reading, then the simulator | With three routers and one full or nearly full disk, the drain of any of them waited for an impossible repair. The suspicion had been another, that this disk would cost a paused member its vote. | Fixed in 50080c5 |
+| 42 | A deleted test | A busy process accepted 64 connections per tick, about 1,100 a second. | Fixed in 477639d |
+| 43 | Reading, then real processes | f70cef9 took a missing TCP acknowledgement as proof that a receipt had not arrived. Two half-closing clients that delayed theirs held receipts of withdrawn streams. | Fixed in dc8cd4c |
+| 44 | The simulator's `clients 7800299` | An SDK sent two identical requests without a key. The second took the derived key over and was withdrawn, which unbound it. The retry of the first then counted as a new request, and got 429. With a free slot it would have started a second stream. | Open |
+| 45 | The upgrade | `nobleflow status` of 0.3.0 exits with 3 against routers of 0.2.0, whose answer lacks `repairing_segment_count`. | Open |
+
+These runs used 0f90719. Seven of the random ones also had e94dee0, which changes only `segment force-close`.
+
+| Run | Result |
+|---|---|
+| 20 new seeds of `local --changes`, 200 s each, on 3 to 6 routers; 7 with PostgreSQL and 9 with TLS | 18 passed. Among all 150,886 streams, no token was lost, repeated or misattributed, and no charge was wrong. |
+| All 109 scenarios, without slack, at a load average of 20 to 50 | All passed. |
+| `--procedures` with PostgreSQL and TLS, twice | Both passed, with 10,713 streams. |
+| The ledger's backup and restore, the signing and admin rotations, and 19 uses of the Python transport | As documented |
+| Steps 2 to 4 and 6 of the upgrade from a running 0.2.0, with TLS, three PostgreSQL nodes and workers of 0.2.0 | 40 open streams kept their workers and stalled for 4.5 to 4.9 s. Text, keys, a conversation and the charge were exact. Patroni logged one traceback, for a timeout of etcd. |
+| 15,000 looping TLS handshakes from another address, and 5,000 from the users' own, four times each at a load average below 20 | Each time 20 of 20 requests were served, and no open stream stalled for more than 0.3 s. |
+| 3,140 new seeds of the simulator | Finding 44. In `clients 7800536`, the simulator does not expect the documented limit of 64 readers. |
+| The 161 mutants outside the journal | Two no longer applied. Five survived their areas' tests and a part of the random seeds, and got tests. All are killed now. |
+
+Both failed runs were traced to the audit's own rules, which have not been changed:
+
+- **Seed 22307, `idempotency`.** Workers saw two prompts under two receipts each. The first receipts reached no client, were not listed by
+  the ledger and cost nothing. That is what the withdrawal of an unsent receipt does, and the rule is older than that.
+- **Seed 22106, `preemption`.** The readers of the two traced streams were cut off for over 10 s, so the preemptions were right. The check dated
+  them by a router whose clock was 700 s behind, and so found no fault near them.
+
+Inconclusive, and not traced, were 169 preemptions, 75 handoffs and 3 pauses of billing. No unit was run under systemd.
+
+### Is each caveat unavoidable?
+
+| Caveat | Verdict |
+|---|---|
+| A commit and a response are not atomic. | Yes. Finding 43 was an attempt to narrow it. |
+| A key that was bound just before a partition waits for the heal. | Yes for a client that reaches one side: the ledger's side cannot know whether the stream runs. One that reaches both could carry the quorum's rejection across, which was not built. It costs only time. |
+| Silence proves nothing until a timeout. | Yes, but the values are choices, above all the 38 s for a worker that reports without tokens. A worker that fell silent in a long chunk was overstated: its stream is interrupted after 10.4 s. |
+| A restarted member cannot trust its disk. | Yes, as long as a disk may return as an old copy. |
+| Two remaining voters are both needed. | Only among the members. [An outside arbiter](segment-progress.md#removing-a-voter-without-a-replacement) could avoid it. |
+
+### Review of changed tests
+
+It also covers the socket and scheduling tests that changed between 0.2.0 and 9ea70c7.
+
+| Change | As strict as before? |
+|---|---|
+| The tests of batched reads were deleted with their modules. | No, which hid finding 42. Restored. Those of handshakes and reports have successors. |
+| An overstated prompt of 10⁸ tokens | No. A newer limit refused it first. It now also uses 10⁴. |
+| `make test` adds 5 s to the scenarios' stall limits. | Looser for the two that it ran before, but it now runs all scenarios and bounds the event loop's CPU time. The command line keeps the limits. |
+| A failing leader's follower is killed after the replacement, instead of after 9 s. | Slightly looser: the replacement may take 12 s. |
+| The limit on a wallet's key lookups is gone. | Yes. A test with a flooding wallet and the ledger's window replaces it. |
+| A full worker port closes instead of answering 503, and floods are limited by CPU time. | They follow the manual. No unit test floods with pings any more. |
+| Three placement and headroom tests have other prompt lengths. | Slightly looser. None checks a promise. |
+| Control tokens, a detached worker's replacement, a worker that moves before its assignment, the health after a replaced disk | Stricter |
+| The native parser's test has 99 tokens, and decodes chat events itself. | Yes. Its assertion is the same. |
+
 ## What failed in the check itself
 
 - The first explanation of finding 2 was real, but was not the one that the runs had hit. Only repeating seed 20 showed that.
