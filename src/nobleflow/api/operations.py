@@ -42,10 +42,10 @@ class ClusterTotals(Struct):
     """Open segments that have no leader, so their streams wait."""
     degraded_segment_count: int
     """Segments of which fewer than three routers have a complete copy."""
-    repairing_segment_count: int
-    """Open segments with a voter that is down or behind, and has not been replaced or removed yet."""
     missing_copy_count: int
     """Copies of ended streams that are damaged or not fetched yet."""
+    repairing_segment_count: int = 0
+    """Open segments with a voter that is down or behind, and has not been replaced or removed yet."""
     old_credential_worker_count: int = 0
     """Connected workers that would be refused if the old signing secret were retired now."""
     has_lost_all_workers: bool = False
