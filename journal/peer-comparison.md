@@ -68,6 +68,21 @@ The next attempt should be twelve seeds at scale 0.015. A run at 0.002 was valid
 With one token per event, 57108e0 needed 30 and 46 µs per token on two 8-core machines, with three routers and SQLite, and 21 and
 30 µs with its defaults. Dynamo did not run on those machines, so the figures give no ratio.
 
+## Stalls with valid runs of Dynamo
+At scale 0.015, all twelve of Dynamo's runs were valid, on an otherwise idle 32-core machine. This time two of ours were not: we had given
+each cluster six cores beside another benchmark, and the host was contended in that round. The results were pooled before they were separated,
+so our last column includes those two. The first attempt did not start, because the schedule had begun to import the servers' libraries.
+
+| | Dynamo, seeds 101-104 | Nobleflow ec40791, the same | Dynamo, seeds 101-112 | Nobleflow, the same |
+|---|---|---|---|---|
+| Valid runs | 4 | 4 | 12 | **10** |
+| Stall of storm and burst p50 / p90 / p99, s | 1.60 / 4.03 / 7.86 | 0.55 / 0.84 / 1.33 | 1.80 / 4.07 / 6.68 | 0.59 / 0.95 / 1.67 |
+| Affected streams | 354 | 377 | 1,074 | 1,205 |
+| Unaffected streams' stall p99, s | 1.59 | 0.25 | 1.56 | 0.53 |
+| Time to first token p99, s | 6.5 to 6.7 | 2.7 to 3.0 | 6.0 to 8.2 | 2.7 to 4.2 |
+| Interrupted; rejected; violations | 0; 0; 0 | 0; 0; 0 | 1; 0; 0 | 0; 0; 0 |
+| Handoffs away from workers that were not dropped | 0 | 19 | 2 | 66 |
+
 ## CPU with the batched data plane
 At 5b653c5, in turn on one quiet machine and with one token per event: 33.8, 43.9 and 37.9 µs against Dynamo's 76.1, 73.8 and 74.0.
 The medians' ratio is 0.51, and single rounds gave 0.44 to 0.59. Release 0.1.0 had taken 57.2, 69.6 and 64.0 against 74.1, 75.1 and 77.0,

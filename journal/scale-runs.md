@@ -258,3 +258,38 @@ a refusal that clients do not take elsewhere, a budget for their retries, and mo
 | `long-contexts` at scale 0.094, one run each of 0.2.0 and 2b64cd6 on the same machines | The storm's p99 rose from 4.2 to 7.8 s over about 150 streams, and CPU from 43 to 57 µs per token. The cause is unknown. |
 | `third-lost`, the same way | The p99 was 3.65 and 3.83 s over about 1,730 streams, with 5.9 and 5.8% refused. |
 | `evening-peak`, the same way | The mean duration was 16.2 and 16.0 s, and CPU fell from 32.7 to 27.5 µs per token. Both discarded 2% of the workers' time, so standbys probably ran on a false alarm. |
+
+## The peak with paced standbys
+
+These runs have [the window on ledger calls](ledger-overload.md), [paced standbys](standby-cost.md), [quicker re-attachment](failover-phases.md)
+and [one read buffer for all links](memory.md). The workload and set-up are those above, with three processes per router and 4-core ledger machines.
+None had a violation, an interruption, an unplanned exit or a measurable share of rejections for overload. **Both runs at scale 1 are invalid.**
+
+| | Scale 0.5, until 170 s | Scale 1, whole | Scale 1, until 195 s |
+|---|---|---|---|
+| Commit; routers; seed | 8bfecc2; 16; 211 | 0f90719; 32; 231 | 0f90719; 32; 232 |
+| The worst load process was late | 0.2% | **3.4%** | **9.8%** |
+| Storm stall p50 / p99, s | 0.47 / 0.883 | 0.38 / 0.910 | 0.42 / 0.863 |
+| Burst stall p99, s | | 1.69 | |
+| The killed router's streams, p99, s | 0.92 | 1.10 | 0.91 |
+| Unaffected streams' stall p99, s | 0.298 | 0.286 | 0.302 |
+| Time to first token p99, s | 2.61 | 2.99 | 2.65 |
+| Mean stream duration, s | 16.60 | 16.79 | 16.69 |
+| Throughput dip | -8.0% | -7.9% | -8.6% |
+| Added latency p50 / p99, ms | 66 / 148 | 62 / 131 | 63 / 143 |
+| Server µs per token | 28.6 | 26.5 | 27.7 |
+| Largest router process, MB | 273 | 256 | 255 |
+
+- **The ledger kept up** past the time of the earlier collapse. Two of the three earlier runs on four cores had too, so the evidence for the
+  fix is the smaller experiment in its own entry.
+- **The worst of 32 hosts probably decides the validity.** The load generator's cores were 50% busy on average. In the whole run, one machine lost
+  10 to 21% of its time to the hypervisor, and another's router cores were 94% busy against a mean of 72%. We replaced both for the last run, and then a third lost 12%.
+  Reports do not name the late process. Replacing machines does not help while their hosts' other load changes within minutes.
+- **Where the time goes.** In the storm at scale 0.5, one machine's router cores were 21% idle. The interpreter had 29%, the kernel 21%, OpenSSL 8%, libc 4%,
+  the compiled loops 3%, the test network's tunnel 3% and the journal's threads 2%.
+- **64 cores were not tried again.** At 25,000 tokens/s per process the storm keeps the cores 72% busy, so 40,000 would need a token to cost well
+  under what it does.
+
+The [other misses](#other-misses) were run again. A zone's loss had a p99 of 2.35 and 2.87 s, without a silence. `long-contexts` had 2.66 and 3.26 s at 44 to 46 µs per token,
+`third-lost` 3.74 s, and `evening-peak` a mean duration of 14.8 s. `standby-slots` rose to 0.84 s at 8bfecc2, and had 0.65, 0.70 and 0.79 s at ec40791, on another machine.
+The runs of 0.2.0 on the same seeds did not start, so these are not pairs.
