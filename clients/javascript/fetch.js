@@ -9,6 +9,8 @@ const FAILED_CALL_RETENTION_MS = 10000;
 const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
+// All that a caller gets if it resumes after the last event.
+const END_COMMENT = ": end";
 
 /** Every request goes to the routers, whatever the client's base URL. */
 export function createFetch(options) {
@@ -176,13 +178,14 @@ class Call {
       if (result === null) break;
       for (const event of Array.isArray(result) ? result : []) {
         const data = event.split("\n").find((line) => line.startsWith("data: "));
-        if (!data) continue;
+        if (!data) {
+          this.#isFinished ||= event.endsWith(END_COMMENT);
+          continue;
+        }
         this.#recordEvent(data.slice("data: ".length));
         yield `${event}\n\n`;
       }
     }
-    // A caller that resumes after the last event gets no event.
-    this.#isFinished ||= this.#method === "GET" && this.#sequenceNumber === null;
     if (!this.#isFinished) throw new TypeError("the response ended before its last event");
   }
 

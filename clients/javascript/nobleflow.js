@@ -59,8 +59,8 @@ export class NobleflowClient {
   }
 
   /** Returns the tokens that follow the offset `after`, or all of them. */
-  resumeStream(receipt, { after = -1, signal } = {}) {
-    return new Stream(this.#pool, { receipt, nextOffset: after + 1, signal });
+  resumeStream(receipt, { after, signal } = {}) {
+    return new Stream(this.#pool, { receipt, nextOffset: (after ?? -1) + 1, signal });
   }
 
   /** Ends the stream unless it has ended, and returns its end marker. */
@@ -122,6 +122,7 @@ class Stream {
   // Null for the caller's own key, which an earlier call may have sent.
   #attemptCount;
   #onAccept;
+  #unreturnedTexts = [];
 
   constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
@@ -154,22 +155,30 @@ class Stream {
     }
   }
 
-  /** Returns the rest of the answer. */
+  /** Returns the rest of the answer, including what an earlier call had read before it threw. */
   async readText() {
-    let text = "";
-    for await (const tokens of this) text += tokens.text;
-    return text;
+    for await (const tokens of this) this.#unreturnedTexts.push(tokens.text);
+    return this.#unreturnedTexts.splice(0).join("");
   }
 
   async *#readConnection() {
+    // The application may abort while its loop body runs, when no read is in progress.
+    const { signal } = this.#failover;
+    const abortReader = () => this.#reader.abort(signal.reason);
     try {
       while (!this.done) {
         for (const event of await this.#reader.read(this.#failover.pool.hedgeAfterMs)) {
           const tokens = this.#handleEvent(event);
-          if (tokens) yield tokens;
+          if (!tokens) continue;
+          signal?.addEventListener("abort", abortReader);
+          if (signal?.aborted) abortReader();
+          yield tokens;
+          signal?.removeEventListener("abort", abortReader);
+          signal?.throwIfAborted();
         }
       }
     } finally {
+      signal?.removeEventListener("abort", abortReader);
       this.#reader.abort();
     }
   }
@@ -259,6 +268,7 @@ export class Failover {
   #failedUrls = new Set();
   #roundCount = 0;
   #firstFailureTime = null;
+  #lastFailureTime = performance.now();
   #hasProgressed = false;
   #unavailableCount = 0;
   #refusalBackoffMs = 0;
@@ -286,6 +296,11 @@ export class Failover {
     this.pool.preferredUrl = this.routerUrl;
   }
 
+  /** Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses. */
+  recordData() {
+    if (performance.now() - this.#lastFailureTime > RESPONSE_TIMEOUT_MS) this.forgetFailures();
+  }
+
   forgetFailures() {
     this.#failedUrls.clear();
     this.#roundCount = 0;
@@ -295,6 +310,7 @@ export class Failover {
   /** Records a failure, with its HTTP `status` if any, and backs off. Returns false once the retry timeout has passed. */
   async selectNextRouter(suggestedUrls, status = 0) {
     const { urls, retryTimeoutMs } = this.pool;
+    this.#lastFailureTime = performance.now();
     // The silence before the failure counts, but a suspension of this machine must not use up the timeout.
     this.#firstFailureTime ??= Math.max(this.#waitStartTime, performance.now() - RESPONSE_TIMEOUT_MS);
     for (const url of this.hedgedUrls) this.#failedUrls.add(url);
@@ -395,7 +411,9 @@ export class HedgedReader {
         read = this.#current = startRead(this.#createAttempt(routerUrl), routerUrl);
         read = (await sendHedgesOfRepeat?.(read)) ?? read;
       }
-      return await read.result;
+      const value = await read.result;
+      this.#failover.recordData();
+      return value;
     } catch (error) {
       this.abort();
       throw error;

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+import weakref
 from collections.abc import Sequence
 from functools import partial
 from typing import Self, TypeVar, Unpack
@@ -65,6 +66,7 @@ class AsyncClient:
             headers={"Authorization": f"Bearer {api_key}"},
             timeout=aiohttp.ClientTimeout(total=None),
         )
+        self._streams: weakref.WeakSet[AsyncStream] = weakref.WeakSet()
 
     async def __aenter__(self) -> Self:
         return self
@@ -73,16 +75,22 @@ class AsyncClient:
         await self.aclose()
 
     async def aclose(self) -> None:
-        await self._session.close()
+        """Also closes the client's streams."""
+        async with self._session:
+            await asyncio.shield(asyncio.gather(*(stream.aclose() for stream in self._streams)))
 
     def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> AsyncStream:
         """Return a stream that is requested on its first iteration. It is billed once, however often it retries."""
         body = msgspec.json.encode(request)
-        return AsyncStream(self._session, self._pool, request_body=body, idempotency_key=idempotency_key)
+        stream = AsyncStream(self._session, self._pool, request_body=body, idempotency_key=idempotency_key)
+        self._streams.add(stream)
+        return stream
 
     def resume_stream(self, receipt: str, after: int | None = None) -> AsyncStream:
         """Return the tokens that follow the offset `after`, or all of them."""
-        return AsyncStream(self._session, self._pool, receipt=receipt, next_offset=0 if after is None else after + 1)
+        stream = AsyncStream(self._session, self._pool, receipt=receipt, next_offset=0 if after is None else after + 1)
+        self._streams.add(stream)
+        return stream
 
     async def cancel_stream(self, receipt: str) -> int:
         """End the stream unless it has ended, and return its final token count, which is the charge."""

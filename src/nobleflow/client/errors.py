@@ -4,7 +4,9 @@ from collections.abc import Sequence
 
 
 class NobleflowError(Exception):
-    pass
+    def __reduce__(self) -> tuple[object, ...]:
+        """The default would call the constructor with `args`, which holds only the message."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
 
 
 class ApiError(NobleflowError):

@@ -58,6 +58,7 @@ class Failover:
         self._failed_urls: set[str] = set()
         self._round_count = 0
         self._first_failure_time: float | None = None
+        self._last_failure_time = self._wait_started_at
         self._has_progressed = False
         self._unavailable_count = 0
         self._refusal_backoff_seconds = 0.0
@@ -72,13 +73,18 @@ class Failover:
         self._has_progressed, self._refusal_backoff_seconds = True, 0.0
         self.pool.preferred_url = self.router_url
 
+    def record_data(self) -> None:
+        """Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses."""
+        if time.monotonic() - self._last_failure_time > RESPONSE_TIMEOUT_SECONDS:
+            self.forget_failures()
+
     def forget_failures(self) -> None:
         self._failed_urls.clear()
         self._round_count, self._first_failure_time = 0, None
 
     def select_next_router(self, status: int = 0) -> float | None:
         """Return the delay before the next attempt, or None after the retry timeout. `status` is the failed one's."""
-        now = time.monotonic()
+        now = self._last_failure_time = time.monotonic()
         if self._first_failure_time is None:
             # The silence before the failure counts, but a suspension of this machine must not use up the timeout.
             self._first_failure_time = max(self._wait_started_at, now - RESPONSE_TIMEOUT_SECONDS)

@@ -13,6 +13,9 @@ from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, Failover
 ValueT = TypeVar("ValueT")
 ValueT_co = TypeVar("ValueT_co", covariant=True)
 
+_closing_tasks: set[asyncio.Task[None]] = set()
+"""The event loop keeps only weak references to its tasks."""
+
 
 class Attempt(Protocol[ValueT_co]):
     """One request to one router. The first `read` sends it."""
@@ -42,8 +45,15 @@ class _Read(Generic[ValueT]):
             await self.task
         return self.is_refused
 
-    async def discard(self) -> None:
+    def discard(self) -> asyncio.Task[None]:
+        """Close the attempt in a task of its own, because an AnyIO scope cancels each later wait of the caller."""
         self.task.cancel()
+        closing_task = asyncio.create_task(self._close_attempt())
+        _closing_tasks.add(closing_task)
+        closing_task.add_done_callback(_closing_tasks.discard)
+        return closing_task
+
+    async def _close_attempt(self) -> None:
         await asyncio.wait([self.task])
         await self.attempt.aclose()
 
@@ -79,9 +89,13 @@ class HedgedReader(Generic[ValueT]):
         rotate_hedges = partial(self._rotate_hedges, interval_seconds)
         return await self._read(rotate_hedges, rotate_hedges)
 
-    async def aclose(self) -> None:
+    def start_closing(self) -> Awaitable[object]:
+        """Close all attempts, whether or not the result is awaited."""
         reads, self._current, self._hedges = (self._current, *self._hedges), None, []
-        await asyncio.gather(*(read.discard() for read in reads if read))
+        return _discard_reads([read for read in reads if read])
+
+    async def aclose(self) -> None:
+        await self.start_closing()
 
     async def _read(self, send_hedges: _HedgeSender[ValueT], send_hedges_of_repeat: _HedgeSender[ValueT]) -> ValueT:
         url = self._failover.router_url
@@ -93,13 +107,15 @@ class HedgedReader(Generic[ValueT]):
                 await send_hedges(self._current)
             if self._has_unanswered_hedge and await self._current.wait_for_refusal():
                 # If that hedge was accepted, the idempotency key attaches this repeat to its stream.
-                await self._current.discard()
+                await _discard_reads([self._current])
                 self._current = _Read(self._create_attempt(url), url)
                 await send_hedges_of_repeat(self._current)
-            return await self._current.task
+            value = await self._current.task
         except BaseException:
             await self.aclose()
             raise
+        self._failover.record_data()
+        return value
 
     async def _send_hedges(self, hedge_after_seconds: float | None, read: _Read[ValueT]) -> None:
         await asyncio.wait([read.task], timeout=hedge_after_seconds)
@@ -162,7 +178,11 @@ class HedgedReader(Generic[ValueT]):
         self._hedges = [hedge for hedge in self._hedges if hedge not in hedges]
         self._has_refused_hedge |= any(hedge.is_refused for hedge in hedges)
         self._has_unanswered_hedge |= not all(hedge.is_refused for hedge in hedges)
-        await asyncio.gather(*(hedge.discard() for hedge in hedges))
+        await _discard_reads(hedges)
+
+
+def _discard_reads(reads: list[_Read[ValueT]]) -> Awaitable[object]:
+    return asyncio.shield(asyncio.gather(*(read.discard() for read in reads)))
 
 
 async def _wait_for_success(tasks: list[asyncio.Task[Any]], timeout_seconds: float | None) -> None:

@@ -20,6 +20,8 @@ _MAX_TIMED_OUT_CALLS = 1024
 _ROUTE_PATTERN = re.compile(r"/(chat/completions|responses|models)(/.*)?$")
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
+_END_COMMENT = b": end"
+"""All that a caller gets if it resumes after the last event."""
 _DATA_PATTERN = re.compile(rb"^data: (.*)", re.MULTILINE)
 
 
@@ -137,8 +139,6 @@ class OpenAiCall:
         self._receipt = response.headers.get("X-Request-Id") if self._is_streaming else None
 
     def receive_end_of_body(self) -> None:
-        # A caller that resumes after the last event gets no event.
-        self.is_finished |= self._request.method == "GET" and self._sequence_number is None
         if not self.is_finished:
             raise httpx2.RemoteProtocolError("the response ended before its last event")
 
@@ -158,6 +158,7 @@ class OpenAiCall:
     def record_event(self, block: bytes) -> bool:
         """Return whether `block` is an event for the caller. Raise if its router cannot continue."""
         if not (match := _DATA_PATTERN.search(block)):
+            self.is_finished |= block.endswith(_END_COMMENT)
             return False
         event = {} if match[1] == b"[DONE]" else json.loads(match[1])
         error = event.get("error")

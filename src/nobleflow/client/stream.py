@@ -1,7 +1,12 @@
 """One answer, read across as many connections as it takes."""
 
+import asyncio
+import contextlib
 import uuid
-from collections.abc import AsyncGenerator
+import weakref
+from collections import deque
+from collections.abc import AsyncIterator
+from functools import partial
 from itertools import count
 from typing import Self
 from urllib.parse import quote
@@ -19,7 +24,8 @@ from nobleflow.protocol.client_api import Accepted, Done, ErrorDocument, Interru
 class AsyncStream:
     """An asynchronous iterator of `Tokens`. It ends only at the done marker; every other outcome raises.
 
-    Closing it early disconnects, which pauses billing but does not cancel the stream.
+    Leaving a loop over it, cancelling a read or dropping it disconnects, which pauses billing but does not cancel the
+    stream. The next read reconnects, unless the stream has been closed.
     """
 
     def __init__(
@@ -43,12 +49,21 @@ class AsyncStream:
         self._session = session
         self._pool = pool
         self._failover = Failover(pool)
-        self._reader = HedgedReader(self._failover, self._create_attempt)
+        # A bound method would make a reference cycle, in which a dropped stream stays connected.
+        self._reader = HedgedReader(self._failover, partial(AsyncStream._create_attempt, weakref.proxy(self)))
         self._request_body = request_body
         self._idempotency_key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         self._attempt_indexes = count() if idempotency_key is None else None
         """None for the application's key, which an earlier call may have sent."""
-        self._tokens = self._read_stream()
+        self._events: deque[tuple[bytes, bytes]] = deque()
+        self._unreturned_texts: list[str] = []
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._read_scope: asyncio.Timeout | None = None
+        """Set during a read. `aclose` ends that read by letting it expire."""
+        self._is_closed = False
+
+    def __del__(self) -> None:
+        self.schedule_disconnect()
 
     @property
     def router_url(self) -> str:
@@ -59,11 +74,25 @@ class AsyncStream:
     def reconnect_count(self) -> int:
         return self._failure_count + self._reader.switch_count
 
-    def __aiter__(self) -> Self:
-        return self
+    def __aiter__(self) -> AsyncIterator[Tokens]:
+        return _AsyncStreamIterator(self)
 
     async def __anext__(self) -> Tokens:
-        return await anext(self._tokens)
+        if self._read_scope:
+            raise RuntimeError("another task is reading this stream")
+        self._loop = asyncio.get_running_loop()
+        try:
+            if not self._is_closed:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(None) as self._read_scope:
+                        if tokens := await self._read_tokens():
+                            return tokens
+        finally:
+            self._read_scope = None
+        await self._reader.aclose()
+        if self.done is None:
+            raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")
+        raise StopAsyncIteration
 
     async def __aenter__(self) -> Self:
         return self
@@ -72,25 +101,45 @@ class AsyncStream:
         await self.aclose()
 
     async def aclose(self) -> None:
-        await self._tokens.aclose()
+        """Disconnect for good. A read that is in progress raises."""
+        self._is_closed = True
+        if self._read_scope is None:
+            await self._reader.aclose()
+        elif not self._read_scope.expired():
+            self._read_scope.reschedule(0)
+
+    def schedule_disconnect(self) -> None:
+        """Disconnect unless a read is in progress by then. Any thread or finalizer may call it."""
+        if self._loop:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                self._loop.call_soon_threadsafe(self._disconnect_if_idle)
 
     async def read_text(self) -> str:
-        """Return the rest of the answer."""
-        return "".join([tokens.text async for tokens in self])
+        """Return the rest of the answer, including what an earlier call had read before it raised."""
+        async for tokens in self:
+            self._unreturned_texts.append(tokens.text)
+        texts, self._unreturned_texts = self._unreturned_texts, []
+        return "".join(texts)
 
-    async def _read_stream(self) -> AsyncGenerator[Tokens, None]:
-        try:
-            while self.done is None:
-                try:
-                    for name, data in await self._reader.read(self._pool.hedge_after_seconds):
-                        if tokens := self._handle_event(name, data):
-                            yield tokens
-                except ATTEMPT_ERRORS as error:
-                    await self._reader.aclose()
-                    await handle_failure(self._failover, error)
-                    self._failure_count += 1
-        finally:
-            await self._reader.aclose()
+    def _disconnect_if_idle(self) -> None:
+        if self._read_scope is None:
+            self._reader.start_closing()
+
+    async def _read_tokens(self) -> Tokens | None:
+        while self.done is None and not self._is_closed:
+            try:
+                if not self._events:
+                    self._events.extend(await self._reader.read(self._pool.hedge_after_seconds))
+                elif tokens := self._handle_event(*self._events.popleft()):
+                    return tokens
+            except Exception as error:
+                self._events.clear()
+                await self._reader.aclose()
+                if not isinstance(error, ATTEMPT_ERRORS):
+                    raise
+                await handle_failure(self._failover, error)
+                self._failure_count += 1
+        return None
 
     def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
@@ -138,3 +187,16 @@ class AsyncStream:
             tokens = Tokens(self.next_offset, tokens.token_ids[repeated_count:], tokens.texts[repeated_count:])
         self.next_offset += len(tokens.token_ids)
         return tokens if tokens.token_ids else None
+
+
+class _AsyncStreamIterator(AsyncIterator[Tokens]):
+    """Disconnects when its loop is left. A generator would also end silently after any exception."""
+
+    def __init__(self, stream: AsyncStream) -> None:
+        self._stream = stream
+
+    def __del__(self) -> None:
+        self._stream.schedule_disconnect()
+
+    async def __anext__(self) -> Tokens:
+        return await anext(self._stream)

@@ -1,7 +1,8 @@
 """The blocking client: `AsyncClient` on an event loop in a thread of its own, so it also works inside a notebook."""
 
+import os
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Self, Unpack
 
 from nobleflow.client.async_client import AsyncClient
@@ -15,11 +16,25 @@ from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
 
 
-class Stream:
+class _BlockingIterator(Iterator[Tokens]):
+    def __init__(self, thread: LoopThread, iterator: AsyncIterator[Tokens]) -> None:
+        self._thread = thread
+        self._iterator = iterator
+
+    def __next__(self) -> Tokens:
+        async def read_tokens() -> Tokens | None:
+            return await anext(self._iterator, None)
+
+        if (tokens := self._thread.run_operation(read_tokens())) is None:
+            raise StopIteration
+        return tokens
+
+
+class Stream(_BlockingIterator):
     """A blocking iterator of `Tokens`. See `AsyncStream`."""
 
     def __init__(self, thread: LoopThread, stream: AsyncStream) -> None:
-        self._thread = thread
+        super().__init__(thread, stream)
         self._stream = stream
 
     @property
@@ -30,14 +45,8 @@ class Stream:
     def done(self) -> Done | None:
         return self._stream.done
 
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> Tokens:
-        tokens = self._thread.run_operation(anext(self._stream, None))
-        if tokens is None:
-            raise StopIteration
-        return tokens
+    def __iter__(self) -> Iterator[Tokens]:
+        return _BlockingIterator(self._thread, aiter(self._stream))
 
     def __enter__(self) -> Self:
         return self
@@ -46,7 +55,7 @@ class Stream:
         self.close()
 
     def close(self) -> None:
-        self._thread.run_operation(self._stream.aclose())
+        self._thread.run_cleanup(self._stream.aclose())
 
     def read_text(self) -> str:
         return self._thread.run_operation(self._stream.read_text())
@@ -75,12 +84,28 @@ class Client:
                 ssl_context=ssl_context,
             )
 
-        self._thread = LoopThread()
-        try:
-            self._client = self._thread.run_operation(create_client())
-        except ValueError:
-            self._thread.stop()
-            raise
+        self._create_client = create_client
+        self._clients: dict[int, tuple[LoopThread, AsyncClient]] = {}
+        """By process id, because a forked process has neither the thread nor connections of its own."""
+        self._get_process_client()
+
+    @property
+    def _thread(self) -> LoopThread:
+        return self._get_process_client()[0]
+
+    @property
+    def _client(self) -> AsyncClient:
+        return self._get_process_client()[1]
+
+    def _get_process_client(self) -> tuple[LoopThread, AsyncClient]:
+        if (pid := os.getpid()) not in self._clients:
+            thread = LoopThread()
+            try:
+                self._clients.setdefault(pid, (thread, thread.run_operation(self._create_client())))
+            except ValueError:
+                thread.stop()
+                raise
+        return self._clients[pid]
 
     def __enter__(self) -> Self:
         return self
@@ -89,11 +114,9 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        if self._thread.loop.is_closed():
-            return
-        self._thread.run_operation(self._thread.loop.shutdown_asyncgens())
-        self._thread.run_operation(self._client.aclose())
-        self._thread.stop()
+        if os.getpid() in self._clients:
+            self._thread.run_cleanup(self._client.aclose())
+            self._thread.stop()
 
     def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> Stream:
         return Stream(self._thread, self._client.create_stream(idempotency_key=idempotency_key, **request))

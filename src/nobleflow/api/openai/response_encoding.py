@@ -69,7 +69,8 @@ class ResponseEncoder:
         if end.is_failed:
             # The SDKs yield `response.failed` like any other event, so a consumer of deltas would see a silent end.
             events.append(self._encode_failure(end.reason, describe_early_end(self._info, end)))
-        return b"".join(events)
+        # A client that resumes after the last event must be able to tell this end from a cut connection.
+        return b"".join(events) or b": end\n\n"
 
     def encode_error(self, error: RequestError) -> bytes:
         self._count_deltas(self._output.row.next_offset)
@@ -175,8 +176,10 @@ def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[st
     if end.is_failed:
         code = "server_error" if end.is_interrupted else "invalid_prompt"
         response["error"] = {"code": code, "message": describe_early_end(info, end)}
-    elif end.reason == "length":
-        response["incomplete_details"] = {"reason": "max_output_tokens"}
+    elif end.reason != "stop":
+        # The Vercel AI SDK ignores the status, and takes a response without this field for a complete one.
+        # Of the reasons that OpenAI's schema allows, only `steered` means that another request ended the answer.
+        response["incomplete_details"] = {"reason": "max_output_tokens" if end.reason == "length" else "steered"}
     return response
 
 

@@ -1,0 +1,168 @@
+"""Every way of leaving a stream disconnects it, and only the end marker ends an iteration normally."""
+
+import asyncio
+import gc
+import pickle
+import subprocess
+import sys
+
+import anyio
+import pytest
+
+from nobleflow.client import ApiError, AsyncClient, Client, NobleflowError, StreamInterruptedError, failover
+from tests.javascript import run_script
+from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY, REQUEST
+from tests.unit.client.test_openai_transport import create_sdk, serve_truncating_proxy
+
+FORKING_PROGRAM = """
+import os, signal, sys
+from nobleflow.client import Client
+with Client(*sys.argv[1:]) as client:
+    client.list_models()
+    if os.fork() == 0:
+        signal.alarm(60)
+    else:
+        os.wait()
+    print(len(client.list_models()))
+"""
+
+
+@pytest.fixture(autouse=True)
+def start_endless_answers_without_garbage_collection(stream_service):
+    stream_service.set_answer("a", end_reason=None)
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.fixture
+async def client(routers):
+    async with AsyncClient(routers[0].url, API_KEY, hedge_after_seconds=None, idle_timeout_seconds=600) as client:
+        yield client
+
+
+@pytest.fixture
+def blocking_client(routers):
+    with Client(routers[0].url, API_KEY, hedge_after_seconds=None, idle_timeout_seconds=600) as client:
+        yield client
+
+
+async def wait_for_reader_count(stream_service, expected_count):
+    await wait_until(lambda: stream_service.streams and len(stream_service.streams[0].readers) == expected_count)
+
+
+def finish_answer(stream_service):
+    stream_service.streams[0].append_tokens("b")
+    stream_service.streams[0].finish()
+
+
+async def test_iteration_continues_after_a_cancelled_read(stream_service, client):
+    iterator = aiter(client.create_stream(**REQUEST))
+    assert (await anext(iterator)).text == "a"
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(iterator), 0.01)
+    finish_answer(stream_service)
+    assert [tokens.text async for tokens in iterator] == ["b"]
+
+
+async def test_cancelled_read_text_loses_no_text(stream_service, client):
+    stream = client.create_stream(**REQUEST)
+    task = asyncio.create_task(stream.read_text())
+    await wait_until(lambda: stream.next_offset)
+    task.cancel()
+    await asyncio.wait([task])
+    finish_answer(stream_service)
+    assert await stream.read_text() == "ab"
+
+
+async def test_interruption_is_raised_by_every_iteration(stream_service, client):
+    stream_service.set_answer("a", end_reason="no_replacement")
+    stream = client.create_stream(**REQUEST)
+    for _ in range(2):
+        with pytest.raises(StreamInterruptedError):
+            await stream.read_text()
+
+
+@pytest.mark.parametrize("kind", ["native", "transport"])
+async def test_anyio_scope_disconnects(stream_service, routers, client, kind):
+    async with create_sdk([routers[0].url]) as sdk:
+        stream = client.create_stream(**REQUEST)
+        async with anyio.create_task_group() as group:
+            group.start_soon(stream.read_text if kind == "native" else lambda: sdk.chat.completions.create(**REQUEST))
+            await wait_for_reader_count(stream_service, 1)
+            group.cancel_scope.cancel()
+        await wait_for_reader_count(stream_service, 0)
+
+
+async def test_break_disconnects_and_the_next_loop_resumes(stream_service, client):
+    stream = client.create_stream(**REQUEST)
+    async for _ in stream:
+        break
+    await wait_for_reader_count(stream_service, 0)
+    finish_answer(stream_service)
+    assert await stream.read_text() == "b"
+
+
+async def test_dropped_blocking_stream_disconnects(stream_service, blocking_client):
+    assert await asyncio.to_thread(lambda: next(blocking_client.create_stream(**REQUEST)).text) == "a"
+    await wait_for_reader_count(stream_service, 0)
+
+
+@pytest.mark.parametrize("target", ["stream", "client"])
+async def test_close_from_another_thread_ends_the_read(stream_service, blocking_client, target):
+    stream = blocking_client.create_stream(**REQUEST)
+    read = asyncio.create_task(asyncio.to_thread(stream.read_text))
+    await wait_until(lambda: stream.receipt)
+    (stream if target == "stream" else blocking_client).close()
+    with pytest.raises(NobleflowError, match="closed"):
+        await read
+    await wait_for_reader_count(stream_service, 0)
+    with pytest.raises(NobleflowError, match="closed"):
+        next(stream)
+
+
+async def test_blocking_client_works_in_both_processes_after_a_fork(routers):
+    command = [sys.executable, "-c", FORKING_PROGRAM, routers[0].url, API_KEY]
+    assert await asyncio.to_thread(subprocess.check_output, command) == b"1\n1\n"
+
+
+def test_errors_survive_pickling():
+    for error in (ApiError(402, "insufficient_balance", "empty"), StreamInterruptedError(3, "no_replacement", "none")):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+async def test_transports_resume_a_read_by_id_that_is_cut_before_its_first_event(stream_service, routers):
+    stream_service.set_answer("a")
+    receipt = (await routers[0].create_stream()).info.receipt
+    async with serve_truncating_proxy(routers[0], 60) as urls, create_sdk(urls) as sdk:
+        events = [event async for event in await sdk.responses.retrieve(receipt, stream=True, starting_after=3)]
+    assert [event.type for event in events[-1:]] == ["response.completed"]
+    async with serve_truncating_proxy(routers[0], 60) as urls:
+        result = await run_script("disconnection.js", scenario="readById", urls=urls, api_key=API_KEY, receipt=receipt)
+    assert result == [{"types": [event.type for event in events], "types_after_end": []}]
+
+
+async def test_javascript_abort_in_the_loop_body_disconnects(routers):
+    parameters = {"urls": [routers[0].url], "api_key": API_KEY, "request": REQUEST}
+    result = await run_script("disconnection.js", scenario="abortInLoopBody", **parameters)
+    assert result == [{"is_request_aborted": True, "error": "AbortError"}]
+
+
+@pytest.mark.parametrize(("connection_seconds", "expected_to_continue"), [(61, True), (4, False)])
+def test_only_a_lasting_connection_restarts_the_retry_timeout(monkeypatch, connection_seconds, expected_to_continue):
+    class FakeTime:
+        now = 0
+
+        @classmethod
+        def monotonic(cls):
+            return cls.now
+
+    monkeypatch.setattr(failover, "time", FakeTime)
+    operation = failover.Failover(failover.RouterPool("http://router.test", None, 3, 60))
+    for _ in range(20):
+        delay_seconds = operation.select_next_router()
+        FakeTime.now += connection_seconds
+        operation.record_data()
+    assert (delay_seconds is not None) == expected_to_continue
