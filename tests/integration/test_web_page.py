@@ -76,6 +76,10 @@ async def test_clicks_before_the_acceptance_lose_no_answer(cluster: LocalCluster
     await assert_turns_match_cluster(cluster, turns, wallet)
 
 
+async def test_unanswered_question_is_billed_once_across_a_reload(cluster: LocalCluster, wallet: Wallet) -> None:
+    await assert_turns_match_cluster(cluster, await run_page(cluster, "lostAcceptance", api_key=wallet.api_key), wallet)
+
+
 async def test_page_on_localhost_without_the_link_survives_its_router(cluster: LocalCluster, wallet: Wallet) -> None:
     url = cluster.router_urls[0].replace("127.0.0.1", "localhost")
     turns = await run_page(cluster, "killOwnRouter", api_key=wallet.api_key, url=url)

@@ -240,6 +240,26 @@ export const recoveryScenarios = {
     return readTurns(page);
   },
 
+  /** The routers accept a request, but no response arrives until the page has given up and has been reloaded. */
+  async lostAcceptance(page) {
+    await page.locator("#send:enabled").waitFor();
+    await page.evaluate(() => {
+      const originalFetch = fetch;
+      window.fetch = async (url, options) => {
+        const response = await originalFetch(url, options);
+        if (url.endsWith("/v1/streams")) throw new TypeError("Failed to fetch");
+        return response;
+      };
+    });
+    const readNextKey = async () => (await page.waitForRequest("**/v1/streams")).headers()["idempotency-key"];
+    const [firstKey] = await Promise.all([readNextKey(), sendPrompt(page)]);
+    await assertRefusal(page, "Send again");
+    await page.reload();
+    const [secondKey] = await Promise.all([readNextKey(), sendPrompt(page)]);
+    assert.equal(secondKey, firstKey);
+    return readTurns(page);
+  },
+
   async killOwnRouter(page, parameters) {
     await saveApiKey(page, parameters.api_key);
     await sendPrompt(page);

@@ -24,8 +24,8 @@ export class Chat extends EventTarget {
   #monitor;
   #keepScrolled = createScrollFollower(getElement("conversation"));
   #storageKey;
+  #unansweredStorageKey;
   #states;
-  #refusedState = null;
 
   /** Each API key has a conversation of its own, because a receipt is readable only by its wallet. */
   constructor(client, apiKey) {
@@ -33,6 +33,7 @@ export class Chat extends EventTarget {
     this.#client = client;
     this.#monitor = new ClusterMonitor(client);
     this.#storageKey = `conversation:${apiKey}`;
+    this.#unansweredStorageKey = `unanswered:${apiKey}`;
     this.#states = loadValue(this.#storageKey, []);
   }
 
@@ -64,9 +65,7 @@ export class Chat extends EventTarget {
     const messages = [...this.#states.flatMap(listMessages), { role: "user", content: prompt }];
     const request = { model: getElement("model").value, messages, ...this.requestOptions };
     // A request that got no answer may have been accepted, so its repetition must name the same stream.
-    const isRepetition = JSON.stringify(request) === JSON.stringify(this.#refusedState?.request);
-    const state = createTurnState(prompt, request, isRepetition ? this.#refusedState.idempotencyKey : generateKey());
-    this.#refusedState = null;
+    const state = this.#takeUnansweredTurn(request) ?? createTurnState(prompt, request, generateKey());
     this.#states.push(state);
     getElement("composer").reset();
     showMessage("notice", null);
@@ -111,9 +110,17 @@ export class Chat extends EventTarget {
   /** Returns the prompt of a request that was not accepted to the composer. */
   #withdrawTurn(state, error) {
     this.#states.pop();
-    this.#refusedState = error.status ? null : state;
+    if (!error.status) saveValue(this.#unansweredStorageKey, [...loadValue(this.#unansweredStorageKey, []), state]);
     const input = getElement("prompt");
     input.value = [state.prompt, input.value].filter(Boolean).join("\n");
+  }
+
+  /** Returns the withdrawn turn with the same question, if it got no definite refusal. A reload may have reset its options. */
+  #takeUnansweredTurn({ model, messages }) {
+    const states = loadValue(this.#unansweredStorageKey, []);
+    const state = states.find(({ request }) => request.model === model && JSON.stringify(request.messages) === JSON.stringify(messages));
+    saveValue(this.#unansweredStorageKey, states.filter((other) => other !== state));
+    return state && createTurnState(state.prompt, state.request, state.idempotencyKey);
   }
 
   #clearConversation() {
