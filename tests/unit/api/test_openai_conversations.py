@@ -76,3 +76,34 @@ async def test_references_cannot_build_a_prompt_beyond_the_limits() -> None:
 async def test_incomplete_or_unsupported_item_is_refused(api: Api, item: dict) -> None:
     result = await create_response(api, input=[item])
     assert result["http_status"] == 400 and result["error"]["param"].startswith("input[0]")
+
+
+async def test_continued_assistant_message_stays_one_turn(api: Api) -> None:
+    api.stream_service.set_answer(" four.")
+    messages = [{"role": "user", "content": "1"}, {"role": "assistant", "content": "It is"}]
+    response = await create_response(api, input=messages)
+    await create_response(api, input="2", previous_response_id=response["id"])
+    assert list_last_messages(api) == [("user", "1"), ("assistant", "It is four."), ("user", "2")]
+
+
+async def test_next_turn_waits_for_the_cancellation_of_a_closed_response(api: Api) -> None:
+    api.stream_service.set_answer("A", end_reason=None)
+    body = {"model": MODEL.name, "input": "1", "stream": True}
+    (await api.send_request("POST", "/v1/responses", json=body)).close()
+    [stream], query_stream = api.stream_service.streams, api.stream_service.query_stream
+
+    def cancel_after_first_query(*arguments, **options) -> None:
+        query_stream(*arguments, **options)
+        stream.finish("cancelled")
+
+    api.stream_service.query_stream = cancel_after_first_query
+    api.stream_service.set_answer("B")
+    await create_response(api, input="2", previous_response_id=stream.info.receipt)
+    assert list_last_messages(api) == [("user", "1"), ("assistant", "A"), ("user", "2")]
+
+
+@pytest.mark.parametrize("reason", ["cancelled", "abandoned"])
+async def test_cut_response_has_incomplete_details(api: Api, reason: str) -> None:
+    api.stream_service.set_answer("A", end_reason=reason)
+    response = await create_response(api, input="1")
+    assert (response["status"], response["incomplete_details"]) == ("cancelled", {"reason": "steered"})

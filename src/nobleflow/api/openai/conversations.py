@@ -1,5 +1,6 @@
 """Builds the prompt of a response that refers to earlier responses. See journal/openai-compatibility.md."""
 
+import asyncio
 import contextlib
 
 import msgspec
@@ -15,9 +16,11 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
 from nobleflow.protocol.streams import StreamInfo, StreamSummary
+from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
 
 MAX_ITEM_REFERENCES = 256
 
+_CANCELLATION_POLL_SECONDS = 0.2
 _RETENTION_NOTE = "An answer is kept for a limited time, 10 minutes by default."
 
 _decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
@@ -51,6 +54,8 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
             earlier_messages = _decode_request(summary.generation_request).messages or []
             add_referenced_messages(*earlier_messages[decode_attributes(summary.info).has_instructions :])
             add_referenced_messages(await _read_message(request, summary.info))
+            if earlier_messages and earlier_messages[-1].role == "assistant":  # The answer continued that message.
+                messages[-2:] = [ChatMessage("assistant", messages[-2].content + messages[-1].content)]
         for item in items:
             if item.is_reference:
                 summary = await _find_item(request, wallet_id, item.id or "")
@@ -96,7 +101,7 @@ async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, par
     if not matches_wallet(receipt, wallet_id):
         return None
     try:
-        summary, _ = await query_stream(request, receipt, wallet_id, includes_prompt=parameter != "input")
+        summary = await _wait_for_cancellation(request, wallet_id, receipt, includes_prompt=parameter != "input")
     except RequestError as error:
         if error.code in ("not_found", "expired"):
             return None
@@ -104,3 +109,16 @@ async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, par
     if summary.end is None:
         raise RequestError("invalid", f"the response {receipt!r} has not ended; wait for it or cancel it", parameter)
     return summary
+
+
+async def _wait_for_cancellation(
+    request: Request, wallet_id: str, receipt: str, *, includes_prompt: bool
+) -> StreamSummary:
+    """Return the stream's summary. A response that its caller has just closed gets the time to end."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + MAX_RELEASE_WAIT_SECONDS
+    while True:
+        summary, _ = await query_stream(request, receipt, wallet_id, includes_prompt=includes_prompt)
+        if summary.end or summary.info.is_background or loop.time() >= deadline:
+            return summary
+        await asyncio.sleep(_CANCELLATION_POLL_SECONDS)
