@@ -195,12 +195,14 @@ class Admission:
         pending.step = _Step.RESERVING
         self._window_claims.discard(intent.receipt)
         request = pending.request
+        # Such a request gets a partial reservation only after the precheck, which waits for a cancellation's credits.
+        must_precheck_partial = may_follow_cancellation(request) and not pending.is_prechecked
         operation = Reserve(
             intent.receipt,
             request.wallet_id,
             request.key_id,
             request.max_tokens,
-            request.is_max_tokens_default,
+            request.is_max_tokens_default and not must_precheck_partial,
             request.idempotency_key,
             request.request_hash,
             request.replaces_idempotency_key,

@@ -80,7 +80,7 @@ class WalletPrecheck:
         wallet = result.wallets[0]
         for check in checks:
             refusal = _predict_refusal(check.request, wallet)
-            if refusal and wallet and self._can_wait(check, wallet):
+            if wallet and (refusal or _is_shortened(check.request, wallet)) and self._can_wait(check, wallet):
                 self._waiting_checks.setdefault(wallet_id, []).append(check)
             else:
                 check.callback(refusal)
@@ -102,6 +102,11 @@ def may_follow_cancellation(request: NewStream) -> bool:
 
 def _get_required_credits(request: NewStream) -> int:
     return 1 if request.is_max_tokens_default else request.max_tokens
+
+
+def _is_shortened(request: NewStream, wallet: WalletInfo) -> bool:
+    """Return whether the wallet's open reservations would lower the request's limit."""
+    return wallet.available < min(request.max_tokens, wallet.balance)
 
 
 def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveStatus | None:
