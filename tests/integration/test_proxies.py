@@ -70,6 +70,38 @@ async def test_stream_behind_nginx_raises_in_both_sdks_when_its_router_is_killed
     assert ["error" in answer.records[-1] for answer in answers] == [True] * len(answers)
 
 
+@pytest.mark.parametrize("environment", [{}, {"TCP_RETRIES_ARE_LIMITED": "1"}])
+async def test_client_that_offers_http_2_to_haproxy_notices_a_cut_response(
+    tmp_path: Path, allocate_port: Callable[..., int], environment: dict[str, str]
+) -> None:
+    async def send_cut_response(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\ntext\r\n")
+        await has_text.wait()
+        writer.close()
+
+    has_text, port, pem_file = asyncio.Event(), allocate_port(), tmp_path / "public.pem"
+    command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=localhost", "-keyout", "-", "-out", "-"]
+    pem_file.write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
+    async with await asyncio.start_server(send_cut_response, "127.0.0.1", 0) as router:
+        config = build_haproxy_config(router.sockets[0].getsockname()[1]).replace(":443", f"127.0.0.1:{port}")
+        (tmp_path / "haproxy.cfg").write_text(config.replace("/etc/haproxy/public.pem", str(pem_file)))
+        async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg", **environment):
+            options = ["--http2", "--insecure", "--no-buffer", "--silent", "--noproxy", "*"]
+            url = f"https://127.0.0.1:{port}/v1/streams"
+            curl = await asyncio.create_subprocess_exec("curl", *options, url, stdout=subprocess.PIPE)
+            assert await curl.stdout.readexactly(4) == b"text"
+            has_text.set()
+            assert await curl.wait() != 0
+
+
+def build_haproxy_config(router_port: int) -> str:
+    """Return deploy/haproxy.cfg with one plaintext router."""
+    config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
+    config = re.sub(r"(?m)^ *(default-server|server router-[23]) .*", "", config)
+    return re.sub(r"server router-1 .*", f"server router-1 127.0.0.1:{router_port}", config)
+
+
 @pytest.mark.parametrize("has_override", [True, False])
 def test_haproxy_detaches_vanished_clients_and_keeps_a_stalled_one(tmp_path: Path, has_override: bool) -> None:
     require_privileges("network namespaces", ["ip", "sysctl"])
@@ -91,9 +123,7 @@ async def verify_haproxy_clients(config_file: Path, has_override: bool) -> None:
         subprocess.run(re.findall(r"ExecStartPre=\+(.*)", override)[0].split(), check=True)
         environment = dict(re.findall(r"Environment=(.*)=(.*)", override))
     async with serve_api() as api:
-        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
-        config = re.sub(r"(?m)^ *(default-server|server router-[23]) .*", "", config)
-        config = re.sub(r"server router-1 .*", f"server router-1 127.0.0.1:{api.port}", config)
+        config = build_haproxy_config(api.port)
         config_file.write_text(re.sub(r":443 ssl crt \S+ alpn \S+", "127.0.0.1:443", config))
         api.port = 443
         async with run_proxy(api.port, "/usr/sbin/haproxy", "-db", "-f", config_file, **environment):
