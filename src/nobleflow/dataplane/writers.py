@@ -123,6 +123,11 @@ class WriterTable(Generic[Owner]):
         writer.first_entry = self._vocabularies.get_first_entry(vocabulary)
         writer.vocabulary_size = vocabulary.token_count
 
+    def count_empty_tokens(self, writer: WriterRow, token_ids: Words) -> int:
+        """`token_ids` must be in the writer's vocabulary."""
+        boundaries = self._vocabularies.boundaries[writer.first_entry :]
+        return int(np.count_nonzero(boundaries[token_ids] == boundaries[token_ids + 1]))
+
     def set_stop_strings(self, writer: WriterRow, strings: Sequence[str], text: str, token_ids: Words) -> bool:
         """The answer so far is `text` and then `token_ids`. Return whether it already holds one of the strings."""
         writer.stop_patterns = self._patterns.store_items(build_pattern_set(strings))

@@ -130,6 +130,7 @@ class StreamSummary(Struct, array_like=True, gc=False):
         if self.end is None or self.end.is_interrupted or self.is_settlement_refused or not self.assignments:
             return None, 0
         worker_id = self.assignments[-1].worker_id
-        # A worker has several epochs, all in a row, only if it was preempted and then chosen again.
-        start_offset = next(entry.start_offset for entry in self.assignments if entry.worker_id == worker_id)
-        return worker_id, self.token_count - start_offset
+        # A worker has several epochs if it was preempted and then chosen again.
+        end_offsets = [*(entry.start_offset for entry in self.assignments[1:]), self.token_count]
+        epochs = zip(self.assignments, end_offsets, strict=True)
+        return worker_id, sum(end - entry.start_offset for entry, end in epochs if entry.worker_id == worker_id)

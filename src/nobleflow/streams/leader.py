@@ -62,7 +62,7 @@ class StreamLeader:
         self._phase = Phase.PAUSED
         self._caller = Caller(state, now)
         self._subscriptions = Subscriptions(context, state)
-        self._writer = StreamWriter(context, self, segment.number, max_tokens, now)
+        self._writer = StreamWriter(context, self, segment, max_tokens, now)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
         self._waiting_queries: dict[int, tuple[ProcessId, Query]] = {}

@@ -30,11 +30,13 @@ def _get_status(worker_id: str, epoch: int, outcome: StreamSummary | RequestErro
         if outcome.code == "unavailable":
             return "pending", 0
         return "expired" if outcome.code == "expired" else "fenced", 0
+    # A preempted worker that is chosen again has not been replaced, so its earlier epochs are paid too.
+    holder_ids = {entry.worker_id for entry in outcome.assignments if entry.epoch >= epoch > 0}
     if outcome.end is None:
-        return "fenced" if epoch < len(outcome.assignments) else "pending", 0
+        return "fenced" if epoch < len(outcome.assignments) and holder_ids != {worker_id} else "pending", 0
     if outcome.is_settlement_refused:
         return "refused", 0
     payee_id, amount = outcome.get_payment()
-    if payee_id != worker_id or epoch != len(outcome.assignments):
+    if payee_id != worker_id or holder_ids != {worker_id}:
         return "fenced", 0
     return ("paid", amount) if outcome.is_settled else ("pending", 0)

@@ -1,13 +1,15 @@
 """The control plane's side of a stream's fence: it opens the writer for one epoch, and evaluates why it closed."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
 from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import FINISH_REASONS
-from nobleflow.streams.context import LeaderContext
+from nobleflow.streams.caller import REATTACHMENT_SECONDS, UNREAD_INTERVAL_SECONDS
+from nobleflow.streams.context import LeaderContext, RecordSink
 
 if TYPE_CHECKING:
     from nobleflow.streams.leader import StreamLeader
@@ -21,7 +23,7 @@ class StreamWriter:
     __slots__ = ("_context_tokens", "_has_stop_match", "_is_enabled", "_is_fenced", "_state", "_table", "row")
 
     def __init__(
-        self, context: LeaderContext, leader: "StreamLeader", segment_number: int, max_tokens: int, now: float
+        self, context: LeaderContext, leader: "StreamLeader", segment: RecordSink, max_tokens: int, now: float
     ) -> None:
         """Continue from the committed state. The writer takes tokens once it has a vocabulary and is enabled."""
         self._table = context.writers
@@ -30,12 +32,23 @@ class StreamWriter:
         self._context_tokens = state.opening.request.context_tokens or model.context_tokens
         self._is_enabled = self._is_fenced = self._has_stop_match = False
         self.row = row = context.writers.table.allocate_row(leader)
-        row.segment_number, row.stream_index = segment_number, state.opening.stream_index
+        row.segment_number, row.stream_index = segment.number, state.opening.stream_index
         row.epoch, row.next_offset, row.max_tokens = state.epoch, state.token_count, max_tokens
         row.has_epoch_text = bool(state.assignments) and state.token_count > state.assignments[-1].start_offset
         row.max_tokens_per_second = model.max_tokens_per_second
-        row.epoch_started_at = now - context.config.resume_window_seconds  # An inherited backlog may have any age.
+        if state.assignments:
+            row.epoch_started_at = now - self._estimate_epoch_age(context, now - segment.missed_heartbeat_at)
         self._set_context_end(state.prompt_token_count)
+
+    def _estimate_epoch_age(self, context: LeaderContext, leaderless_seconds: float) -> float:
+        """`assigned_at` is from another router's clock, so the age is bounded by durations that depend on no date."""
+        state, assignment = self._state, self._state.assignments[-1]
+        journaled_seconds = (state.token_count - assignment.start_offset) / self.row.max_tokens_per_second
+        min_backlog_seconds = leaderless_seconds + REATTACHMENT_SECONDS
+        if state.has_lent_slot:
+            min_backlog_seconds += state.unread_seconds + UNREAD_INTERVAL_SECONDS
+        backlog_seconds = context.clock.time() - assignment.assigned_at - journaled_seconds
+        return journaled_seconds + min(max(min_backlog_seconds, backlog_seconds), context.config.resume_window_seconds)
 
     def find_finish_reason(self) -> FinishReason | None:
         """Return why the inherited tokens complete the answer, if they do."""
@@ -45,11 +58,30 @@ class StreamWriter:
 
     def set_vocabulary(self, vocabulary: Vocabulary) -> None:
         self._table.set_vocabulary(self.row, vocabulary)
+        if self._state.token_count:
+            self._restore_epoch_counts()
         if stop_strings := self._state.opening.request.stop:
             tokens = self._state.token_log.get_view()
             text, token_ids = "".join(tokens.stored_texts), tokens.token_ids[len(tokens.stored_texts) :]
             self._has_stop_match = self._table.set_stop_strings(self.row, stop_strings, text, token_ids)
         self._update_row()
+
+    def _restore_epoch_counts(self) -> None:
+        """Count the inherited tokens as the leaders that accepted them did."""
+        state, row, tokens = self._state, self.row, self._state.token_log.get_view()
+        offsets = [assignment.start_offset for assignment in state.assignments]
+        offsets += [state.token_count] * (1 + row.epoch - state.epoch)  # An ASSIGN may be uncommitted.
+        for start_offset, end_offset in pairwise(offsets):
+            self._reset_epoch_counts()
+            token_ids = tokens.token_ids[max(start_offset, len(tokens.stored_texts)) : end_offset]
+            row.epoch_token_count = end_offset - start_offset
+            row.epoch_empty_token_count += self._table.count_empty_tokens(row, token_ids)
+
+    def _reset_epoch_counts(self) -> None:
+        """The excess carries over, or each of many workers could charge a whole allowance of tokens without text."""
+        row = self.row
+        excess_count = row.epoch_empty_token_count - row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN
+        row.epoch_token_count, row.epoch_empty_token_count = 0, min(max(excess_count, 0), EMPTY_TOKEN_ALLOWANCE - 2)
 
     def schedule_checks(self, quiet_until: float, *, may_have_timeouts: bool) -> None:
         self.row.quiet_until, self.row.may_have_timeouts = quiet_until, may_have_timeouts
@@ -65,10 +97,8 @@ class StreamWriter:
         """Fence the previous worker, and return the next epoch. From now on, only its runs pass."""
         row = self.row
         row.epoch += 1
-        # Otherwise each of many workers could charge the stream a whole allowance of tokens that render nothing.
-        excess_count = row.epoch_empty_token_count - row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN
-        row.epoch_empty_token_count = min(max(excess_count, 0), EMPTY_TOKEN_ALLOWANCE - 2)
-        row.epoch_started_at, row.epoch_token_count = decodes_since, 0
+        row.epoch_started_at = decodes_since
+        self._reset_epoch_counts()
         self._is_fenced = row.has_epoch_text = False
         self._set_context_end(prompt_token_count)
         self._update_row()

@@ -230,6 +230,6 @@ def _check_payment(cluster, stream):
     for worker in cluster.workers:
         for receipt, epoch, status, amount in worker.claim_results:
             if receipt == stream.receipt and status != "pending":
-                is_payee = is_paid and (worker.worker_id, epoch) == (last.worker_id, last.epoch)
+                is_payee = (worker.worker_id, epoch) in [(entry.worker_id, entry.epoch) for entry, _ in own_epochs]
                 expected_result = ("paid", expected_amount) if is_payee else ("fenced", 0)
                 assert (status, amount) == expected_result, f"{receipt}: {worker.worker_id}, {epoch=}, {status=}"

@@ -12,7 +12,14 @@ EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 
 
 class FailedAttempts:
-    __slots__ = ("_failed_worker_ids", "_generator_failures", "_prompt_refusals", "excluded_worker_ids", "suspects")
+    __slots__ = (
+        "_empty_outputs",
+        "_failed_worker_ids",
+        "_generator_failures",
+        "_prompt_refusals",
+        "excluded_worker_ids",
+        "suspects",
+    )
 
     def __init__(self) -> None:
         self.excluded_worker_ids: dict[str, None] = {}
@@ -24,6 +31,8 @@ class FailedAttempts:
         """The workers that answered `failed` since the stream's last token, and wrote none."""
         self.suspects: dict[str, str] = {}
         """By worker id, a failure that the prompt and the sampling can also cause on a correct worker."""
+        self._empty_outputs: dict[str, str] = {}
+        """By worker id, the violations since the stream's last token. Earlier ones say nothing about its end."""
 
     @property
     def failure_count(self) -> int:
@@ -54,25 +63,34 @@ class FailedAttempts:
 
     def record_suspect(self, worker_id: str, cause: str) -> None:
         self.suspects[worker_id] = cause
+        if cause in EMPTY_OUTPUT_VIOLATIONS:
+            self._empty_outputs[worker_id] = cause
 
     def count_empty_outputs(self) -> int:
-        return sum(cause in EMPTY_OUTPUT_VIOLATIONS for cause in self.suspects.values())
+        return len(self._empty_outputs)
 
     def is_empty_output_confirmed(self, *, is_search_exhausted: bool) -> bool:
         """Few prompts yield only control tokens, and those are paid for, so far more workers must agree on them."""
-        empty_answer_count = [*self.suspects.values()].count("empty_answer")
+        empty_answer_count = len(self._list_empty_answer_worker_ids())
         is_answer_empty = is_request_at_fault(empty_answer_count, is_search_exhausted=is_search_exhausted)
         return is_answer_empty or self.count_empty_outputs() >= _MAX_PARALLEL_JOBS
+
+    def _list_empty_answer_worker_ids(self) -> list[str]:
+        return [worker_id for worker_id, cause in self._empty_outputs.items() if cause == "empty_answer"]
 
     def record_progress(self) -> dict[str, str]:
         """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.
 
         Two refusals outweigh one worker's tokens, or a worker that accepts any prompt could get others quarantined.
+        So do two empty answers.
         """
         causes = dict.fromkeys(self._generator_failures, "failed")
         if len(self._prompt_refusals) == 1:
             causes |= dict.fromkeys(self._prompt_refusals, "false_refusal")
-        for failures in (self._failed_worker_ids, self._prompt_refusals, self._generator_failures):
+        if len(worker_ids := self._list_empty_answer_worker_ids()) >= _MIN_AGREEING_WORKERS:
+            for worker_id in worker_ids:
+                del self.suspects[worker_id]
+        for failures in (self._failed_worker_ids, self._prompt_refusals, self._generator_failures, self._empty_outputs):
             failures.clear()
         return causes
 

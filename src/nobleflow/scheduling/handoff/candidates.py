@@ -60,8 +60,11 @@ class Candidates:
 
     def review_jobs(self, now: float, *, decodes_early: bool) -> None:
         """Stop the jobs that failed, and prepare or update the others."""
+        replaced_ids = self._list_replaced_worker_ids()
         for job in list(self.jobs):
-            if job.condition != "healthy" or job.has_missed_deadline(now):
+            if job.worker_id in replaced_ids:  # It became a candidate while it was only preempted.
+                self.stop_job(job)
+            elif job.condition != "healthy" or job.has_missed_deadline(now):
                 self.record_failure(job, now)
                 self.stop_job(job)
             else:
@@ -172,10 +175,13 @@ class Candidates:
         is_connected = primary is not None and primary.condition not in ("lost", "detached")
         return is_connected and self._context.directory.count_workers(self.pool_key) <= 1
 
+    def _list_replaced_worker_ids(self) -> list[str]:
+        pairs = pairwise(self._stream.assignments)
+        return [replaced.worker_id for replaced, successor in pairs if successor.worker_id != replaced.worker_id]
+
     def _list_excluded_worker_ids(self, primary: JobProxy | None) -> tuple[str, ...]:
         """A replaced worker must earn nothing, so it never returns. A preempted one is not replaced yet."""
-        pairs = pairwise(self._stream.assignments)
-        worker_ids = [replaced.worker_id for replaced, successor in pairs if successor.worker_id != replaced.worker_id]
+        worker_ids = self._list_replaced_worker_ids()
         if primary and primary.refusal != "preempted":
             worker_ids.append(primary.worker_id)
         return *worker_ids, *self.attempts.excluded_worker_ids, *(job.worker_id for job in self.jobs)

@@ -137,6 +137,7 @@ class Handoff:
     def reject_output(self, violation: str, now: float) -> None:
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
+        self._review_progress(now)  # The tokens before the violation must not count as progress after it.
         if violation in EMPTY_OUTPUT_VIOLATIONS:
             attempts.record_suspect(primary.worker_id, violation)
         else:
@@ -483,6 +484,8 @@ class Handoff:
         refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
         if is_request_at_fault(refusal_count, is_search_exhausted=False):
             return None
+        if attempts.is_empty_output_confirmed(is_search_exhausted=False):
+            return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
         if self._is_token_late(now):
@@ -500,9 +503,10 @@ class Handoff:
         """
         stream, candidates = self._stream, self._candidates
         token_count = stream.prompt_token_count
+        reports = [job.report for job in self._list_jobs() if job.report and job is not self._primary]
         return (
             token_count <= stream.request.prompt_token_estimate + stream.next_offset // 4
-            or any(job.report and job.report.prompt_token_count >= token_count for job in candidates.jobs)
+            or any(report.prompt_token_count >= token_count for report in reports)
             or (
                 candidates.is_search_exhausted(now)
                 and token_count <= len(stream.request.generation_request) + stream.next_offset

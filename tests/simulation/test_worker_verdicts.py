@@ -1,0 +1,191 @@
+"""A worker is judged by what it did at the present offset and in its whole epoch, whoever leads the stream."""
+
+from math import inf
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
+from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Notice, Report
+from nobleflow.router.core_config import CoreConfig
+from nobleflow.worker import simulated
+from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_claims import send_claim
+from tests.simulation.test_invalid_output import list_quarantined_ids, settle_stream
+from tests.simulation.test_stream_progress import ATTRACTIVE_PROFILE
+
+
+@pytest.fixture(autouse=True)
+def disable_rebalancing(monkeypatch):
+    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
+
+
+def create_cluster_with_empty_answers(empty_answer_count):
+    """The workers that answer with no token are tried before the last worker."""
+    cluster = SimulatedCluster().start()
+    for _ in range(empty_answer_count):
+        cluster.add_worker(router=cluster.routers[0], **ATTRACTIVE_PROFILE).behavior = [FinishEarly("stop", 0)]
+    cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1.5)
+    return cluster
+
+
+@pytest.mark.parametrize("empty_answer_count", [1, 2, 3])
+@pytest.mark.parametrize("has_replacement", [False, True])
+def test_earlier_empty_answers_do_not_end_an_answer_whose_worker_is_lost(empty_answer_count, has_replacement):
+    cluster = create_cluster_with_empty_answers(empty_answer_count)
+    lost_worker = cluster.workers[-1]
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100)
+    cluster.run_until(lambda: len(client.token_ids) >= 20)
+    assert len(cluster.query_stream(client.receipt).assignments) == empty_answer_count + 1
+
+    lost_worker.drop()
+    cluster.advance_time(3)
+    if has_replacement:
+        cluster.add_worker()
+
+    assert not settle_stream(cluster, client).get(lost_worker.worker_id)
+    assert client.end == (("stop", 100) if has_replacement else ("no_replacement", len(client.token_ids)))
+
+
+def test_empty_answer_reaches_few_workers():
+    cluster = SimulatedCluster().start(60)
+    client = cluster.open_stream(answer_length=0)
+
+    settle_stream(cluster, client)
+
+    assert client.end == ("stop", 0)
+    assert 4 <= sum(bool(worker.list_jobs()) for worker in cluster.workers) <= 8
+
+
+def test_workers_that_agree_on_an_empty_answer_are_not_quarantined():
+    cluster = create_cluster_with_empty_answers(2)
+    for wallet_id in ("first", "second"):
+        cluster.ledger.create_wallet(wallet_id, 1000)
+        client = cluster.open_stream(router=cluster.routers[0], wallet_id=wallet_id, answer_length=30)
+        settle_stream(cluster, client)
+        assert len(cluster.query_stream(client.receipt).assignments) == 3
+
+    assert not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize("kills_leader", [False, True])
+@pytest.mark.parametrize(
+    ("control_offsets", "is_valid"),
+    [(range(120, 136), True), ([*range(70, 88), *range(120, 136)], False)],
+    ids=["within_limit", "beyond_limit"],
+)
+def test_limit_on_control_tokens_covers_the_whole_epoch(monkeypatch, kills_leader, control_offsets, is_valid):
+    answer = [CONTROL_TOKEN_ID if offset in control_offsets else 7 for offset in range(180)]
+    monkeypatch.setattr(simulated, "generate_tokens", lambda _, prefix, nonce, count: answer[len(prefix) :][:count])
+    cluster = create_cluster_with_empty_answers(0)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=len(answer))
+    cluster.run_until(lambda: len(client.token_ids) >= 110)
+    if kills_leader:
+        cluster.routers[0].kill()
+
+    settle_stream(cluster, client)
+
+    assert (client.token_ids == answer) == is_valid
+
+
+def test_speed_limit_applies_after_a_takeover():
+    cluster = create_cluster_with_empty_answers(0)
+    [worker] = cluster.workers
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=30_000, max_tokens=30_000)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.routers[0].kill()
+    cluster.advance_time(2)
+
+    job = worker.agent.jobs[client.receipt]
+    for offset in range(0, 30_000, MAX_RUN_TOKENS):
+        token_ids = [7] * min(MAX_RUN_TOKENS, 30_000 - offset)
+        worker.link.send_frame(Report([JobRun(job.handle, job.epoch, offset, token_ids)], 0, 0.0))
+
+    assert not any(settle_stream(cluster, client).values())
+    assert len(client.token_ids) < 6 * SIMULATED_MODEL.max_tokens_per_second
+
+
+@pytest.mark.parametrize("clock_offset_seconds", [-86_400, 0, 86_400])
+def test_backlog_within_the_speed_limit_is_accepted_after_a_takeover(clock_offset_seconds):
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, max_tokens_per_second=210),))
+    cluster = SimulatedCluster(config=config).start()
+    worker = cluster.add_worker(router=cluster.routers[1], decode_tokens_per_second=200)
+    cluster.advance_time(1.5)
+    cluster.routers[0].processes[0].machine.unix_offset_seconds += clock_offset_seconds
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=2500, max_tokens=3000)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    cluster.advance_time(7)
+    cluster.routers[0].kill()
+
+    client.connect(cluster.routers[1])
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 2500}
+
+
+def test_warm_standby_confirms_a_full_context(monkeypatch):
+    monkeypatch.setattr("nobleflow.api.validation._BYTES_PER_TOKEN_ESTIMATE", 6)
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),), warm_standbys="always")
+    cluster = SimulatedCluster(config=config).start()
+    for _ in range(2):
+        cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=199, has_messages=True, prompt_length=3946)
+    cluster.run_until(lambda: client.token_ids and all(worker.agent.jobs for worker in cluster.workers))
+    author = cluster.get_assigned_worker(client)
+
+    assert settle_stream(cluster, client) == {author.worker_id: 150}
+    assert client.end == ("length", 150) and not list_quarantined_ids(cluster)
+
+
+class RefuseFirstJobs(RefuseJobs):
+    job_count = 0
+
+    def filter_received(self, worker, frame):
+        self.job_count += type(frame).__name__ == self.frame_name
+        return super().filter_received(worker, frame) if self.job_count <= 2 else [frame]
+
+
+def start_preempted_stream(**profile):
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(router=cluster.routers[1], **profile)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=400, max_tokens=500)
+    cluster.run_until(lambda: len(client.token_ids) >= 20)
+    client.disconnect()
+    cluster.run_until(lambda: not worker.agent.jobs)
+    return cluster, client, worker
+
+
+def test_preempted_worker_is_no_candidate_once_another_has_continued():
+    """Two refusals make the leader ask both other workers at once. The successor gives notice during its prefill."""
+    cluster, client, first_worker = start_preempted_stream(round_trip_seconds=0.4, prefill_tokens_per_second=30)
+    shared_behavior = [RefuseFirstJobs("full", "Prepare")]
+    for _ in range(3):
+        cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=100).behavior = shared_behavior
+    cluster.advance_time(1.5)
+
+    client.connect(cluster.routers[0])
+    cluster.run_until(lambda: cluster.get_assigned_worker(client) is not first_worker, step_seconds=0.005)
+    successor = cluster.get_assigned_worker(client)
+    successor.link.send_frame(Notice())
+    for worker in cluster.workers[1:]:
+        if worker is not successor:
+            worker.drop()
+
+    assert set(settle_stream(cluster, client)) == {successor.worker_id}
+    assert [job.epoch for job in first_worker.list_jobs()] == [1, 0]
+
+
+def test_earlier_epoch_of_a_worker_that_is_chosen_again_is_not_fenced():
+    cluster, client, worker = start_preempted_stream()
+    client.connect(cluster.routers[0])
+    cluster.run_until(lambda: len(client.token_ids) > 100)
+
+    assert send_claim(worker, client.receipt) == {("pending", 0)}
+    assert settle_stream(cluster, client) == {worker.worker_id: 400}
+    cluster.advance_time(1)
+    assert send_claim(worker, client.receipt) == {("paid", 400)}
