@@ -259,6 +259,7 @@ class Cluster:
 
     async def run_admin_command(self, *arguments: object, allowed_codes: tuple[int, ...] = (0,)) -> str:
         options = ["--router-url", ",".join(self.router_urls), "--secrets-file", self.secrets_file]
+        options += [] if self.has_tls else ["--allow-plaintext"]
         return await run_command(*NOBLEFLOW, *arguments, *options, allowed_codes=allowed_codes)
 
     async def repeat_admin_command(self, *arguments: object, timeout_seconds: float = 120) -> None:

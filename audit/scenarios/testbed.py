@@ -153,7 +153,9 @@ class Testbed:
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
-            env=self.environment | {"NOBLEFLOW_ROUTER_URL": ",".join(self.api.router_urls)} | variables,
+            env=self.environment
+            | {"NOBLEFLOW_ROUTER_URL": ",".join(self.api.router_urls), "NOBLEFLOW_ALLOW_PLAINTEXT": "true"}
+            | variables,
         )
         output, _ = await process.communicate()
         return process.returncode, output.decode()

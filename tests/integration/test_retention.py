@@ -111,20 +111,26 @@ async def test_deleted_responses_are_unreadable_at_once_and_leave_every_disk(sta
     await probe.verify_balance(32 + (await probe.wait_for_settlement(running["id"]))["charged"])
 
 
-async def test_runbook_erases_a_wallet(start_probe: ProbeFactory) -> None:
-    probe = await start_probe(worker_count=1, router_options={"segment_duration_seconds": 1})
-    cluster = probe.cluster
-    await store_response(probe, "a stored password")
-    await probe.start_stream(ENDLESS, prompt_token_ids=None, messages=[{"role": "user", "content": "an open password"}])
+async def run_erasure_commands(probe: Probe, router_url: str) -> int:
     runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
     script = runbook.split("### Erase a wallet's prompts and answers\n\n```sh")[1].split("```")[0]
     variables = {
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
-        "NOBLEFLOW_DATA_DIR": str(cluster.config.directory),
-        "ROUTER_URL": cluster.router_urls[1],
+        "NOBLEFLOW_DATA_DIR": str(probe.cluster.config.directory),
+        "ROUTER_URL": router_url,
         "WALLET": probe.wallet.wallet_id,
     }
-    process = await asyncio.create_subprocess_exec("bash", "-eo", "pipefail", "-c", script, env=os.environ | variables)
+    process = await asyncio.create_subprocess_exec("bash", "-c", script, env=os.environ | variables)
+    return await process.wait()
 
-    assert await process.wait() == 0
+
+async def test_runbook_erases_a_wallet(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1, router_options={"segment_duration_seconds": 1})
+    probe.wallet = await probe.cluster.create_wallet(wallet_id="DAVID", balance=10**6)
+    await store_response(probe, "a stored password")
+    await probe.start_stream(ENDLESS, prompt_token_ids=None, messages=[{"role": "user", "content": "an open password"}])
+
+    assert await run_erasure_commands(probe, f"{probe.cluster.router_urls[1]}/wrong-prefix") != 0
+    for _ in range(2):
+        assert await run_erasure_commands(probe, probe.cluster.router_urls[1]) == 0
     await wait_until(lambda: not list_files_with_text(probe, "password"), 60, interval_seconds=0.5)

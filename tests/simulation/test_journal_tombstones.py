@@ -2,7 +2,9 @@
 
 import pytest
 
+from nobleflow.journal.catalog import Catalog, encode_catalog
 from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.tombstones import RANGE_BYTES
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
@@ -95,4 +97,82 @@ def test_tombstones_take_constant_space_and_survive_the_replacement_of_every_dis
     for node in members:
         node.restart()
         assert {node.journal.get_phase(segment_id) for segment_id in segment_ids} == {"deleted"}
-        assert len(node.disk.files["catalog"]) < 100
+        assert len(node.disk.files["catalog"]) - len(node.journal.get_retained_serials().ranges) < 100
+        assert (
+            len(node.journal.get_tombstones().ranges) == len(node.journal.get_retained_serials().ranges) == RANGE_BYTES
+        )
+
+
+def expire_without_third_member(cluster: JournalCluster, *, is_closed: bool = False) -> SegmentId:
+    opener, follower, absent = cluster.nodes[:3]
+    segment_id = open_live_segment(opener, follower, absent)
+    if not is_closed:
+        absent.crash()
+    opener.journal.close_segment(segment_id)
+    cluster.advance_time(0.2)
+    if is_closed:
+        absent.crash()
+    cluster.advance_time(15)
+    assert opener.journal.get_phase(segment_id) == "deleted"
+    return segment_id
+
+
+def test_tombstones_survive_new_disks_in_an_idle_cluster(cluster: JournalCluster) -> None:
+    segment_id = expire_without_third_member(cluster)
+    for node in [node for node in cluster.nodes if node.is_up]:
+        node.restart(MemoryDisk())
+        cluster.advance_time(2)
+    cluster.heal()
+
+    cluster.run_until(lambda: {node.journal.get_phase(segment_id) for node in cluster.nodes} == {"deleted"})
+
+
+def test_processes_that_never_held_a_segment_end_a_stale_copy(cluster: JournalCluster) -> None:
+    opener, follower, absent = cluster.nodes[:3]
+    segment_id = expire_without_third_member(cluster)
+    opener.crash()
+    follower.crash()
+    absent.start()
+
+    cluster.run_until(lambda: absent.journal.get_phase(segment_id) == "deleted" and absent.journal.is_recovered())
+
+
+def test_other_processes_remember_a_segment_until_it_expires(cluster: JournalCluster) -> None:
+    opener, other = cluster.nodes[0], cluster.nodes[-1]
+    segment_id = open_live_segment(*cluster.nodes[:3])
+    cluster.advance_time(1)
+    other.restart()
+    assert segment_id in other.journal.get_retained_serials()
+
+    opener.journal.close_segment(segment_id)
+    cluster.run_until(lambda: not other.journal.get_retained_serials().ranges)
+
+
+def restart_with_horizon(node: Node, opener: Node) -> None:
+    """Its catalog is one of format 2 that has dropped the tombstones of `opener`, whose segments all have time 0."""
+    node.crash()
+    node.disk.files["catalog"] = bytearray(encode_catalog(Catalog(format_2_horizons={opener.process_id: 0})))
+    node.start()
+
+
+@pytest.mark.parametrize("is_closed", [False, True], ids=["open", "closed"])
+def test_horizons_of_format_2_end_a_stale_copy(is_closed: bool) -> None:
+    cluster = JournalCluster(config=JournalConfig(retention_seconds=1))
+    segment_id = expire_without_third_member(cluster, is_closed=is_closed)
+    for node in cluster.nodes[:2]:
+        restart_with_horizon(node, cluster.nodes[0])
+    cluster.heal()
+    cluster.advance_time(0.3)
+
+    assert cluster.nodes[2].journal.get_phase(segment_id) == "deleted" and not cluster.takeover_count
+
+
+def test_horizons_of_format_2_do_not_end_a_live_segment() -> None:
+    cluster = JournalCluster()
+    opener, follower, absent = cluster.nodes
+    for node in cluster.nodes:
+        restart_with_horizon(node, opener)
+    absent.crash()
+    segment_id = open_live_segment(opener, follower, absent)
+
+    cluster.assert_convergence(segment_id)

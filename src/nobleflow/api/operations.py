@@ -25,6 +25,8 @@ class RouterStatus(Struct):
     cpu_utilization: float
     """The busy share of the busiest process."""
     failed_checks: list[str]
+    min_other_copy_count: int = MIN_ROUTER_COUNT - 1
+    """The fewest complete copies that any segment has on the other routers, up to 2."""
 
 
 class ClusterTotals(Struct):
@@ -39,7 +41,7 @@ class ClusterTotals(Struct):
     ledger_outage_seconds: float
     """The longest time for which the ledger has failed to answer a process; 0 while it answers all."""
     unavailable_segment_count: int
-    """Open segments that have no leader, so their streams wait."""
+    """Segments whose streams wait: open ones without a leader, and any that no running router serves."""
     degraded_segment_count: int
     """Segments of which fewer than three routers have a complete copy."""
     missing_copy_count: int
@@ -49,6 +51,8 @@ class ClusterTotals(Struct):
     old_credential_worker_count: int = 0
     """Connected workers that would be refused if the old signing secret were retired now."""
     has_lost_all_workers: bool = False
+    min_copy_count: int = MIN_ROUTER_COUNT
+    """The fewest running routers that have a complete copy, or the tombstone, of any segment, up to 3."""
 
 
 class Percentiles(Struct):
@@ -64,6 +68,8 @@ class ClusterStatus(Struct):
     routers: list[RouterStatus]
     totals: ClusterTotals
     stall_seconds: Percentiles
+    unavailable_segments: list[str] = []
+    """The ids of up to 100. One of which no running router has a copy is named by its serial number."""
 
     def is_healthy(self) -> bool:
         """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""

@@ -1,16 +1,20 @@
 """How a command reaches the routers' admin routes."""
 
+import contextlib
 import http.client
 import urllib.error
 import urllib.request
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
 from nobleflow.cli.common import (
     DEFAULT_DATA_DIR,
     AdminTokenOption,
+    AllowPlaintextOption,
     CommandError,
     DataDirOption,
     ExitCode,
@@ -20,6 +24,8 @@ from nobleflow.cli.common import (
     resolve_admin_token,
     resolve_router_urls,
 )
+from nobleflow.network.addresses import is_loopback
+from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_client_context
 
 REQUEST_TIMEOUT_SECONDS = 8.0
@@ -36,11 +42,15 @@ class AdminAccess:
     admin_token: AdminTokenOption = None
     secrets_file: SecretsFileOption = None
     tls_ca_file: TlsCaFileOption = None
+    allow_plaintext: AllowPlaintextOption = False
 
 
 class AdminClient:
     def __init__(self, access: AdminAccess) -> None:
         self.router_urls = resolve_router_urls(access.router_url, access.data_dir)
+        self._allow_plaintext = access.allow_plaintext
+        for url in self.router_urls:
+            self._check_encryption(url)
         admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
         self._authorization = f"Bearer {admin_token}"
         tls_context = create_client_context(access.tls_ca_file)
@@ -48,14 +58,34 @@ class AdminClient:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
         )
 
-    def send_request(self, method: str, path: str, document_type: type[Document]) -> Document:
+    def add_router_urls(self, urls: Iterable[str]) -> None:
+        """Leave out those that would expose the admin token."""
+        for url in urls:
+            with contextlib.suppress(ConfigError):
+                self._check_encryption(url)
+                self.router_urls.append(url)
+
+    def _check_encryption(self, url: str) -> None:
+        try:
+            parts = urlsplit(url)
+        except ValueError as error:
+            raise ConfigError(f"--router-url is invalid: {error}") from None
+        if not (parts.scheme == "https" or self._allow_plaintext or is_loopback(parts.hostname or "")):
+            raise ConfigError(
+                f"host={parts.hostname!r} of --router-url is not a loopback address, so it needs https:// "
+                "or, on a trusted network, --allow-plaintext"
+            )
+
+    def send_request(
+        self, method: str, path: str, document_type: type[Document], timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> Document:
         """Return the answer of the first router that is reachable and does not answer 5xx."""
         failures = []
         for url in self.router_urls:
             request = urllib.request.Request(url + path, method=method)
             request.add_unredirected_header("Authorization", self._authorization)
             try:
-                with self._opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                with self._opener.open(request, timeout=timeout_seconds) as response:
                     return msgspec.json.decode(response.read(), type=document_type)
             except urllib.error.HTTPError as error:
                 message = _read_error_message(error)

@@ -30,12 +30,13 @@ from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
 
 QUORUM_TIMEOUT_SECONDS = 10.0
+FORCE_CLOSE_TIMEOUT_SECONDS = 30.0
 
 app = typer.Typer()
 segment_app = typer.Typer(no_args_is_help=True, help="Inspect a journal segment, or close one that lost its quorum.")
 app.add_typer(segment_app, name="segment")
 
-SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, or the segment_id of a log line.")]
+SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, or its id from `status` or the log.")]
 
 
 @app.command("status")
@@ -70,6 +71,9 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
         print()
         stalls = {"stall_p50_seconds": status.stall_seconds.p50, "stall_p99_seconds": status.stall_seconds.p99}
         print_record(asdict(status.totals) | stalls, as_json=False)
+        if status.unavailable_segments:
+            print()
+            print_table(["unavailable segment"], [[segment] for segment in status.unavailable_segments])
     if not status.is_healthy():
         raise typer.Exit(ExitCode.UNHEALTHY)
 
@@ -98,15 +102,15 @@ def drain_router(
         prompt = f"{serving_count} of the {len(others)} other routers are serving. Drain and stop {router_id!r}?"
         typer.confirm(prompt, abort=True, err=True)
     path = f"/admin/routers/{quote(router_id, safe='')}"
-    if len(others) == len(status.routers) or _is_running(status, router_id):
-        client.send_request("POST", f"{path}/drain", DrainResult)
-    client.router_urls += [router.url for router in others]
+    client.add_router_urls(router.url for router in others)
     deadline = time.monotonic() + timeout_seconds
 
-    def wait_for_status(is_expected: Callable[[ClusterStatus], bool], failure: str) -> None:
+    def wait_for_status(
+        is_expected: Callable[[ClusterStatus], bool], failure: str, *, needs_quorum: bool = True
+    ) -> None:
         had_quorum_at = time.monotonic()
         while not is_expected(status := _get_status(client)):
-            if not status.totals.unavailable_segment_count or _is_running(status, router_id):
+            if not (needs_quorum and status.totals.unavailable_segment_count):
                 had_quorum_at = time.monotonic()
             if time.monotonic() > had_quorum_at + QUORUM_TIMEOUT_SECONDS:
                 raise CommandError(
@@ -117,7 +121,14 @@ def drain_router(
                 raise CommandError(f"{failure} after {timeout_seconds=}")
             time.sleep(0.2)
 
-    wait_for_status(lambda status: not _is_running(status, router_id), f"{router_id=} is still running")
+    if _is_running(status, router_id):
+        wait_for_status(
+            lambda status: _can_stop(status, router_id), f"{router_id=} keeps running, because the others lack copies"
+        )
+        client.send_request("POST", f"{path}/drain", DrainResult)
+    wait_for_status(
+        lambda status: not _is_running(status, router_id), f"{router_id=} is still running", needs_quorum=False
+    )
     result = client.send_request("DELETE", path, DrainResult)
     wait_for_status(lambda status: _is_independent(status, router_id), f"some streams still need {router_id=}")
     if _count_running_routers(_get_status(client)) < MIN_ROUTER_COUNT:
@@ -152,17 +163,31 @@ def force_close_segment(
         members = client.send_request("GET", path, SegmentReport).members
         phases = ", ".join(f"{member.router_id!r} is {member.phase}" for member in members)
         typer.confirm(f"{phases}. Will the unreachable members never return with their disks?", abort=True, err=True)
-    print_record(client.send_request("POST", f"{path}/force-close", ForceCloseResult), as_json=as_json)
+    result = client.send_request("POST", f"{path}/force-close", ForceCloseResult, FORCE_CLOSE_TIMEOUT_SECONDS)
+    print_record(result, as_json=as_json)
 
 
 def _count_running_routers(status: ClusterStatus) -> int:
     return sum(router.state not in ("down", "draining") for router in status.routers)
 
 
+def _can_stop(status: ClusterStatus, router_id: str) -> bool:
+    """Return whether two other routers, or all if there are fewer, have a complete copy of every segment."""
+    other_count = sum(
+        router.router_id != router_id and router.state not in ("down", "draining") for router in status.routers
+    )
+    required_count = min(other_count, MIN_ROUTER_COUNT - 1)
+    return all(
+        router.min_other_copy_count >= required_count for router in status.routers if router.router_id == router_id
+    )
+
+
 def _is_independent(status: ClusterStatus, retired_id: str) -> bool:
-    """With too few routers for three copies, it is enough that the retired one is no longer a voter."""
-    if _count_running_routers(status) < MIN_ROUTER_COUNT:
-        return not (status.totals.unavailable_segment_count or status.totals.repairing_segment_count)
+    """With too few routers for three copies, each must have every segment, and the retired one must be no voter."""
+    if (running_count := _count_running_routers(status)) < MIN_ROUTER_COUNT:
+        totals = status.totals
+        has_fault = totals.unavailable_segment_count or totals.repairing_segment_count or totals.missing_copy_count
+        return not has_fault and totals.min_copy_count >= running_count
     return status.is_redundant() and all(router.router_id != retired_id for router in status.routers)
 
 

@@ -5,42 +5,30 @@ from itertools import islice
 from nobleflow.journal.archive_reader import ArchiveReader
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.messages import ItemReply, ItemRequest, TombstoneRanges
+from nobleflow.journal.messages import ItemReply, ItemRequest
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MARKER_INTERVAL_SECONDS = 2.0
-TOMBSTONE_INTERVAL_SECONDS = 60.0
 FETCH_TIMEOUT_SECONDS = 1.0
 SILENT_PEER_RETRY_SECONDS = 3.0
 MAX_REQUESTED_ITEMS = 128
 MAX_REPLY_BYTES = 512 << 10
 """A reply ends with the item that reaches this size."""
-MAX_TOMBSTONE_BYTES = 1 << 20
 
 
 class AntiEntropy:
     """A member with an empty disk does not know whom to ask, so its peers repeat what they know, unasked."""
 
     def __init__(self, context: Context, store: ArchiveStore, reader: ArchiveReader) -> None:
-        self.recent_peer_ids: set[ProcessId] = set()
-        """The senders of messages since tombstones were last sent. Machines that have left get none."""
-        self._peer_boot_ids: dict[ProcessId, int] = {}
         self._context = context
         self._store = store
         self._reader = reader
         self._source_ids: dict[SegmentId, ProcessId] = {}
         self._marker_time = 0.0
-        self._tombstone_time = TOMBSTONE_INTERVAL_SECONDS
         self._request_deadline = 0.0
         self._requested_peer_id: ProcessId | None = None
         self._retry_times: dict[ProcessId | tuple[SegmentId, ProcessId], float] = {}
         """When to ask again a peer that did not answer, or one that had no items of a segment."""
-
-    def record_boot_id(self, peer_id: ProcessId, boot_id: int) -> None:
-        """A restarted peer may have lost its tombstones, so it gets them soon."""
-        if self._peer_boot_ids.get(peer_id) != boot_id:
-            self._peer_boot_ids[peer_id] = boot_id
-            self._tombstone_time = min(self._tombstone_time, self._context.clock.now + MARKER_INTERVAL_SECONDS)
 
     def check_timeouts(self) -> None:
         now = self._context.clock.now
@@ -48,9 +36,6 @@ class AntiEntropy:
             self._marker_time = now + MARKER_INTERVAL_SECONDS
             for segment_id in self._store.catalog.markers:
                 self.send_marker(segment_id)
-        if now >= self._tombstone_time:
-            self._tombstone_time = now + TOMBSTONE_INTERVAL_SECONDS
-            self._send_tombstones()
         self._request_items()
 
     def send_marker(self, segment_id: SegmentId) -> None:
@@ -134,13 +119,6 @@ class AntiEntropy:
         for item_index in item_indexes:
             missing_indexes[item_index] = missing_indexes.pop(item_index)
         self._context.send_message(peer_id, ItemRequest(segment_id, item_indexes))
-
-    def _send_tombstones(self) -> None:
-        ranges = self._store.catalog.tombstones.ranges
-        for peer_id in sorted(self.recent_peer_ids):
-            for offset in range(0, len(ranges), MAX_TOMBSTONE_BYTES):
-                self._context.send_message(peer_id, TombstoneRanges(ranges[offset : offset + MAX_TOMBSTONE_BYTES]))
-        self.recent_peer_ids.clear()
 
     def send_notice(self, segment_id: SegmentId, peer_ids: list[ProcessId]) -> None:
         if peer_ids and (notice := self._store.build_notice(segment_id)) is not None:

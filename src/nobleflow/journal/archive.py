@@ -179,7 +179,7 @@ class Archive:
             data = content[offset - item_range.offset : offset - item_range.offset + size_bytes]
             if item_index in self.erased_indexes:
                 if data.strip(b"\0"):  # The process stopped between the catalog's write and the zeros.
-                    self._obsolete_ranges.append(ItemRange(offset, size_bytes, []))
+                    self._obsolete_ranges.append(ItemRange(offset, size_bytes, [(offset, item_index)]))
             elif len(data) == size_bytes and crc32(data) == checksum:
                 yield item_index, data
             else:
@@ -214,6 +214,16 @@ class Archive:
 
     def build_erasing_operations(self) -> list[WriteFile]:
         return [WriteFile(self.name, item.offset, bytes(item.size_bytes)) for item in self._obsolete_ranges]
+
+    def build_early_erasing_operations(self) -> list[WriteFile]:
+        """Return the overwrites of erased items that are in the file, which need no free space."""
+        return [
+            WriteFile(self.name, item.offset, bytes(item.size_bytes))
+            for item in self._obsolete_ranges
+            if item.offset < self.written_bytes
+            and item.items
+            and all(item_index in self.erased_indexes for _, item_index in item.items)
+        ]
 
     def finish_write(self, size_bytes: int, erasing_operation_count: int) -> None:
         self.buffer = self.buffer[size_bytes:]

@@ -10,7 +10,7 @@ from nobleflow.journal.erasures import NO_ERASURES, Erasures, has_bitmap_index
 from nobleflow.journal.interface import ItemState, LogPosition, SegmentPhase
 from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
 from nobleflow.journal.snapshot import SNAPSHOT_SUFFIX, Snapshot, get_snapshot_name
-from nobleflow.journal.tombstones import build_ranges
+from nobleflow.journal.tombstones import SerialSet, build_ranges, build_serial_set
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.journal.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.clock import Clock
@@ -34,6 +34,8 @@ class ArchiveStore:
         self._countdown_time = clock.monotonic()
         self._buffered_bytes = 0
         self._write_time = 0.0
+        self._has_unwritten_inventory = False
+        """It changes with every segment of the cluster, so it waits for the next periodic write."""
         context.added_ids.update(catalog.added_ids)
         catalog.added_ids = context.added_ids
 
@@ -137,6 +139,15 @@ class ArchiveStore:
                 archive.erase_items(erasures.list_indexes())
                 self._check_fetch(segment_id)
 
+    def set_verified(self, segment_id: SegmentId, *, is_verified: bool) -> None:
+        unverified_ids = self.catalog.unverified_ids
+        if is_verified and segment_id in unverified_ids:
+            del unverified_ids[segment_id]
+            self.writer.write_catalog()
+        elif not is_verified and segment_id not in unverified_ids:
+            unverified_ids[segment_id] = None
+            self.writer.write_catalog()
+
     def close_segment(self, segment_id: SegmentId, position: LogPosition) -> None:
         """Close a segment whose entries have all been applied here."""
         archive = self.get_archive(segment_id)
@@ -149,6 +160,7 @@ class ArchiveStore:
             archive.write_index(),
         )
         self.catalog.markers[segment_id] = marker
+        self.add_retained_serials(build_serial_set([segment_id]))
         self._finish_segment(segment_id)
 
     def adopt_closed_segment(self, notice: SegmentClosed, *, keeps_items: bool) -> None:
@@ -190,15 +202,21 @@ class ArchiveStore:
         for entries in (self.catalog.markers, self.catalog.added_ids, self.catalog.erasures):
             entries.pop(segment_id, None)
         self.catalog.tombstones.add_ranges(build_ranges([segment_id]))
+        self.catalog.retained_serials -= build_serial_set([segment_id])
         self._finish_segment(segment_id)
 
     def add_tombstones(self, ranges: bytes) -> None:
         """A copy goes before its own countdown ends, because the peers have forgotten which items were deleted."""
         if self.catalog.tombstones.add_ranges(ranges):
-            self.writer.write_catalog()
+            self._has_unwritten_inventory = True
+            self.catalog.retained_serials -= self.catalog.tombstones
             for segment_id in sorted({*self.catalog.markers, *self.catalog.departures, *self.catalog.erasures}):
                 if segment_id in self.catalog.tombstones:
                     self.delete_segment(segment_id)
+
+    def add_retained_serials(self, serials: SerialSet) -> None:
+        new_serials = serials - self.catalog.retained_serials - self.catalog.tombstones
+        self._has_unwritten_inventory |= self.catalog.retained_serials.add_ranges(new_serials.ranges)
 
     def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:
         """Drop the copy of a segment that goes on without this member."""
@@ -223,6 +241,9 @@ class ArchiveStore:
             for segment_id in [key for key, marker in self.catalog.markers.items() if not marker.remaining_seconds]:
                 self.delete_segment(segment_id)
             self.writer.delete_files(self._write_ahead_log.remove_unused_files())
+            if self._has_unwritten_inventory:
+                self._has_unwritten_inventory = False
+                self.writer.write_catalog()
         buffer_bytes = self._context.config.journal_buffer_bytes
         is_filling = self._buffered_bytes >= buffer_bytes // 4
         if is_due or is_filling or self.writer.has_urgent_write():
@@ -249,6 +270,7 @@ class ArchiveStore:
 
     def _delete_archive(self, segment_id: SegmentId) -> None:
         self.damaged_segment_ids.pop(segment_id, None)
+        self.catalog.unverified_ids.pop(segment_id, None)
         if (archive := self.archives.pop(segment_id, None)) is not None:
             self.writer.delete_files([archive.name])
 

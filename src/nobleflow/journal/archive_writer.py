@@ -35,6 +35,7 @@ class ArchiveWriter:
         self._write_ahead_log = write_ahead_log
         self._pending = _Batch()
         self._submitted = _Batch()
+        self._has_failed = False
 
     def delete_files(self, names: Iterable[str]) -> None:
         self._pending.deleted_names += names
@@ -64,18 +65,23 @@ class ArchiveWriter:
 
         Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
         catalog that lists them as erased or names their new index, or the next boot would take them for corrupt.
+        After a failed batch, erased items are overwritten first, because a full disk takes no new catalog. The next
+        boot then asks its peers for them, and gets the erasures.
 
         Each file costs a sync, so an open segment, whose log has the same items, collects `min_append_bytes` first.
         """
         if not self._storage.can_submit("archive"):
             return
         batch = self._pending
-        operations: list[StorageOperation] = [DeleteFile(name) for name in dict.fromkeys(batch.deleted_names)]
+        deletions: list[StorageOperation] = [DeleteFile(name) for name in dict.fromkeys(batch.deleted_names)]
+        operations: list[StorageOperation] = []
         erasing_operations: list[StorageOperation] = []
         for archive in archives:
             is_referenced = archive.segment_id in self._catalog.markers or archive.segment_id in batch.snapshots
             if len(archive.buffer) <= (0 if is_referenced else min_append_bytes) and not archive.has_obsolete_bytes():
                 continue
+            if self._has_failed:
+                deletions += archive.build_early_erasing_operations()
             erasures = archive.build_erasing_operations()
             operations += archive.build_operations()
             erasing_operations += erasures
@@ -84,12 +90,13 @@ class ArchiveWriter:
         if batch.has_catalog:
             batch.erasures, content = dict(self._catalog.erasures), encode_catalog(self._catalog)
             operations.append(ReplaceFile(CATALOG_NAME, lambda: content))
-        if operations or erasing_operations:
+        if deletions or operations or erasing_operations:
             self._submitted, self._pending = batch, _Batch()
-            self._storage.submit_operations("archive", operations + erasing_operations)
+            self._storage.submit_operations("archive", deletions + operations + erasing_operations)
 
     def finish_write(self, *, is_successful: bool) -> None:
         batch, self._submitted = self._submitted, _Batch()
+        self._has_failed = not is_successful
         if is_successful:
             for archive, size_bytes, erasing_operation_count in batch.writes:
                 archive.finish_write(size_bytes, erasing_operation_count)

@@ -11,7 +11,7 @@ from nobleflow.journal.records import (
     encode_file_header,
     remove_checksum,
 )
-from nobleflow.journal.tombstones import Tombstones, build_ranges
+from nobleflow.journal.tombstones import SerialSet, build_ranges
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
@@ -31,13 +31,20 @@ class CloseMarker(msgspec.Struct, array_like=True):
 class Catalog(msgspec.Struct, array_like=True):
     markers: dict[SegmentId, CloseMarker] = {}
     format_2_tombstones: dict[SegmentId, None] = {}
+    """`decode_catalog` empties it."""
     format_2_horizons: dict[ProcessId, int] = {}
-    """`decode_catalog` empties both."""
+    """For each opener, the newest segment time among the tombstones that format 2 dropped."""
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
     departures: dict[SegmentId, VoterConfiguration] = {}
     """The open segments that have replaced this member, each with the configuration that it learned last."""
-    tombstones: Tombstones = msgspec.field(default_factory=Tombstones)
+    tombstones: SerialSet = msgspec.field(default_factory=SerialSet)
     erasures: dict[SegmentId, Erasures] = {}
+    retained_serials: SerialSet = msgspec.field(default_factory=SerialSet)
+    """The cluster's segments that have committed an entry and have no tombstone, wherever they are stored."""
+    unverified_ids: dict[SegmentId, None] = {}
+    """The copies that are not served, because they may lack a confirmed deletion."""
+    item_countdowns: dict[SegmentId, list[tuple[float, bytes]]] = {}
+    """For each open segment, bitmaps of its items after their remaining retention in seconds, the oldest first."""
 
 
 def encode_catalog(catalog: Catalog) -> bytes:
@@ -51,5 +58,5 @@ def decode_catalog(data: bytes) -> Catalog | None:
         return None
     catalog = msgspec.msgpack.decode(content, type=Catalog)
     catalog.tombstones.add_ranges(build_ranges(catalog.format_2_tombstones))
-    catalog.format_2_tombstones, catalog.format_2_horizons = {}, {}
+    catalog.format_2_tombstones = {}
     return catalog

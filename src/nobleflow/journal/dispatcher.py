@@ -6,19 +6,27 @@ from functools import partial
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
+from nobleflow.journal.erasure_recovery import ErasureRecovery
 from nobleflow.journal.heartbeats import QuietHeartbeats
+from nobleflow.journal.horizons import HorizonCheck
+from nobleflow.journal.inventory import InventoryExchange
 from nobleflow.journal.item_erasure import ItemEraser
 from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
+    Append,
     ConfigurationNotice,
+    ErasureQuery,
+    ErasureReply,
     Heartbeat,
     HeartbeatReply,
+    InventoryUpdate,
     ItemReply,
     ItemRequest,
     ItemsErased,
     JournalMessage,
     Notice,
     ReplicaMessage,
+    SegmentBehindHorizon,
     SegmentClosed,
     SegmentDeleted,
     SegmentQuery,
@@ -26,7 +34,6 @@ from nobleflow.journal.messages import (
     SnapshotReply,
     SnapshotRequest,
     TermQuery,
-    TombstoneRanges,
 )
 from nobleflow.journal.replica import Replica
 from nobleflow.journal.replica_set import ReplicaSet
@@ -54,6 +61,8 @@ class MessageDispatcher:
         snapshot_sender: SnapshotSender,
         snapshot_receiver: SnapshotReceiver,
         eraser: ItemEraser,
+        erasure_recovery: ErasureRecovery,
+        inventory: InventoryExchange,
     ) -> None:
         self._context = context
         self._replicas = replicas
@@ -64,6 +73,9 @@ class MessageDispatcher:
         self._snapshot_sender = snapshot_sender
         self._snapshot_receiver = snapshot_receiver
         self._eraser = eraser
+        self._erasure_recovery = erasure_recovery
+        self._inventory = inventory
+        self._horizons = HorizonCheck(context, store)
         self._configuration_time = 0.0
         self._leaderless_ids: set[SegmentId] = set()
 
@@ -73,13 +85,20 @@ class MessageDispatcher:
             self._exchange_configurations()
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
-        if isinstance(message, TombstoneRanges):
-            self._receive_tombstones(message.ranges)
-            return
-        self._anti_entropy.recent_peer_ids.add(sender)
-        if isinstance(message, Heartbeat | HeartbeatReply):
-            self.heartbeats.receive_message(sender, message)
-            return
+        match message:
+            case Heartbeat() | HeartbeatReply():
+                self.heartbeats.receive_message(sender, message)
+                return
+            case InventoryUpdate():
+                self.receive_tombstones(message.tombstones)
+                self._inventory.receive_update(sender, message)
+                return
+            case ErasureQuery():
+                self._erasure_recovery.receive_query(sender, message)
+                return
+            case ErasureReply():
+                self._erasure_recovery.receive_reply(sender, message)
+                return
         replica = self._replicas.by_id.get(message.segment_id)
         match message:
             case ReplicaMessage():
@@ -87,7 +106,10 @@ class MessageDispatcher:
             case ConfigurationNotice() | SegmentClosed():
                 self._receive_notice(sender, message, replica)
             case SegmentDeleted():
-                self._receive_tombstones(build_ranges([message.segment_id]))
+                self.receive_tombstones(build_ranges([message.segment_id]))
+            case SegmentBehindHorizon():
+                if self._horizons.record_refusal(sender, message.segment_id, replica):
+                    self.receive_tombstones(build_ranges([message.segment_id]))
             case SegmentQuery():
                 self._answer_query(sender, message.segment_id)
             case ItemRequest() | ItemReply():
@@ -121,7 +143,6 @@ class MessageDispatcher:
         ):
             logger.warning("journal message from a non-member", extra={"sender": sender})
             return
-        self._anti_entropy.record_boot_id(sender, message.boot_id)
         if isinstance(message, TermQuery):
             self._context.peers.record_success(sender)  # The peer has restarted.
         notice = self._store.build_notice(segment_id) if replica is None else replica.close_notice
@@ -134,6 +155,11 @@ class MessageDispatcher:
         if replica is None:
             if self._store.is_releasing(segment_id):
                 return
+            is_first_member = not configuration.generation and self._context.member.boot_id in message.header_boot_ids
+            has_leader = isinstance(message, Append | SnapshotOffer)
+            if not (is_first_member or has_leader) and self._horizons.refuse_segment(sender, segment_id):
+                return
+            self._store.set_verified(segment_id, is_verified=is_first_member)
             replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
         elif configuration != known:
             replica.adopt_configuration(configuration)
@@ -193,10 +219,11 @@ class MessageDispatcher:
                 self._store.leave_segment(segment_id, configuration)
             return
         # A removed voter keeps its log until it is replaced, because it is the first choice for the vacancy.
+        # With an unhealthy disk it is no candidate, and the log would keep prompts that the segment has erased.
         awaits_return = (
             not is_member and configuration.has_vacancy() and configuration.generation == known_generation + 1
         )
-        if replica.close_notice is None and not awaits_return:
+        if replica.close_notice is None and not (awaits_return and self._context.storage.is_healthy()):
             replica.adopt_configuration(configuration)
             self._replicas.apply_eagerly(replica)
 
@@ -204,9 +231,13 @@ class MessageDispatcher:
         if replica is None and self._store.get_phase(notice.segment_id) == "deleted":
             self._anti_entropy.send_notice(notice.segment_id, [sender])
             return
+        is_new = replica is None and self._store.get_phase(notice.segment_id) == "unknown"
+        if is_new and self._horizons.refuse_segment(sender, notice.segment_id):
+            return
         self._store.add_holders(notice.segment_id, notice.added_ids)
         if replica is None:
-            if self._store.get_phase(notice.segment_id) == "unknown":
+            if is_new:
+                self._store.set_verified(notice.segment_id, is_verified=False)
                 self._store.adopt_closed_segment(notice, keeps_items=False)
         elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
             replica.close_notice = notice
@@ -217,7 +248,7 @@ class MessageDispatcher:
             self._store.adopt_closed_segment(notice, keeps_items=not is_forced)
             self._replicas.remove_replica(replica)
 
-    def _receive_tombstones(self, ranges: bytes) -> None:
+    def receive_tombstones(self, ranges: bytes) -> None:
         self._store.add_tombstones(ranges)
         for segment_id in [key for key in self._replicas.by_id if key in self._store.catalog.tombstones]:
             self._store.delete_segment(segment_id)

@@ -1,9 +1,6 @@
 """Deletes single items on request, expires those of a segment that stays open, and tells the other holders."""
 
-from collections import deque
-
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS
-from nobleflow.journal.archive import Archive
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
 from nobleflow.journal.erasures import NO_ERASURES, Erasures, build_bitmap, has_bitmap_index
@@ -23,9 +20,7 @@ class ItemEraser:
         self._reports: dict[SegmentId, dict[ProcessId, Erasures]] = {}
         """What each holder, this one included, last announced as durable."""
         self._announcement_time = 0.0
-        self._archive_sizes: dict[Archive, deque[tuple[float, int]]] = {}
-        """The size of each open segment's archive at past monotonic times, which bounds the age of its items."""
-        self._expiry_time = clock.monotonic()
+        self._countdown_time = clock.monotonic()
 
     def delete_item(self, segment_id: SegmentId, item_index: int) -> bool:
         """Return whether two routers have stored the deletion."""
@@ -42,9 +37,10 @@ class ItemEraser:
             self._announcement_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
             self.announce_erasures(includes_unchanged=True)
-        if (now := self._clock.monotonic()) >= self._expiry_time:
-            self._expiry_time = now + self._context.config.retention_seconds / EXPIRY_CHECKS_PER_RETENTION
-            self._expire_items(now)
+        elapsed_seconds = self._clock.monotonic() - self._countdown_time
+        if elapsed_seconds >= self._context.config.retention_seconds / EXPIRY_CHECKS_PER_RETENTION:
+            self._countdown_time += elapsed_seconds
+            self._expire_items(elapsed_seconds)
 
     def announce_erasures(self, *, includes_unchanged: bool = False) -> None:
         own_id = self._context.member.process_id
@@ -55,17 +51,22 @@ class ItemEraser:
                 for holder_id in self._context.list_other_holders(segment_id):
                     self._context.send_message(holder_id, ItemsErased(segment_id, erasures))
 
-    def _expire_items(self, now: float) -> None:
-        self._archive_sizes = {
-            archive: self._archive_sizes.get(archive) or deque()
-            for segment_id, archive in self._store.archives.items()
-            if segment_id not in self._store.catalog.markers
-        }
-        for archive, sizes in self._archive_sizes.items():
-            sizes.append((now, archive.get_size_bytes()))
-            expired_bytes = 0
-            while now - sizes[0][0] >= self._context.config.retention_seconds:
-                _, expired_bytes = sizes.popleft()
-            if expired_bytes:
-                expired = build_bitmap(archive.list_item_indexes(range(FILE_HEADER_BYTES, expired_bytes)))
-                self._store.add_erasures(archive.segment_id, Erasures(expired=expired))
+    def _expire_items(self, elapsed_seconds: float) -> None:
+        catalog = self._store.catalog
+        previous_countdowns, catalog.item_countdowns = catalog.item_countdowns, {}
+        for segment_id, archive in self._store.archives.items():
+            if segment_id in catalog.markers:
+                continue
+            countdowns = []
+            for remaining_seconds, items in previous_countdowns.get(segment_id, ()):
+                if remaining_seconds > elapsed_seconds:
+                    countdowns.append((remaining_seconds - elapsed_seconds, items))
+                else:
+                    self._store.add_erasures(segment_id, Erasures(expired=items))
+            stored_indexes = archive.list_item_indexes(range(FILE_HEADER_BYTES, archive.get_size_bytes()))
+            if not archive.erased_indexes.issuperset(stored_indexes):
+                countdowns.append((self._context.config.retention_seconds, build_bitmap(stored_indexes)))
+            if countdowns:
+                catalog.item_countdowns[segment_id] = countdowns
+        if catalog.item_countdowns:
+            self._store.writer.write_catalog()

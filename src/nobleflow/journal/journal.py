@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from random import Random
 from typing import get_args
 
@@ -13,8 +14,10 @@ from nobleflow.journal.compaction import Compactor
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
 from nobleflow.journal.dispatcher import MessageDispatcher
+from nobleflow.journal.erasure_recovery import ErasureRecovery
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import ItemState, JournalObserver, LogPosition, Member, SegmentPhase
+from nobleflow.journal.inventory import InventoryExchange
 from nobleflow.journal.item_erasure import ItemEraser
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.locator import SegmentLocator
@@ -29,6 +32,7 @@ from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
 from nobleflow.journal.startup import read_catalog
 from nobleflow.journal.statistics import CommitDurations, JournalStatistics
 from nobleflow.journal.storage import Storage, StorageCompletion
+from nobleflow.journal.tombstones import SerialSet
 from nobleflow.journal.voter_configuration import (
     REPLICA_COUNT,
     VoterConfiguration,
@@ -58,10 +62,12 @@ class Journal:
         request_flush: Callable[[], None],
         list_alive_peers: Callable[[Iterable[ProcessId]], Sequence[ProcessId]],
         get_timeout_factor: Callable[[], float] = lambda: 1.0,
+        list_neighbors: Callable[[], Iterable[ProcessId]] | None = None,
     ) -> None:
         """Scan the disk. No callback runs yet. Raises OSError, or FormatVersionError for files of another release.
 
-        `list_alive_peers` returns first those that are nearest to the given processes.
+        `list_alive_peers` returns first those that are nearest to the given processes. `list_neighbors`
+        must be a symmetric relation that connects all live processes. By default, all of them are neighbors.
         """
         running_clock = RunningClock(clock)
         self._list_alive_peers = list_alive_peers
@@ -93,6 +99,9 @@ class Journal:
         self._compactor = Compactor(context, self._replicas, store, self._write_ahead_log)
         self._snapshot_sender = SnapshotSender(context, store)
         self._snapshot_receiver = SnapshotReceiver(context, self._replicas, store, self._anti_entropy, self._compactor)
+        list_all_peers = partial(list_alive_peers, ())
+        self._erasure_recovery = ErasureRecovery(context, store, self._replicas, clock, list_all_peers)
+        self._inventory = InventoryExchange(context, store, self._replicas, list_neighbors or list_all_peers)
         self._dispatcher = MessageDispatcher(
             context,
             self._replica_set,
@@ -102,6 +111,8 @@ class Journal:
             self._snapshot_sender,
             self._snapshot_receiver,
             self._eraser,
+            self._erasure_recovery,
+            self._inventory,
         )
         self._scrubber = Scrubber(context, store)
         self._heartbeat_time = 0.0
@@ -176,7 +187,28 @@ class Journal:
             phase = self.get_phase(segment_id)
             raise ValueError(f"this process holds no usable log of segment_id={segment_id.hex()} ({phase=})")
         self._replicas[segment_id].is_force_requested = True
+        self.accept_copy(segment_id)
         self._context.request_flush()
+
+    def accept_copy(self, segment_id: SegmentId) -> None:
+        """Serve the local copy without the deletions that only unreachable holders may have."""
+        self._erasure_recovery.accept_copy(segment_id)
+
+    def has_closed_archive(self, segment_id: SegmentId) -> bool:
+        return self._store.get_phase(segment_id) == "closed"
+
+    def is_archive_durable(self, segment_id: SegmentId) -> bool:
+        return not self._store.archives[segment_id].buffer
+
+    def get_tombstones(self) -> SerialSet:
+        return SerialSet(self._store.catalog.tombstones.ranges)
+
+    def get_retained_serials(self) -> SerialSet:
+        return SerialSet(self._store.catalog.retained_serials.ranges)
+
+    def add_tombstones(self, tombstones: SerialSet) -> None:
+        self._dispatcher.receive_tombstones(tombstones.ranges)
+        self._store.writer.write_catalog()
 
     def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
         replica = self._replicas.get(segment_id)
@@ -200,6 +232,8 @@ class Journal:
         return self._eraser.delete_item(segment_id, item_index)
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
+        if segment_id in self._store.catalog.unverified_ids:
+            return "recovering"
         if (replica := self._replicas.get(segment_id)) is None:
             return self._store.get_phase(segment_id)
         return "active" if replica.is_serving() else "recovering"
@@ -209,6 +243,9 @@ class Journal:
         if replica is None or (replica.leadership is not None and not replica.leadership.is_announced):
             return None
         return replica.leader_id
+
+    def is_leading(self, segment_id: SegmentId) -> bool:
+        return self._replicas[segment_id].leadership is not None
 
     def can_commit(self, segment_id: SegmentId) -> bool:
         """Return whether this process leads the segment, and its entries have not been waiting for seconds."""
@@ -364,6 +401,8 @@ class Journal:
         self._snapshot_sender.check_timeouts()
         self._snapshot_receiver.advance_downloads()
         self._eraser.check_timeouts()
+        self._erasure_recovery.check_timeouts()
+        self._inventory.check_timeouts()
         self._store.check_timeouts()
         self._anti_entropy.check_timeouts()
         self._scrubber.start_step()

@@ -198,10 +198,17 @@ class SegmentDeleted(JournalMessageBase, tag="jd"):
     """The segment's retention has ended."""
 
 
-class TombstoneRanges(msgspec.Struct, array_like=True, gc=False, tag="jx"):
-    """A part of the sender's `Tombstones`. Receivers form the union."""
+class SegmentBehindHorizon(JournalMessageBase, tag="jbh"):
+    """The sender takes no copy, because it may have dropped the segment's tombstone under format 2."""
 
-    ranges: bytes
+
+class InventoryUpdate(msgspec.Struct, array_like=True, gc=False, tag="jiu"):
+    """Ranges of the two `SerialSet`s of the sender's catalog. Receivers form the unions, and send the ranges back."""
+
+    boot_id: int
+    tombstones: bytes
+    retained_serials: bytes
+    is_acknowledgement: bool = False
 
 
 Notice = ConfigurationNotice | SegmentClosed
@@ -223,6 +230,17 @@ class ItemsErased(JournalMessageBase, tag="je"):
     erasures: Erasures
 
 
+class ErasureQuery(msgspec.Struct, array_like=True, gc=False, tag="jeq"):
+    boot_id: int
+    segments: list[tuple[SegmentIdField, bool]]
+    """Each with whether the sender has a verified copy."""
+
+
+class ErasureReply(msgspec.Struct, array_like=True, gc=False, tag="jer"):
+    querier_boot_id: int
+    segments: list[tuple[SegmentIdField, bool, Erasures]]
+
+
 JournalMessage = (
     Append
     | AppendAccepted
@@ -241,8 +259,11 @@ JournalMessage = (
     | ConfigurationNotice
     | SegmentClosed
     | SegmentDeleted
-    | TombstoneRanges
+    | SegmentBehindHorizon
+    | InventoryUpdate
     | ItemRequest
     | ItemReply
     | ItemsErased
+    | ErasureQuery
+    | ErasureReply
 )

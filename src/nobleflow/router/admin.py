@@ -8,41 +8,36 @@ from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
 from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
-from nobleflow.api.operations import DrainResult, ForceCloseResult, SegmentMember, SegmentReport
+from nobleflow.api.operations import DrainResult
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
+from nobleflow.journal.tombstones import SerialSet, build_serial_set
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
-    SEGMENT_ID_BYTES,
     ProcessId,
-    SegmentId,
     build_process_id,
-    get_segment_members,
-    parse_receipt,
 )
-from nobleflow.protocol.ledger import ListWorkerAccounts, ReleaseSegment
+from nobleflow.protocol.ledger import ListWorkerAccounts
 from nobleflow.router.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.peer_calls import (
-    ForceCloseSegment,
+    GetInventory,
     GetStatus,
-    InspectSegment,
     ListWorkers,
     PeerCaller,
     StartDrain,
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
-from nobleflow.router.segment_copies import SegmentCopy, SegmentFaults, find_segment_faults, select_best_copy
+from nobleflow.router.segment_admin import SegmentAdminApi
+from nobleflow.router.segment_copies import SegmentFaults, find_segment_faults
+from nobleflow.router.segment_inventory import Inventory, InventoryFaults, find_inventory_faults, list_deficits
 from nobleflow.router.worker_list import build_worker_page
 from nobleflow.scheduling.workers.history import HistoryTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000
-LEADER_WAIT_SECONDS = 4.0
-"""A segment is closed by force only after this long without a leader, which covers an election past a hung disk."""
-_LEADER_POLL_SECONDS = 0.5
 
 
 class AdminApi:
@@ -71,8 +66,7 @@ class AdminApi:
             Route("GET", "/admin/workers", self._list_workers),
             Route("POST", "/admin/routers/{router_id}/drain", self._drain_router),
             Route("DELETE", "/admin/routers/{router_id}", self._retire_router),
-            Route("GET", "/admin/segments/{segment}", self._inspect_segment),
-            Route("POST", "/admin/segments/{segment}/force-close", self._force_close_segment),
+            *SegmentAdminApi(self._context, self._caller).list_routes(),
         ]
 
     async def _check_health(self, request: Request) -> Response:
@@ -97,21 +91,50 @@ class AdminApi:
         processes = [self._context.process, *(peer.info for peer in peers if not peer.is_retired)]
         statuses = await self._collect_statuses([info.process_id for info in processes])
         reports = list(zip(processes, statuses, strict=True))
+        inventory_faults = await self._find_inventory_faults(reports)
         faults = await self._find_segment_faults(reports)
-        return build_json_response(build_cluster_status(self._context.process.router_id, reports, faults))
+        return build_json_response(
+            build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
+        )
 
     async def _find_segment_faults(self, reports: list[ProcessReport]) -> SegmentFaults:
         """Ask again about each fault, because a segment opens and expires at different times on its members."""
         states = {info.process_id: status.segments.copy_states for info, status in reports if status}
         first = find_segment_faults(states)
-        if not (suspect_ids := set.union(*first)):
+        if not (suspect_ids := set().union(*first)):
             return first
         answers = await self._caller.call_processes(list(states), GetStatus(list(suspect_ids)))
         for process_id, answer in zip(states, answers, strict=True):
             if isinstance(answer, ProcessStatus):
                 states[process_id] = answer.segments.copy_states
         second = find_segment_faults(states)
-        return SegmentFaults(*map(set.intersection, first, second))
+        return SegmentFaults(
+            first.unavailable_ids & second.unavailable_ids,
+            {key: holder_ids for key, holder_ids in second.degraded_ids.items() if key in first.degraded_ids},
+            # A segment that changed between the two faults has still not recovered.
+            (first.repairing_ids & second.unavailable_ids)
+            | (second.repairing_ids & (first.repairing_ids | first.unavailable_ids)),
+        )
+
+    async def _find_inventory_faults(self, reports: list[ProcessReport]) -> InventoryFaults:
+        """One process of each router sends its whole inventory. All are then asked about what those leave in doubt."""
+        statuses = {info: status for info, status in reports if status}
+        sample_ids = {info.router_id: info.process_id for info in statuses}.values()
+        inventories = await self._collect_inventories(list(sample_ids), ~SerialSet())
+        serials = SerialSet()
+        for inventory in inventories.values():
+            serials |= inventory.known_serials
+        serials -= build_serial_set({key for status in statuses.values() for key in status.segments.copy_states})
+        serials = list_deficits(serials, inventories)[-1]
+        if serials.ranges:
+            inventories = await self._collect_inventories([info.process_id for info in statuses], serials)
+        return find_inventory_faults(serials, inventories)
+
+    async def _collect_inventories(
+        self, process_ids: list[ProcessId], serials: SerialSet
+    ) -> dict[ProcessId, Inventory]:
+        answers = await self._caller.call_processes(process_ids, GetInventory(serials))
+        return {key: answer for key, answer in zip(process_ids, answers, strict=True) if isinstance(answer, Inventory)}
 
     async def _list_workers(self, request: Request) -> Response:
         authorize_admin(request)
@@ -141,50 +164,11 @@ class AdminApi:
             info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
         ]
         if not process_ids:
-            raise RequestError("not_found", f"{router_id=} is not a known router")
+            raise RequestError("not_found", f"{router_id=} is not a live router, nor one that is down")
         if any(await self._collect_statuses(process_ids)):
             raise RequestError("invalid", f"{router_id=} is running; drain it first")
         self._membership.retire_router(router_id)
         return build_json_response(DrainResult(router_id, "down"))
-
-    async def _inspect_segment(self, request: Request) -> Response:
-        authorize_admin(request)
-        segment_id = _parse_segment_id(request.path_parameters["segment"])
-        router_ids = {info.process_id: info.router_id for info in self._list_processes(only_alive=False)}
-        members = [
-            SegmentMember(
-                router_id=router_ids.get(process_id),
-                phase=copy.phase if copy else "unreachable",
-                is_leader=bool(copy and copy.is_leader),
-                has_log=bool(copy and copy.log_position),
-            )
-            for process_id, copy in (await self._collect_copies(segment_id)).items()
-        ]
-        return build_json_response(SegmentReport(segment_id.hex(), members))
-
-    async def _force_close_segment(self, request: Request) -> Response:
-        authorize_admin(request)
-        segment_id = _parse_segment_id(request.path_parameters["segment"])
-        deadline = time.monotonic() + LEADER_WAIT_SECONDS
-        while True:
-            copies = {member_id: copy for member_id, copy in (await self._collect_copies(segment_id)).items() if copy}
-            if any(copy.phase in ("closed", "deleted") for copy in copies.values()):
-                return build_json_response(ForceCloseResult(segment_id.hex(), "already_closed"))
-            if any(copy.is_forced_leader() for copy in copies.values()):
-                return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
-            has_waited = time.monotonic() >= deadline
-            # A leader that answers alone may have lost its followers a moment ago.
-            if any(copy.is_leader for copy in copies.values()) and (len(copies) > 1 or has_waited):
-                raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
-            if has_waited:
-                break
-            await asyncio.sleep(_LEADER_POLL_SECONDS)
-        if (best_id := select_best_copy(copies)) is not None:
-            if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:
-                raise RequestError("unavailable", "the member with the best copy did not answer")
-            return build_json_response(ForceCloseResult(segment_id.hex(), "closing"))
-        released = await call_ledger(self._context, ReleaseSegment(segment_id))
-        return build_json_response(ForceCloseResult(segment_id.hex(), "released", released.count))
 
     async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:
         """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""
@@ -208,30 +192,7 @@ class AdminApi:
         answers = dict(zip(alive_ids, await self._caller.call_processes(alive_ids, GetStatus()), strict=True))
         return [answer if isinstance(answer, ProcessStatus) else None for answer in map(answers.get, process_ids)]
 
-    async def _collect_copies(self, segment_id: SegmentId) -> dict[ProcessId, SegmentCopy | None]:
-        """Return what each present member holds. Any process may have replaced a member, so all are asked."""
-        named_ids = get_segment_members(segment_id)
-        process_ids = [*{*named_ids, *(info.process_id for info in self._list_processes(only_alive=True))}]
-        answers = zip(
-            process_ids, await self._caller.call_processes(process_ids, InspectSegment(segment_id)), strict=True
-        )
-        copies = {key: copy for key, copy in answers if isinstance(copy, SegmentCopy) and key in copy.holder_ids}
-        configurations = [copy.configuration for copy in copies.values() if copy.configuration]
-        if configurations and not any(copy.phase in ("closed", "deleted") for copy in copies.values()):
-            member_ids = max(configurations, key=lambda configuration: configuration.generation).member_ids
-        else:
-            member_ids = named_ids + tuple(key for copy in copies.values() for key in copy.holder_ids)
-        return {member_id: copies.get(member_id) for member_id in member_ids}
-
 
 def _build_check_response(failed_checks: list[str]) -> Response:
     document = {"status": "failed" if failed_checks else "ok", "failed_checks": failed_checks}
     return build_json_response(document, status=503 if failed_checks else 200)
-
-
-def _parse_segment_id(text: str) -> SegmentId:
-    try:
-        return bytes.fromhex(text) if len(text) == 2 * SEGMENT_ID_BYTES and text.isalnum() else parse_receipt(text)[0]
-    except ValueError:
-        message = f"segment={text[:80]!r} must be a receipt or {2 * SEGMENT_ID_BYTES} hexadecimal digits"
-        raise RequestError("invalid", message) from None

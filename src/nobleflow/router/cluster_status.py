@@ -5,20 +5,25 @@ from collections.abc import Sequence
 
 from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.journal.voter_configuration import REPLICA_COUNT
+from nobleflow.protocol.identifiers import count_routers, is_same_router
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 from nobleflow.router.segment_copies import SegmentFaults
+from nobleflow.router.segment_inventory import InventoryFaults
 from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
+
+MAX_LISTED_SEGMENTS = 100
 
 ProcessReport = tuple[ProcessInfo, ProcessStatus | None]
 """The status is None for a process that is dead or did not answer."""
 
 
 def build_cluster_status(
-    answering_router_id: str, reports: Sequence[ProcessReport], faults: SegmentFaults
+    answering_router_id: str, reports: Sequence[ProcessReport], faults: SegmentFaults, inventory_faults: InventoryFaults
 ) -> ClusterStatus:
     ordered_reports = sorted(reports, key=lambda report: (report[0].router_id, report[0].process_id))
     routers = [
-        _build_router_status(list(router_reports))
+        _build_router_status(list(router_reports), faults)
         for _, router_reports in itertools.groupby(ordered_reports, key=lambda report: report[0].router_id)
     ]
     statuses = [status for _, status in reports if status]
@@ -30,8 +35,9 @@ def build_cluster_status(
         handoff_count=sum(sum(status.streams.handoff_counts.values()) for status in statuses),
         pending_settlement_count=sum(status.streams.pending_settlement_count for status in statuses),
         ledger_outage_seconds=round(max(status.runtime.ledger_outage_seconds for status in statuses), 3),
-        unavailable_segment_count=len(faults.unavailable_ids),
-        degraded_segment_count=len(faults.degraded_ids),
+        unavailable_segment_count=len(faults.unavailable_ids) + inventory_faults.missing_serials.count_segments(),
+        degraded_segment_count=len(faults.degraded_ids) + inventory_faults.degraded_count,
+        min_copy_count=min([inventory_faults.min_copy_count, *map(count_routers, faults.degraded_ids.values())]),
         old_credential_worker_count=sum(status.runtime.old_credential_worker_count for status in statuses),
         repairing_segment_count=len(faults.repairing_ids),
         missing_copy_count=sum(status.journal.missing_item_count for status in statuses),
@@ -39,7 +45,13 @@ def build_cluster_status(
     totals.has_lost_all_workers = not totals.worker_count and any(status.runtime.has_had_workers for status in statuses)
     counts = [sum(column) for column in zip(*(status.streams.stall.bucket_counts for status in statuses), strict=True)]
     stalls = Percentiles(sum(counts), estimate_quantile(counts, 0.5), estimate_quantile(counts, 0.99))
-    return ClusterStatus(answering_router_id, routers, totals, stalls)
+    unavailable_segments = itertools.chain(
+        (segment_id.hex() for segment_id in sorted(faults.unavailable_ids)),
+        (f"{serial:016x}" for serial in inventory_faults.missing_serials.iterate_serials()),
+    )
+    return ClusterStatus(
+        answering_router_id, routers, totals, stalls, list(itertools.islice(unavailable_segments, MAX_LISTED_SEGMENTS))
+    )
 
 
 def estimate_quantile(bucket_counts: Sequence[int], quantile: float) -> float | None:
@@ -54,7 +66,7 @@ def estimate_quantile(bucket_counts: Sequence[int], quantile: float) -> float | 
     return STALL_BUCKET_SECONDS[-1]
 
 
-def _build_router_status(reports: list[ProcessReport]) -> RouterStatus:
+def _build_router_status(reports: list[ProcessReport], faults: SegmentFaults) -> RouterStatus:
     info = reports[0][0]
     statuses = [status for _, status in reports if status]
     # A router that restarted with fewer processes leaves dead entries, so its own count takes precedence.
@@ -80,4 +92,11 @@ def _build_router_status(reports: list[ProcessReport]) -> RouterStatus:
         stream_count=sum(status.load.stream_count for status in statuses),
         cpu_utilization=round(max((status.runtime.cpu_utilization for status in statuses), default=0.0), 3),
         failed_checks=sorted(failed_checks),
+        min_other_copy_count=min(
+            (
+                count_routers(key for key in holder_ids if not is_same_router(key, info.process_id))
+                for holder_ids in faults.degraded_ids.values()
+            ),
+            default=REPLICA_COUNT - 1,
+        ),
     )

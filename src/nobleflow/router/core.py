@@ -191,6 +191,7 @@ class RouterCore:
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
             get_timeout_factor=lambda: self._congestion.timeout_factor,
+            list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
         )
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)

@@ -1,5 +1,6 @@
 """The files of `data_dir` outside the journals: the router's id, one directory per process, and its known peers."""
 
+import contextlib
 import fcntl
 import logging
 import os
@@ -31,6 +32,7 @@ class DataDirectory:
         self._path = Path(path)
         self._router_id = router_id
         self._owner_file = self._path / "router-id"
+        self._stored_indexes: set[int] = set()
 
     def lock(self) -> BinaryIO:
         """Return the locked file that names the directory's router. Forked processes inherit the lock."""
@@ -70,9 +72,13 @@ class DataDirectory:
 
     def list_process_indexes(self, process_count: int) -> list[int]:
         """Return the configured processes, and then those of a higher earlier count whose directories remain."""
-        matches = map(_PROCESS_DIRECTORY_PATTERN.fullmatch, os.listdir(self._path))
-        stored_indexes = {int(match[1]) for match in matches if match and int(match[1]) < MAX_PROCESSES_PER_ROUTER}
-        return sorted(stored_indexes.union(range(process_count)))
+        # After the file system has failed, the running processes still serve their streams from the other disks.
+        with contextlib.suppress(OSError):
+            matches = map(_PROCESS_DIRECTORY_PATTERN.fullmatch, os.listdir(self._path))
+            self._stored_indexes = {
+                int(match[1]) for match in matches if match and int(match[1]) < MAX_PROCESSES_PER_ROUTER
+            }
+        return sorted(self._stored_indexes.union(range(process_count)))
 
     def remove_process_directory(self, process_index: int) -> None:
         shutil.rmtree(self.get_process_directory(process_index))

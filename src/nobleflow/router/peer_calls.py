@@ -7,9 +7,11 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from nobleflow.api.operations import WorkerConnectionStatus
+from nobleflow.journal.tombstones import SerialSet
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.router.process_status import ProcessStatus
 from nobleflow.router.segment_copies import SegmentCopy
+from nobleflow.router.segment_inventory import Inventory
 
 CALL_TIMEOUT_SECONDS = 1.0
 
@@ -31,6 +33,16 @@ class ForceCloseSegment(Struct, tag=True):
     segment_id: SegmentId
 
 
+class GetInventory(Struct, tag=True):
+    serials: SerialSet
+
+
+class StoreTombstones(Struct, tag=True):
+    """Answered like GetStatus."""
+
+    tombstones: SerialSet
+
+
 class ListWorkers(Struct, tag=True):
     """Ask for the first `limit` connected workers whose ids follow `after`."""
 
@@ -42,8 +54,8 @@ class ConnectedWorkers(Struct, tag=True):
     workers: dict[str, WorkerConnectionStatus]
 
 
-Request = ListWorkers | GetStatus | StartDrain | InspectSegment | ForceCloseSegment
-Answer = ConnectedWorkers | ProcessStatus | SegmentCopy
+Request = ListWorkers | GetStatus | StartDrain | InspectSegment | ForceCloseSegment | GetInventory | StoreTombstones
+Answer = ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

@@ -40,11 +40,13 @@ from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.peer_calls import (
     Answer,
     ForceCloseSegment,
+    GetInventory,
     GetStatus,
     InspectSegment,
     ListWorkers,
     Request,
     StartDrain,
+    StoreTombstones,
 )
 from nobleflow.router.process_status import (
     DRAIN_CHECK,
@@ -56,7 +58,8 @@ from nobleflow.router.process_status import (
 from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
 from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
 from nobleflow.router.segment_copies import describe_copy
-from nobleflow.router.supervisor import EXIT_RETIRED
+from nobleflow.router.segment_inventory import describe_inventory
+from nobleflow.router.supervisor import DRAIN_SIGNAL, EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
 
 REVOCATION_INTERVAL_SECONDS = 1.0
@@ -207,7 +210,9 @@ class RouterProcess:
 
     async def _serve_segments(self) -> int:
         logger.info("router process started to keep its segments", extra={"pid": os.getpid()})
-        retirement = asyncio.create_task(wait_for_retirement(self._core.journal, self._driver.membership))
+        retirement = asyncio.create_task(
+            wait_for_retirement(self._core.journal, self._driver.membership, self._driver.caller)
+        )
         drain_request = asyncio.create_task(self._drain_requested.wait())
         await asyncio.wait([retirement, drain_request], return_when=asyncio.FIRST_COMPLETED)
         if retirement.done():
@@ -283,11 +288,17 @@ class RouterProcess:
         if isinstance(request, ForceCloseSegment) and journal.get_log_position(request.segment_id):
             logger.warning("segment force-closed", extra={"segment_id": request.segment_id})
             self._core.force_close_segment(request.segment_id)
+        if isinstance(request, ForceCloseSegment):
+            journal.accept_copy(request.segment_id)
+        if isinstance(request, GetInventory):
+            return describe_inventory(journal, request.serials)
+        if isinstance(request, StoreTombstones):
+            journal.add_tombstones(request.tombstones)
         if isinstance(request, InspectSegment | ForceCloseSegment):
             return describe_copy(journal, request.segment_id)
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()
-            os.kill(os.getppid(), signal.SIGTERM)
+            os.kill(os.getppid(), DRAIN_SIGNAL)
         return self._build_status(request.queried_segment_ids if isinstance(request, GetStatus) else [])
 
     def _build_status(self, queried_segment_ids: list[SegmentId]) -> ProcessStatus:

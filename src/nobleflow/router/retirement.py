@@ -4,9 +4,12 @@ import asyncio
 
 from nobleflow.cluster.interface import MembershipView, ProcessLoad
 from nobleflow.journal.journal import Journal
+from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.data_directory import DataDirectory
+from nobleflow.router.peer_calls import PeerCaller, StoreTombstones
+from nobleflow.router.process_status import ProcessStatus
 
 CHECK_INTERVAL_SECONDS = 0.5
 _RESTORATION_INTERVAL_SECONDS = 2.0
@@ -47,7 +50,7 @@ async def restore_lost_processes(config: RouterConfig, membership: MembershipVie
             await asyncio.to_thread(directory.get_process_directory(process_index).mkdir, exist_ok=True)
 
 
-async def wait_for_retirement(journal: Journal, membership: MembershipView) -> None:
+async def wait_for_retirement(journal: Journal, membership: MembershipView, caller: PeerCaller) -> None:
     """Return once no segment needs this process.
 
     While a router is down, the process stays: that router may return with a segment that only a tombstone here ends.
@@ -59,4 +62,15 @@ async def wait_for_retirement(journal: Journal, membership: MembershipView) -> N
         alive_router_ids = {peer.info.router_id for peer in peers if peer.is_alive}
         are_all_routers_alive = alive_router_ids == {peer.info.router_id for peer in peers}
         has_segments = journal.list_open_segments() or journal.list_closed_segments()
-        quiet_count = quiet_count + 1 if are_all_routers_alive and not has_segments else 0
+        is_quiet = (
+            are_all_routers_alive and not has_segments and await _transfer_tombstones(journal, membership, caller)
+        )
+        quiet_count = quiet_count + 1 if is_quiet else 0
+
+
+async def _transfer_tombstones(journal: Journal, membership: MembershipView, caller: PeerCaller) -> bool:
+    """Return whether remaining processes of three routers, or of all if there are fewer, can store the tombstones."""
+    infos = (peer.info for peer in membership.list_peers() if peer.is_alive and not peer.info.is_retiring)
+    process_ids = list({info.router_id: info.process_id for info in infos}.values())[:REPLICA_COUNT]
+    answers = await caller.call_processes(process_ids, StoreTombstones(journal.get_tombstones()))
+    return bool(answers) and all(isinstance(item, ProcessStatus) and item.load.accepts_segments for item in answers)

@@ -20,9 +20,11 @@ EXIT_CONFIG_ERROR = 2
 EXIT_RETIRED = 3
 """The process is no longer needed, and has removed its directory."""
 MIN_RESTART_INTERVAL_SECONDS = 1.0
+DRAIN_SIGNAL = signal.SIGUSR2
+"""Starts the drain, and never aborts it. Several processes may send it for one `nobleflow drain`."""
 
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
-_HANDLED_SIGNALS = {*_STOP_SIGNALS, signal.SIGCHLD}
+_HANDLED_SIGNALS = {*_STOP_SIGNALS, DRAIN_SIGNAL, signal.SIGCHLD}
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ class Supervisor:
         self._children: dict[int, BaseProcess] = {}
         self._restarted_indexes: set[int] = set()
         self._next_start_times: dict[int, float] = {}
+        self._stop_signal_count = 0
 
     def run(self) -> int:
         """Return the exit code after a stop signal, or after a configuration error at a child's first start."""
@@ -48,7 +51,7 @@ class Supervisor:
         try:
             while True:
                 self._start_missing_children()
-                if _wait_for_stop_signal():
+                if self._wait_for_signal() == DRAIN_SIGNAL or self._stop_signal_count:
                     return self._drain_children()
                 for process_index, exit_code in self._reap_children():
                     _log_exit(process_index, exit_code)
@@ -86,13 +89,21 @@ class Supervisor:
             self._children.pop(process_index).close()
         return [(index, exit_code) for index, exit_code in exits if exit_code != EXIT_RETIRED]
 
+    def _wait_for_signal(self) -> int | None:
+        """Return None after 0.1 s."""
+        if (received := signal.sigtimedwait(_HANDLED_SIGNALS, 0.1)) is None:
+            return None
+        self._stop_signal_count += received.si_signo in _STOP_SIGNALS
+        return received.si_signo
+
     def _drain_children(self) -> int:
         for child in self._children.values():
             child.terminate()
         deadline = time.monotonic() + self._stop_timeout_seconds
         has_failed = False
         while self._children:
-            if _wait_for_stop_signal() or time.monotonic() > deadline:
+            self._wait_for_signal()
+            if self._stop_signal_count > 1 or time.monotonic() > deadline:
                 logger.warning("drain aborted", extra={"process_indexes": sorted(self._children)})
                 return 1
             for process_index, exit_code in self._reap_children():
@@ -104,9 +115,3 @@ class Supervisor:
 
 def _log_exit(process_index: int, exit_code: int) -> None:
     logger.error("router process exited", extra={"process_index": process_index, "code": exit_code})
-
-
-def _wait_for_stop_signal() -> bool:
-    """Return False when a child exits, or after 0.1 s."""
-    received = signal.sigtimedwait(_HANDLED_SIGNALS, 0.1)
-    return received is not None and received.si_signo in _STOP_SIGNALS

@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 from nobleflow.journal.archive import IndexLocation
 from nobleflow.journal.catalog import Catalog, CloseMarker, decode_catalog, encode_catalog
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.messages import JournalMessage, SegmentBehindHorizon
 from nobleflow.journal.records import FILE_HEADER_BYTES, Record, decode_records, encode_record_header
-from nobleflow.journal.tombstones import Tombstones, build_ranges
+from nobleflow.journal.tombstones import SerialSet, build_ranges, build_serial_set
 from tests.simulation.journal_cluster import JournalCluster, Packet
 from tests.simulation.memory_storage import MemoryDisk
 
@@ -76,7 +76,7 @@ def test_arbitrary_bytes_are_neither_records_nor_a_catalog(data: bytes) -> None:
 
 
 def test_catalog_round_trips_and_detects_every_flipped_byte() -> None:
-    catalog = Catalog({bytes(27): CloseMarker(1, 2, 3, 4.5, IndexLocation(6, 7, 8))}, tombstones=Tombstones(bytes(16)))
+    catalog = Catalog({bytes(27): CloseMarker(1, 2, 3, 4.5, IndexLocation(6, 7, 8))}, tombstones=SerialSet(bytes(16)))
     encoded = encode_catalog(catalog)
     assert decode_catalog(encoded) == catalog
 
@@ -90,7 +90,7 @@ def test_tombstones_equal_a_set_and_use_the_fewest_ranges(batches: list[list[int
     def build_id(serial: int) -> bytes:
         return bytes(4) + serial.to_bytes(8) + bytes(15)
 
-    tombstones, expected = Tombstones(), set()
+    tombstones, expected = SerialSet(), set()
     for batch in batches:
         assert tombstones.add_ranges(build_ranges(map(build_id, batch))) == (not expected.issuperset(batch))
         expected.update(batch)
@@ -98,6 +98,18 @@ def test_tombstones_equal_a_set_and_use_the_fewest_ranges(batches: list[list[int
     assert {serial for serial in [*range(14), *range(2**64 - 5, 2**64)] if build_id(serial) in tombstones} == expected
     assert tombstones.count_segments() == len(expected)
     assert len(tombstones.ranges) == 16 * sum(serial - 1 not in expected for serial in expected)
+
+
+@seeded
+@given(*[st.sets(st.integers(0, 8) | st.integers(2**64 - 4, 2**64 - 1))] * 2)
+def test_operators_of_serial_sets_equal_those_of_sets(first: set[int], second: set[int]) -> None:
+    def convert_serials(serials: set[int]) -> SerialSet:
+        return build_serial_set(bytes(4) + serial.to_bytes(8) for serial in serials)
+
+    assert list(convert_serials(first).iterate_serials()) == sorted(first)
+    assert convert_serials(first) | convert_serials(second) == convert_serials(first | second)
+    assert convert_serials(first) & convert_serials(second) == convert_serials(first & second)
+    assert convert_serials(first) - convert_serials(second) == convert_serials(first - second)
 
 
 @pytest.fixture(scope="module")
@@ -128,6 +140,7 @@ def sample_messages() -> list[bytes]:
     cluster.advance_time(7)
     second.restart(old_disk)
     cluster.advance_time(3)
+    samples[SegmentBehindHorizon] = msgspec.msgpack.encode(SegmentBehindHorizon(segment_id))  # It needs an upgrade.
     assert set(samples) == set(JournalMessage.__args__)
     assert all(kind.__struct_config__.tag[0] == "j" for kind in samples)
     return list(samples.values())

@@ -1,6 +1,8 @@
 """Damage to the small files of a data directory."""
 
+import errno
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -36,3 +38,11 @@ def test_only_process_directories_are_listed(tmp_path: Path) -> None:
     for name in ("process-5", "process-05", "process-256", "process-1.bak", "lost+found"):
         (tmp_path / name).mkdir()
     assert DataDirectory(str(tmp_path), "router-1").list_process_indexes(2) == [0, 1, 5]
+
+
+def test_failed_file_system_keeps_the_last_list_of_processes(tmp_path: Path) -> None:
+    directory = DataDirectory(str(tmp_path), "router-1")
+    directory.get_process_directory(3).mkdir()
+    assert directory.list_process_indexes(1) == [0, 3]
+    with patch("os.listdir", side_effect=OSError(errno.EIO, "Input/output error")):
+        assert directory.list_process_indexes(1) == [0, 3]

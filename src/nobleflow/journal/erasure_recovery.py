@@ -1,0 +1,126 @@
+"""Keeps a copy that may lack a confirmed deletion from being served. See journal/erasure-recovery.md.
+
+Two holders store each deletion, so a holder that was absent learns it from either of the others. That fails if one of
+them has lost its disk. The copy is then unverified, as a new copy is, until a verified holder or all holders answer.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from math import inf
+
+from nobleflow.journal.archive_store import ArchiveStore
+from nobleflow.journal.context import Context
+from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
+from nobleflow.journal.replica import Replica
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
+
+QUERY_INTERVAL_SECONDS = 0.25
+MIN_STALL_SECONDS = 2.0
+"""After a longer stall, the peers may have reset their links and dropped an announcement."""
+RECENTLY_ALIVE_SECONDS = 5.0
+"""Peers that fall silent within this time of each other may be running together beyond a partition."""
+
+
+class ErasureRecovery:
+    def __init__(
+        self,
+        context: Context,
+        store: ArchiveStore,
+        replicas: Mapping[SegmentId, Replica],
+        clock: Clock,
+        list_alive_peers: Callable[[], Iterable[ProcessId]],
+    ) -> None:
+        self._context = context
+        self._store = store
+        self._replicas = replicas
+        self._clock = clock
+        self._list_alive_peers = list_alive_peers
+        self._unverified_ids = store.catalog.unverified_ids
+        self._awaited_ids = {key: set(self._list_peers(key)) for key in (*replicas, *store.catalog.markers)}
+        """For each segment whose deletions this process may have missed, the holders that have not answered since."""
+        self._alive_ids: set[ProcessId] = set()
+        self._failure_times: dict[ProcessId, float] = {}
+        self._checked_at = clock.monotonic()
+        self._query_time = 0.0
+
+    def check_timeouts(self) -> None:
+        self._detect_stall()
+        new_ids = sorted(self._unverified_ids.keys() - self._awaited_ids.keys()) if self._unverified_ids else []
+        self._awaited_ids.update({key: set(self._list_peers(key)) for key in new_ids})
+        if self._context.clock.now >= self._query_time:
+            self._query_time = self._context.clock.now + QUERY_INTERVAL_SECONDS
+            self._update_alive_peers(set(self._list_alive_peers()))
+            self._awaited_ids = {key: value for key, value in self._awaited_ids.items() if self._has_copy(key)}
+            for segment_id in self._unverified_ids.keys() - self._awaited_ids.keys():
+                self.accept_copy(segment_id)
+            self._send_queries(self._awaited_ids)
+        else:
+            self._send_queries(new_ids)
+
+    def accept_copy(self, segment_id: SegmentId) -> None:
+        """Wait for no further holder."""
+        self._awaited_ids.pop(segment_id, None)
+        self._store.set_verified(segment_id, is_verified=True)
+
+    def receive_query(self, sender: ProcessId, query: ErasureQuery) -> None:
+        self._detect_stall()
+        reply = ErasureReply(query.boot_id, [])
+        for segment_id, is_verified in query.segments:
+            if self._store.get_phase(segment_id) == "deleted":
+                self._context.send_message(sender, SegmentDeleted(segment_id))
+                continue
+            if not is_verified and sender in self._awaited_ids.get(segment_id, ()):
+                self._store.set_verified(segment_id, is_verified=False)
+            reply.segments.append((segment_id, self._is_verified(segment_id), self._store.get_erasures(segment_id)))
+        self._context.send_message(sender, reply)
+
+    def receive_reply(self, sender: ProcessId, reply: ErasureReply) -> None:
+        if reply.querier_boot_id != self._context.member.boot_id:
+            return
+        for segment_id, is_verified, erasures in reply.segments:
+            if (awaited_ids := self._awaited_ids.get(segment_id)) is None:
+                continue
+            self._store.add_erasures(segment_id, erasures)
+            if is_verified or awaited_ids.intersection(self._list_peers(segment_id)) <= {sender}:
+                self.accept_copy(segment_id)
+            elif sender in awaited_ids:
+                awaited_ids.remove(sender)
+                self._store.set_verified(segment_id, is_verified=False)
+
+    def _detect_stall(self) -> None:
+        checked_at, self._checked_at = self._checked_at, self._clock.monotonic()
+        if self._checked_at - checked_at > MIN_STALL_SECONDS:
+            self._update_alive_peers(set())
+
+    def _update_alive_peers(self, alive_ids: set[ProcessId]) -> None:
+        failed_ids, self._alive_ids = self._alive_ids - alive_ids, alive_ids
+        if not failed_ids:
+            return
+        now = self._context.clock.now
+        self._failure_times.update(dict.fromkeys(failed_ids, now))
+        for segment_id in (*self._replicas, *self._store.catalog.markers):
+            silent_ids = {
+                key
+                for key in self._list_peers(segment_id)
+                if key not in alive_ids and now - self._failure_times.get(key, -inf) < RECENTLY_ALIVE_SECONDS
+            }
+            if len(silent_ids) > 1:
+                self._awaited_ids.setdefault(segment_id, set()).update(silent_ids)
+
+    def _send_queries(self, segment_ids: Iterable[SegmentId]) -> None:
+        segments_by_peer: dict[ProcessId, list[tuple[SegmentId, bool]]] = {}
+        for segment_id in segment_ids:
+            for peer_id in filter(self._alive_ids.__contains__, self._list_peers(segment_id)):
+                segments_by_peer.setdefault(peer_id, []).append((segment_id, self._is_verified(segment_id)))
+        for peer_id, segments in segments_by_peer.items():
+            self._context.send_message(peer_id, ErasureQuery(self._context.member.boot_id, segments))
+
+    def _list_peers(self, segment_id: SegmentId) -> list[ProcessId]:
+        replica = self._replicas.get(segment_id)
+        return replica.peer_ids if replica else self._context.list_other_holders(segment_id)
+
+    def _has_copy(self, segment_id: SegmentId) -> bool:
+        return segment_id in self._replicas or segment_id in self._store.catalog.markers
+
+    def _is_verified(self, segment_id: SegmentId) -> bool:
+        return self._has_copy(segment_id) and segment_id not in self._unverified_ids

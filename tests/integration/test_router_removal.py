@@ -1,0 +1,66 @@
+"""`drain` and `status` succeed only if the remaining routers have every retained answer."""
+
+import os
+import signal
+from pathlib import Path
+
+from tests.integration.commands import run_command, run_json_command
+from tests.integration.probe import ENDLESS, build_refusal
+from tests.integration.test_router_loss import list_replicas
+from tests.integration.test_segment_progress import break_disk
+from tests.support import wait_until
+
+
+async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_released(start_probe):
+    probe = await start_probe(worker_count=1)
+    cluster, old_routers = probe.cluster, probe.cluster.routers.copy()
+    stream = await probe.start_stream(ENDLESS)
+    for _ in old_routers:
+        await cluster.add_router()
+    await stream.wait_for_new_tokens(80)
+    await stream.disconnect()
+    await cluster.kill(old_routers)
+
+    arguments = ["drain", old_routers[0].node_id, "--force", "--data-dir", cluster.config.directory]
+    assert "segment force-close" in (await run_command(*arguments, expected_code=1)).stderr
+    [segment] = (await run_json_command(cluster, "status", expected_code=4))["unavailable_segments"]
+
+    result = await run_json_command(cluster, "segment", "force-close", segment, "--force")
+    assert (result["outcome"], result["released_reservation_count"]) == ("released", 1)
+    for router in old_routers:
+        await run_json_command(cluster, "drain", router.node_id, "--force")
+    assert await probe.resume_stream(stream.receipt).wait_for_end() == build_refusal(410, "expired")
+    await probe.verify_balance(charged_count=0)
+
+
+async def test_drain_does_not_stop_a_router_before_the_others_have_its_answers(start_probe):
+    probe = await start_probe(worker_count=1, disk_faults=True, router_options={"segment_duration_seconds": 1})
+    cluster = probe.cluster
+    stream = await probe.start_stream(ENDLESS)
+    _, removed, incomplete = await list_replicas(probe, stream)
+    with break_disk(incomplete, "hung"):
+        await probe.cancel_stream(stream)
+        await probe.wait_for_segment_phase(stream, "closed")
+        options = ["--force", "--timeout-seconds", 10, "--data-dir", cluster.config.directory]
+        assert "keeps running" in (await run_command("drain", removed.node_id, *options, expected_code=1)).stderr
+        assert removed.is_running
+
+    await run_json_command(cluster, "drain", removed.node_id, "--force")
+    await probe.verify_streams(stream)
+
+
+async def test_repeated_drain_request_does_not_abort_the_drain(start_probe):
+    probe = await start_probe(processes_per_router=2)
+    router, other_router, _ = probe.cluster.routers
+    child_pids = Path(f"/proc/{router.pid}/task/{router.pid}/children").read_text().split()
+    path = f"/admin/routers/{router.node_id}/drain"
+
+    async def is_request_accepted():
+        response = await probe.send_request("POST", path, token=probe.cluster.admin_token, router=other_router)
+        return response.status == 202
+
+    os.kill(int(child_pids[0]), signal.SIGSTOP)
+    await wait_until(is_request_accepted)
+    os.kill(int(child_pids[0]), signal.SIGCONT)
+
+    assert await router.wait_for_exit() == 0

@@ -1,0 +1,138 @@
+"""A confirmed deletion holds on new disks and members, and erased text leaves the disks on time."""
+
+import pytest
+
+from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.messages import ItemsErased
+from nobleflow.journal.storage import ReplaceFile, StorageCompletion
+from tests.simulation.journal_cluster import JournalCluster
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.test_journal_closing import close_segment, fill_segment
+from tests.simulation.test_journal_compaction import LOG_LIFE_SECONDS, has_payload
+
+PROMPT = b"<deleted prompt>"
+
+
+def is_served(node, segment_id, item_index=0):
+    is_serving = node.journal.get_phase(segment_id) in ("active", "closed")
+    return is_serving and node.journal.get_item_state(segment_id, item_index) == "present"
+
+
+def test_replacement_member_never_serves_a_deleted_item():
+    cluster = JournalCluster(node_count=4)
+    leader, retained, lost, added = cluster.nodes
+    segment_id = leader.open_segment(retained, lost)
+    cluster.commit_entry(segment_id, PROMPT)
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    lost.crash()
+    cluster.advance_time(1)
+    cluster.is_dropped = lambda packet: isinstance(packet.message, ItemsErased)
+    leader.journal.propose_configuration(segment_id, retained.process_id, added.member)
+    cluster.run_until(lambda: added.journal.get_phase(segment_id) == "active")
+
+    assert added.journal.get_item_state(segment_id, 0) == "deleted"
+
+
+def lose_deletion_on_one_disk(absence):
+    """The second node is down, and has the only record of the deletion."""
+    cluster = JournalCluster()
+    emptied, crashed, absent = cluster.nodes
+    segment_id = close_segment(cluster, fill_segment(cluster, [PROMPT, b"kept"]))
+    cluster.advance_time(2)
+    if absence == "crash":
+        absent.crash()
+    absent.is_paused = True
+    cluster.isolate(absent)
+    cluster.run_until(lambda: emptied.journal.delete_archive_item(segment_id, 0))
+    cluster.advance_time(5)
+    crashed.crash()
+    emptied.restart(MemoryDisk())
+    cluster.isolate()
+    absent.is_paused = False
+    if absence == "crash":
+        absent.start()
+    cluster.advance_time(10)
+    return cluster, segment_id
+
+
+@pytest.mark.parametrize("absence", ["crash", "pause"])
+def test_holders_wait_for_the_only_disk_that_may_have_a_deletion(absence):
+    cluster, segment_id = lose_deletion_on_one_disk(absence)
+    emptied, crashed, absent = cluster.nodes
+    for node in (emptied, absent):
+        assert not is_served(node, segment_id)
+        node.restart()
+        assert not is_served(node, segment_id)
+
+    crashed.start()
+    cluster.run_until(lambda: all(is_served(node, segment_id, 1) for node in cluster.nodes))
+    assert {node.journal.get_item_state(segment_id, 0) for node in cluster.nodes} == {"deleted"}
+
+
+def test_accepted_copy_is_served_by_every_remaining_holder():
+    cluster, segment_id = lose_deletion_on_one_disk("crash")
+    emptied, _, absent = cluster.nodes
+    absent.journal.accept_copy(segment_id)
+
+    cluster.run_until(lambda: is_served(emptied, segment_id, 1) and is_served(absent, segment_id, 1))
+
+
+def test_holder_that_was_never_absent_supplies_an_empty_disk_alone():
+    cluster = JournalCluster()
+    emptied, crashed, _ = cluster.nodes
+    segment_id = close_segment(cluster, fill_segment(cluster, [b"kept"]))
+    cluster.advance_time(2)
+    crashed.crash()
+    cluster.advance_time(10)
+    emptied.crash()
+    cluster.advance_time(10)
+    emptied.start(MemoryDisk())
+
+    cluster.run_until(lambda: is_served(emptied, segment_id))
+
+
+def test_deleted_item_is_overwritten_on_a_disk_that_takes_no_new_file():
+    cluster = JournalCluster()
+    leader, _, full = cluster.nodes
+    segment_id = close_segment(cluster, fill_segment(cluster, [PROMPT, b"kept"]))
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    complete_operations = full.storage.complete_operations
+
+    def fail_at_new_file(queue):
+        operations = full.storage.batches[queue]
+        index = next((index for index, item in enumerate(operations) if isinstance(item, ReplaceFile)), None)
+        full.storage.batches[queue] = operations[:index]
+        completion = complete_operations(queue)
+        return completion if index is None else StorageCompletion(queue, "[Errno 28] No space left on device")
+
+    full.storage.complete_operations = fail_at_new_file
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    cluster.run_until(lambda: not has_payload(full, PROMPT))
+
+    full.restart()
+    cluster.advance_time(5)
+    assert full.read_archive(segment_id) == [None, b"kept"] and not has_payload(full, PROMPT)
+    assert full.journal.get_statistics().missing_item_count == 0
+
+
+def test_removed_voter_with_little_free_space_drops_its_log():
+    cluster = JournalCluster()
+    leader, retained, removed = cluster.nodes
+    segment_id = fill_segment(cluster, [PROMPT])
+    removed.disk.free_bytes = 1 << 20
+    cluster.advance_time(2)
+    assert has_payload(removed, PROMPT)
+    leader.journal.propose_configuration(segment_id, retained.process_id, None)
+
+    cluster.run_until(lambda: not has_payload(removed, PROMPT), LOG_LIFE_SECONDS)
+
+
+def test_restarts_neither_reset_nor_shorten_the_retention_in_an_open_segment():
+    cluster = JournalCluster(config=JournalConfig(retention_seconds=30))
+    segment_id = fill_segment(cluster, [PROMPT])
+    for node in cluster.nodes * 3:
+        cluster.advance_time(5)
+        assert cluster.now >= 30 or node.journal.get_item_state(segment_id, 0) == "present"
+        node.restart()
+
+    assert {node.journal.get_item_state(segment_id, 0) for node in cluster.nodes} == {"expired"}

@@ -1,0 +1,84 @@
+"""`status` and `segment force-close` do not take a missing answer for a missing copy."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from nobleflow.journal.interface import LogPosition
+from nobleflow.protocol.errors import RequestError
+from nobleflow.router import segment_admin
+from nobleflow.router.peer_calls import ForceCloseSegment, InspectSegment, StoreTombstones
+from nobleflow.router.segment_copies import SegmentCopy, find_segment_faults
+
+LEADER_ID, FIRST_ID, SECOND_ID = MEMBER_IDS = [1 << 8, 2 << 8, 3 << 8]
+OWN_ID = 4 << 8
+SEGMENT_ID = bytes(12) + b"".join(member_id.to_bytes(5) for member_id in MEMBER_IDS)
+NO_COPY = SegmentCopy("unknown", False, True, None, None, MEMBER_IDS)
+
+
+def build_copy(leader_id=None):
+    return SegmentCopy("active", False, True, LogPosition(1, 100), None, MEMBER_IDS, leader_id)
+
+
+class ScriptedCluster:
+    """`get_copies` returns the members that answer at a simulated time."""
+
+    def __init__(self, monkeypatch, get_copies, alive_ids=()):
+        self.now, self.commands, self.get_copies = 0.0, [], get_copies
+        monkeypatch.setattr(segment_admin, "time", SimpleNamespace(monotonic=lambda: self.now))
+        monkeypatch.setattr(segment_admin, "_POLL_SECONDS", 0)
+        peers = [Mock(info=Mock(process_id=key, router_id=str(key)), is_alive=key in alive_ids) for key in MEMBER_IDS]
+        self.ledger = AsyncMock()
+        context = Mock(process=Mock(process_id=OWN_ID), membership=Mock(list_peers=lambda: peers), ledger=self.ledger)
+        self.api = segment_admin.SegmentAdminApi(context, self)
+
+    async def call_processes(self, process_ids, request):
+        if not isinstance(request, InspectSegment):
+            self.commands.append(type(request))
+        self.now += 1
+        return list(map(({OWN_ID: NO_COPY} | self.get_copies(self.now)).get, process_ids))
+
+
+@pytest.mark.parametrize(
+    ("get_copies", "alive_ids", "message"),
+    [
+        (lambda now: {FIRST_ID: build_copy()} if now < 3 else {}, [], "did not answer"),
+        (lambda now: {}, [FIRST_ID], "did not answer"),
+        (lambda now: {FIRST_ID: build_copy()}, [SECOND_ID], "did not answer"),
+        (lambda now: dict.fromkeys([FIRST_ID, SECOND_ID], build_copy(LEADER_ID)), [], "has a quorum"),
+    ],
+    ids=["stalled_survivor", "cut_off_survivor", "cut_off_second_copy", "cut_off_leader"],
+)
+async def test_silent_running_member_prevents_every_change(monkeypatch, get_copies, alive_ids, message):
+    cluster = ScriptedCluster(monkeypatch, get_copies, alive_ids)
+    with pytest.raises(RequestError, match=message):
+        await cluster.api.force_close(SEGMENT_ID)
+    assert not cluster.commands and not cluster.ledger.execute.called
+
+
+async def test_survivor_that_restarts_during_the_request_closes_the_segment(monkeypatch):
+    cluster = ScriptedCluster(monkeypatch, lambda now: {FIRST_ID: build_copy()} if now > 10 else {})
+    assert (await cluster.api.force_close(SEGMENT_ID)).outcome == "closing"
+    assert cluster.commands == [ForceCloseSegment] and not cluster.ledger.execute.called
+
+
+async def test_released_segment_gets_a_tombstone(monkeypatch):
+    cluster = ScriptedCluster(monkeypatch, lambda now: {})
+    assert (await cluster.api.force_close(SEGMENT_ID)).outcome == "released"
+    assert cluster.commands == [StoreTombstones]
+
+
+@pytest.mark.parametrize(
+    ("states", "is_unavailable"),
+    [
+        (["following", "following"], False),
+        (["stalled", "following"], True),
+        (["lagging", "lagging"], True),
+        (["fetching", "fetching"], True),
+        (["fetching", "closed"], False),
+    ],
+)
+def test_segment_is_unavailable_only_if_nobody_serves_it(states, is_unavailable):
+    faults = find_segment_faults({key: {SEGMENT_ID: state} for key, state in zip(MEMBER_IDS, states, strict=False)})
+    assert bool(faults.unavailable_ids) == is_unavailable and SEGMENT_ID in faults.degraded_ids
