@@ -6,6 +6,7 @@ import signal
 import psutil
 import pytest
 
+from nobleflow.journal.catalog import decode_catalog
 from nobleflow.localcluster import RouterNode
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, get_segment_members, parse_receipt
 from tests.integration.commands import run_command, run_json_command
@@ -132,7 +133,10 @@ async def test_damaged_archive_is_repaired_before_its_router_is_ready(start_prob
     await stream.wait_for_end()
     await probe.wait_for_segment_phase(stream, "closed")
     directory = router.data_directory / "process-0/journal"
-    await wait_until(lambda: (directory / "catalog").exists() and len(list(directory.glob("*.log"))) == 1)
+    await wait_until((directory / "catalog").exists)
+    await wait_until(
+        lambda: decode_catalog((directory / "catalog").read_bytes()).markers and len(list(directory.glob("*.log"))) == 1
+    )
     await cluster.kill([router])
     [archive] = directory.glob("*.archive")
     archive.write_bytes(archive.read_bytes().replace(stream.receipt.encode(), bytes(len(stream.receipt))))

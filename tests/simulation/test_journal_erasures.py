@@ -7,7 +7,7 @@ from nobleflow.journal.messages import ItemsErased
 from nobleflow.journal.storage import ReplaceFile, StorageCompletion
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
-from tests.simulation.test_journal_closing import close_segment, fill_segment
+from tests.simulation.test_journal_closing import close_segment, fill_segment, has_log_payload
 from tests.simulation.test_journal_compaction import LOG_LIFE_SECONDS, has_payload
 
 PROMPT = b"<deleted prompt>"
@@ -136,3 +136,23 @@ def test_restarts_neither_reset_nor_shorten_the_retention_in_an_open_segment():
         node.restart()
 
     assert {node.journal.get_item_state(segment_id, 0) for node in cluster.nodes} == {"expired"}
+
+
+@pytest.mark.parametrize("is_closed", [False, True], ids=["removed", "closed"])
+def test_deleted_prompt_leaves_the_log_of_a_full_disk(is_closed):
+    cluster = JournalCluster()
+    leader, retained, full = cluster.nodes
+    segment_id = fill_segment(cluster, [PROMPT])
+    cluster.advance_time(2)
+    full.disk.free_bytes = 0
+    cluster.commit_entry(segment_id, b"kept")
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    if is_closed:
+        leader.journal.close_segment(segment_id)
+    else:
+        leader.journal.propose_configuration(segment_id, retained.process_id, None)
+
+    cluster.run_until(lambda: not has_log_payload(full, PROMPT), 60)
+    full.restart()
+    cluster.advance_time(5)
+    assert leader.read_archive(segment_id) == [None, b"kept"]

@@ -54,6 +54,10 @@ class ArchiveWriter:
         self._pending.finished_segment_ids.append(segment_id)
         self.write_catalog()
 
+    def release_log(self, segment_id: SegmentId) -> None:
+        self._write_ahead_log.release_segment(segment_id)
+        self.delete_files([get_snapshot_name(segment_id)])
+
     def is_releasing(self, segment_id: SegmentId) -> bool:
         return segment_id in self._pending.finished_segment_ids or segment_id in self._submitted.finished_segment_ids
 
@@ -108,8 +112,7 @@ class ArchiveWriter:
             self._pending.has_catalog |= batch.has_catalog
         for segment_id in batch.finished_segment_ids:
             # On a full disk, the log of an expired segment may hold the space that its tombstone needs.
-            if is_successful or segment_id in self._catalog.tombstones:
-                self._write_ahead_log.release_segment(segment_id)
-                self.delete_files([get_snapshot_name(segment_id)])
+            if is_successful or segment_id in self._catalog.tombstones or segment_id in self._catalog.departures:
+                self.release_log(segment_id)
         for _, callback in batch.snapshots.values():
             callback(is_successful)

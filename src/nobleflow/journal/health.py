@@ -82,6 +82,9 @@ class MonitoredStorage:
     def is_slow(self) -> bool:
         return self._clock.now < self._healthy_time
 
+    def is_busy(self, queue: StorageQueue) -> bool:
+        return queue in self._submit_times
+
     def can_submit(self, queue: StorageQueue) -> bool:
         return queue not in self._submit_times and self._clock.now >= self._retry_times.get(queue, 0.0)
 

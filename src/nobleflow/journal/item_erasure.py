@@ -10,6 +10,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 
 EXPIRY_CHECKS_PER_RETENTION = 20
+LOG_RELEASE_SECONDS = 20.0
 
 
 class ItemEraser:
@@ -37,6 +38,8 @@ class ItemEraser:
             self._announcement_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
             self.announce_erasures(includes_unchanged=True)
+            if self._context.storage.get_unhealthy_seconds() > LOG_RELEASE_SECONDS:
+                self._release_logs()
         elapsed_seconds = self._clock.monotonic() - self._countdown_time
         if elapsed_seconds >= self._context.config.retention_seconds / EXPIRY_CHECKS_PER_RETENTION:
             self._countdown_time += elapsed_seconds
@@ -50,6 +53,16 @@ class ItemEraser:
                 reports[own_id] = erasures
                 for holder_id in self._context.list_other_holders(segment_id):
                     self._context.send_message(holder_id, ItemsErased(segment_id, erasures))
+
+    def _release_logs(self) -> None:
+        """A closed segment's log waits for a catalog that a full disk never takes. Two other routers have written."""
+        for segment_id, reports in self._reports.items():
+            peer_ids = [
+                key for key, report in reports.items() if report.deleted and key != self._context.member.process_id
+            ]
+            is_closing = segment_id in self._store.catalog.markers and self._store.is_releasing(segment_id)
+            if is_closing and count_routers(peer_ids) > 1:
+                self._store.writer.release_log(segment_id)
 
     def _expire_items(self, elapsed_seconds: float) -> None:
         catalog = self._store.catalog

@@ -145,13 +145,16 @@ class WriteAheadLog:
         is_old = self._clock.now - self._file_start_time >= MAX_FILE_AGE_SECONDS
         if self._file.size_bytes > FILE_HEADER_BYTES and (is_old or not self._file.last_positions):
             self._start_file()
-        durable_file_number = self.durable_position >> _OFFSET_BITS
-        unused = [
-            number for number, file in self._files.items() if not file.last_positions and number < durable_file_number
-        ]
+        # On a full disk, the writes of a file may never complete. Between two attempts, they can be dropped.
+        is_failing = not (self._storage.can_write_log() or self._storage.is_busy("log"))
+        end_number = self._file_number if is_failing else self.durable_position >> _OFFSET_BITS
+        unused = [number for number, file in self._files.items() if not file.last_positions and number < end_number]
         for file_number in unused:
             del self._files[file_number]
-        return [_get_file_name(file_number) for file_number in unused]
+        names = [_get_file_name(file_number) for file_number in unused]
+        if is_failing:
+            self._operations = [operation for operation in self._operations if operation.name not in names]
+        return names
 
     def get_disk_bytes(self) -> int:
         return sum(log_file.size_bytes for log_file in self._files.values())
