@@ -3,9 +3,10 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.ledger.node.config import parse_members
-from nobleflow.ledger.node.database import find_max_timeline
+from nobleflow.ledger.node.history import Timeline
 from nobleflow.ledger.node.recovery import (
     DatabaseCopy,
     EmptyCopy,
@@ -21,9 +22,12 @@ from nobleflow.ledger.node.recovery import (
 )
 from nobleflow.network.errors import ConfigError
 
-NEWEST = ReadableCopy("system", timeline=3, wal_position=500)
-ROLLED_BACK = ReadableCopy("system", timeline=3, wal_position=400)
-DEPOSED = ReadableCopy("system", timeline=2, wal_position=900)
+HISTORY = (Timeline(1), Timeline(2, 100, "second"), Timeline(3, 300, "third"))
+NEWEST = ReadableCopy("system", 3, 500, HISTORY)
+ROLLED_BACK = ReadableCopy("system", 3, 400, HISTORY)
+DEPOSED = ReadableCopy("system", 2, 900, HISTORY[:2])
+BACKUP = ReadableCopy("system", 2, 200, HISTORY[:2], may_start_alone=True)
+RESTORED = ReadableCopy("system", 3, 250, (*HISTORY[:2], Timeline(3, 200, "restored", is_restore=True)))
 
 
 def build_statuses(*copies: DatabaseCopy) -> dict[str, NodeStatus]:
@@ -34,9 +38,9 @@ def build_statuses(*copies: DatabaseCopy) -> dict[str, NodeStatus]:
     "others",
     [
         (ROLLED_BACK, DEPOSED),
-        (ROLLED_BACK, UnreadableCopy()),
-        (EmptyCopy(), EmptyCopy()),
-        (EmptyCopy(), UnreadableCopy(max_timeline=2)),
+        (ROLLED_BACK, EmptyCopy()),
+        (DEPOSED, EmptyCopy()),
+        (BACKUP, EmptyCopy()),
     ],
 )
 def test_newest_database_becomes_the_primary(others: tuple[DatabaseCopy, DatabaseCopy]) -> None:
@@ -56,7 +60,11 @@ def test_all_nodes_propose_the_same_formation_for_equal_databases() -> None:
         (NEWEST, NEWEST, ReadableCopy("another system", 9, 9)),
         (ROLLED_BACK, UnreadableCopy(), UnreadableCopy()),
         (ROLLED_BACK, UnreadableCopy(), EmptyCopy()),
-        (ROLLED_BACK, UnreadableCopy(max_timeline=3), EmptyCopy()),
+        (ROLLED_BACK, DEPOSED, UnreadableCopy()),
+        (ROLLED_BACK, EmptyCopy(), EmptyCopy()),
+        (RESTORED, RESTORED, NEWEST),
+        (RESTORED, RESTORED, DEPOSED),
+        (NEWEST, DEPOSED, replace(NEWEST, wal_position=600, history=(*HISTORY[:2], Timeline(3, 300, "reused")))),
         (EmptyCopy(), EmptyCopy(), UnreadableCopy()),
     ],
 )
@@ -66,24 +74,9 @@ def test_no_cluster_forms_if_the_newest_commits_may_be_missing(copies: tuple[Dat
         propose_formation(build_statuses(*copies))
 
 
-@pytest.mark.parametrize(
-    ("checkpoint", "recovery_point", "expected_timeline"),
-    [
-        ((1, "0/FF"), (0, "0/0"), 4),
-        ((1, "0/FF"), (3, "1/200"), 4),
-        ((3, "1/100"), (4, "1/300"), 4),
-        ((3, "1/200"), (0, "0/0"), 3),
-        ((1, "0/FF"), (3, "1/201"), 3),
-        ((1, "0/FF"), (2, "0/110"), 3),
-    ],
-)
-def test_only_a_copy_beyond_the_fork_lacks_the_last_timeline(checkpoint, recovery_point, expected_timeline) -> None:
-    control_text = (
-        "Latest checkpoint's TimeLineID:  {}\nLatest checkpoint location:  {}\n"
-        "Min recovery ending loc's timeline:  {}\nMinimum recovery ending location:  {}\n"
-    ).format(*checkpoint, *recovery_point)
-    history_text = "1\t0/100\tno recovery target specified\n\n3\t1/200\tno recovery target specified\n"
-    assert find_max_timeline(control_text, 4, history_text) == expected_timeline
+def test_restored_backup_starts_alone_and_its_successor_includes_it() -> None:
+    assert propose_formation(build_statuses(EmptyCopy(), BACKUP, EmptyCopy())).primary_name == "b"
+    assert propose_formation(build_statuses(EmptyCopy(), BACKUP, RESTORED)).primary_name == "c"
 
 
 def test_exactly_one_of_three_empty_nodes_creates_the_database() -> None:

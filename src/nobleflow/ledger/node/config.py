@@ -12,6 +12,8 @@ MEMBER_COUNT = 3
 PORT_COUNT = 6
 """A node listens on this many consecutive ports, starting at the port of its ledger service."""
 
+SINGLE_COPY_FILE_NAME = "accept-single-copy"
+
 _MAX_NAME_LENGTH = 63  # PostgreSQL truncates a longer application_name, which identifies a synchronous standby.
 
 
@@ -99,6 +101,11 @@ class NodeConfig:
     def staging_directory(self) -> Path:
         """A new database is written here and then renamed, so that a crash never leaves part of one."""
         return self.server_directory / "postgres.new"
+
+    @property
+    def single_copy_file(self) -> Path:
+        """While it exists, the ledger may start from this node's database although the other two nodes are empty."""
+        return self.server_directory / SINGLE_COPY_FILE_NAME
 
     @property
     def etcd_directory(self) -> Path:

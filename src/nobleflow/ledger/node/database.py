@@ -5,10 +5,20 @@ import logging
 import shutil
 import signal
 
-from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory
+from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory, sync_directory
 from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.clone import CLONE_LABEL
 from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.history import (
+    is_directory_empty,
+    list_history_files,
+    parse_wal_position,
+    read_history,
+    read_system_id,
+    truncate_history,
+)
 from nobleflow.ledger.node.launcher import Launcher, ServerError
+from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME
 from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, ReadableCopy, UnreadableCopy
 from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
@@ -20,6 +30,7 @@ from nobleflow.ledger.node.server_config import (
 from nobleflow.network.errors import ConfigError
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
+_FOREIGN_TIMELINE_MESSAGE = "FATAL:  requested timeline"
 _CONNECT_ATTEMPT_COUNT = 20
 
 logger = logging.getLogger(__name__)
@@ -64,51 +75,63 @@ class LocalDatabase:
             "postgres",
         ]
         await self._launcher.run_tool(single_user_mode, "\n".join(statements) + "\n")
+        self._accept_single_copy()
         staging.replace(self._directory)
+        sync_directory(self._config.server_directory)
         self.reset_volatile_files()
 
     def reset_volatile_files(self) -> None:
         """Replace the files that Patroni and PostgreSQL write without a sync, so that a power loss can garble them."""
-        if not (self._directory / "global/pg_control").exists():
-            # Patroni neither starts nor removes what an interrupted removal of the directory has left.
-            shutil.rmtree(self._directory, ignore_errors=True)
+        if read_system_id(self._directory) is None:
             return
         for name in ("postmaster.pid", "patroni.dynamic.json"):
             (self._directory / name).unlink(missing_ok=True)
         # Patroni's postgresql.conf includes this file, so commits are synchronous also before it sets the parameter.
-        (self._directory / "postgresql.base.conf").write_text("synchronous_standby_names = '*'\n")
-        # Patroni replaces this file before it starts a server, but not before crash recovery in single-user mode.
-        parameters = build_postgres_parameters(self._config, self._tls)
-        lines = (f"{name} = {_quote_value(value)}\n" for name, value in parameters.items())
-        (self._directory / "postgresql.conf").write_text("".join(lines))
+        (self._directory / "postgresql.base.conf").write_text(f"synchronous_standby_names = '{NO_STANDBY_NAME}'\n")
+        (self._directory / "postgresql.conf").write_text("")
+        # Every server starts as a standby, so that only a promotion lets it write, and on a timeline of its own.
+        (self._directory / "standby.signal").touch()
         prepare_server_directory(self._directory)
 
     async def measure(self) -> DatabaseCopy:
         """Find the end of the local WAL by replaying it as a standby that follows nobody."""
-        if not self._directory.exists():
+        if is_directory_empty(self._directory):
             return EmptyCopy()
         try:
-            system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
-        except ServerError as error:
+            return await self._measure_database()
+        except (ServerError, ValueError) as error:
             logger.error("database is unreadable", extra={"reason": str(error)})
-            return await self._describe_unreadable_copy()
-        return ReadableCopy(system_id, int(timeline), _parse_wal_position(position))
+            if _FOREIGN_TIMELINE_MESSAGE in str(error):
+                # The WAL has passed the start of the newest timeline, so the database holds no commit of it.
+                list_history_files(self._directory)[-1].unlink()
+                return await self.measure()
+            return UnreadableCopy(str(error)[-300:])
 
-    async def _describe_unreadable_copy(self) -> UnreadableCopy:
-        try:
-            control_text = await self._launcher.run_tool([self._binaries / "pg_controldata", self._directory])
-            history_path = max(self._directory.glob("pg_wal/*.history"))
-            return UnreadableCopy(find_max_timeline(control_text, int(history_path.stem, 16), history_path.read_text()))
-        except (ServerError, OSError, LookupError, ValueError):
-            return UnreadableCopy()
+    async def _measure_database(self) -> ReadableCopy:
+        if read_system_id(self._directory) is None:
+            raise ServerError(f"directory={self._directory} is not empty, but has no global/pg_control")
+        self.reset_volatile_files()
+        label_file = self._directory / "backup_label"
+        if label_file.exists() and f"LABEL: {CLONE_LABEL}\n" not in label_file.read_text():
+            self._accept_single_copy()
+        system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
+        history = truncate_history(read_history(self._directory), int(timeline))
+        for path in list_history_files(self._directory):
+            if int(path.stem, 16) > int(timeline):
+                path.unlink()  # A promotion would name this timeline, which the database never reached, as its parent.
+        return ReadableCopy(system_id, int(timeline), parse_wal_position(position), history)
+
+    def _accept_single_copy(self) -> None:
+        self._config.single_copy_file.touch()
+        sync_directory(self._config.server_directory)
 
     async def _replay_and_identify(self) -> str:
-        await self._launcher.run_tool(["/bin/touch", self._directory / "standby.signal"])
         parameters = {
             **build_postgres_parameters(self._config, self._tls),
             "config_file": "/dev/null",
             "listen_addresses": self._config.member.host,
             "port": str(self._config.member.postgres_port),
+            "primary_conninfo": "",
             "logging_collector": "off",
             "log_destination": "stderr",
             "log_min_messages": "warning",
@@ -138,35 +161,3 @@ class LocalDatabase:
             except ServerError:
                 await asyncio.sleep(0.1)
         return await self._launcher.run_tool(command)
-
-
-def find_max_timeline(control_text: str, timeline: int, history_text: str) -> int:
-    """Return the last timeline that a copy can have followed, given pg_controldata's output and its last history file.
-
-    A copy that has passed the point where `timeline` forks cannot follow it before pg_rewind has replaced pg_control.
-    """
-    if "WARNING" in control_text:
-        raise ValueError("pg_control is damaged")
-    fields = dict(line.split(":", 1) for line in control_text.splitlines())
-    entries = filter(None, map(str.split, history_text.splitlines()))
-    fork_positions = {int(entry[0]): _parse_wal_position(entry[1]) for entry in entries}
-    reached_points = [
-        (int(fields["Latest checkpoint's TimeLineID"]), _parse_wal_position(fields["Latest checkpoint location"]) + 1),
-        (
-            int(fields["Min recovery ending loc's timeline"]),
-            _parse_wal_position(fields["Minimum recovery ending location"]),
-        ),
-    ]
-    if (own_timeline := max(reached_points)[0]) >= timeline:
-        return own_timeline
-    has_diverged = any(position > fork_positions.get(number, 0) for number, position in reached_points)
-    return timeline - 1 if has_diverged else timeline
-
-
-def _parse_wal_position(text: str) -> int:
-    high, low = text.split("/")
-    return int(high, 16) << 32 | int(low, 16)
-
-
-def _quote_value(value: str) -> str:
-    return "'" + value.replace("\\", "\\\\").replace("'", "''") + "'"

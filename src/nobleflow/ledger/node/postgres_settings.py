@@ -1,5 +1,8 @@
 """PostgreSQL parameters for the ledger's workload: one writer, batches of small rows, recent rows updated once."""
 
+NO_STANDBY_NAME = "no_standby"
+"""A value of `synchronous_standby_names` that matches no node, so that commits wait."""
+
 PERFORMANCE_PARAMETERS: dict[str, str] = {
     "shared_buffers": "1GB",
     "wal_compression": "lz4",
@@ -23,5 +26,8 @@ REPLICATION_PARAMETERS: dict[str, str] = {
     "wal_writer_delay": "20ms",
     # A standby that is further behind is cloned again.
     "wal_keep_size": "4GB",
-    "wal_log_hints": "on",
+    # A query on a standby, such as pg_dump, keeps its rows, and delays replay and so a promotion only briefly.
+    "hot_standby_feedback": "on",
+    "max_standby_streaming_delay": "1s",
+    "max_standby_archive_delay": "1s",
 }

@@ -4,7 +4,8 @@ A disk can come back empty or older than what it acknowledged, and nothing on it
 discards its etcd data at every start, and waits with etcd and PostgreSQL stopped until one of two things is possible:
 
 * It joins. The other two form an etcd quorum, and no longer count this node as a holder of all commits.
-* All three are waiting. They form a new etcd cluster, in which only the most advanced database may be promoted.
+* All three are waiting. They form a new etcd cluster, in which only a database that holds all that the other two
+  have acknowledged may be promoted. If none is known to, they wait for an operator.
 
 Every acknowledged commit is on two disks, so both are safe while at most one disk has lost data.
 """
@@ -14,9 +15,14 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nobleflow.ledger.node.config import SINGLE_COPY_FILE_NAME
+from nobleflow.ledger.node.history import History, can_follow, is_superseded
+
 Role = Literal["waiting", "catching_up", "synchronous_standby", "primary"]
 
 QUORUM_TIMEOUT_SECONDS = 10.0
+CONFLICT_TAG = "has_history_conflict"
+"""Patroni reports this tag while the local database may hold acknowledged commits that the primary lacks."""
 
 
 class EmptyCopy(Struct, frozen=True, tag="empty"):
@@ -26,14 +32,22 @@ class EmptyCopy(Struct, frozen=True, tag="empty"):
 class UnreadableCopy(Struct, frozen=True, tag="unreadable"):
     """PostgreSQL could not replay the database. It may hold acknowledged commits."""
 
-    max_timeline: int = 2**32
-    """It holds none of a later timeline."""
+    reason: str = ""
 
 
 class ReadableCopy(Struct, frozen=True, tag="readable"):
     system_id: str
     timeline: int
     wal_position: int
+    history: History = ()
+    may_start_alone: bool = False
+    """It is a new database or a restored backup, or an operator has accepted it as the only copy."""
+
+    def includes_commits_of(self, other: "ReadableCopy") -> bool:
+        """Return whether this copy is known to hold every acknowledged commit that `other` holds."""
+        if self.history == other.history:
+            return (self.timeline, self.wal_position) >= (other.timeline, other.wal_position)
+        return is_superseded(other.history, self.history) or can_follow(other.history, other.wal_position, self.history)
 
 
 DatabaseCopy = EmptyCopy | UnreadableCopy | ReadableCopy
@@ -75,15 +89,24 @@ def propose_formation(statuses: Mapping[str, NodeStatus]) -> Formation:
     """Given all three nodes, waiting and with measured copies, return the same formation on each of them."""
     copies = {name: statuses[name].copy for name in sorted(statuses)}
     readable = {name: copy for name, copy in copies.items() if isinstance(copy, ReadableCopy)}
-    if len({copy.system_id for copy in readable.values()}) > 1:
-        raise FormationError(f"the nodes hold databases of different clusters: {copies}")
-    # A primary was a synchronous standby of its predecessor, so a later timeline holds every acknowledged commit of
-    # an earlier one, even if the earlier one is longer.
-    timeline = max((copy.timeline for copy in readable.values()), default=0)
-    may_lack_commits = any(type(copy) is UnreadableCopy and copy.max_timeline >= timeline for copy in copies.values())
-    if len(readable) < (2 if may_lack_commits else 1):
-        raise FormationError(f"too few databases are readable to find the newest: {copies}")
-    primary_name = max(readable, key=lambda name: (readable[name].timeline, readable[name].wal_position))
+    for name, copy in copies.items():
+        if isinstance(copy, UnreadableCopy):
+            raise FormationError(f"the database of {name} is unreadable and may hold the newest commits: {copy.reason}")
+    system_ids = {name: copy.system_id for name, copy in readable.items()}
+    if len(set(system_ids.values())) > 1:
+        raise FormationError(f"the nodes hold databases of different clusters: {system_ids=}; move the wrong one away")
+    positions = {name: (copy.timeline, copy.wal_position) for name, copy in readable.items()}
+    primary_name = max(positions, key=positions.__getitem__)
+    if conflicts := [name for name, copy in readable.items() if not readable[primary_name].includes_commits_of(copy)]:
+        raise FormationError(
+            f"the histories of {primary_name} and {conflicts} conflict, as after a restore; "
+            "move the database that is not of the current ledger away"
+        )
+    if len(readable) == 1 and not readable[primary_name].may_start_alone:
+        raise FormationError(
+            f"only {primary_name} has a database, which may lack commits; bring another node's disk back, "
+            f"or accept the loss by creating the file servers/{SINGLE_COPY_FILE_NAME} in its data directory"
+        )
     return Formation([statuses[name].attempt_id for name in copies], primary_name, readable[primary_name].system_id)
 
 

@@ -8,7 +8,7 @@ from typing import Any
 import aiohttp
 
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.recovery import CONFLICT_TAG, DatabaseCopy, NodeStatus, UnreadableCopy
 from nobleflow.ledger.node.status import REQUEST_ERRORS
 
 _CHECK_INTERVAL_SECONDS = 1.0
@@ -17,26 +17,38 @@ _MAX_STALLED_CHECK_COUNT = 8
 logger = logging.getLogger(__name__)
 
 
-async def repair_stalled_standby(config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession) -> None:
-    """Run until cancelled. The local copy is discarded only while another node is a reachable primary."""
+async def repair_stalled_standby(
+    config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, initial_copy: DatabaseCopy | None
+) -> None:
+    """Run until cancelled. A needless clone costs only time, because the local copy is kept until it is complete."""
+    # A readable database finishes its start, however long that takes. One that lacks WAL may never do so.
+    unreadable_inode = config.postgres_directory.stat().st_ino if isinstance(initial_copy, UnreadableCopy) else None
     url = f"https://{config.member.patroni_address}"
     stalled_check_count, replayed_position = 0, None
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
         if status.role != "catching_up" or not status.has_primary_contact:
-            stalled_check_count = 0
+            stalled_check_count, status.waiting_reason = 0, None
             continue
         with contextlib.suppress(*REQUEST_ERRORS):
             local = await _fetch_patroni_status(session, config.member)
+            if local.get("tags", {}).get(CONFLICT_TAG):
+                status.waiting_reason = (
+                    f"the histories of directory={config.postgres_directory} and the primary conflict, "
+                    "as after a restore; move the database that is not of the current ledger away"
+                )
+                continue
+            status.waiting_reason = None
+            is_unreadable = unreadable_inode and unreadable_inode == config.postgres_directory.stat().st_ino
             position = local.get("xlog", {}).get("replayed_location", replayed_position)
             if position != replayed_position or local["state"] == "creating replica":
                 stalled_check_count, replayed_position = 0, position
-            elif local["state"] in ("running", "start failed") and local.get("replication_state") != "streaming":
+            elif (is_unreadable or local["state"] != "starting") and local.get("replication_state") != "streaming":
                 stalled_check_count += 1
             if stalled_check_count >= _MAX_STALLED_CHECK_COUNT:
                 logger.warning("standby cannot catch up; cloning it again", extra={"state": local["state"]})
                 stalled_check_count = 0
-                async with asyncio.timeout(10), session.post(f"{url}/reinitialize", json={}):
+                async with asyncio.timeout(10), session.post(f"{url}/reinitialize", json={"force": True}):
                     pass
 
 

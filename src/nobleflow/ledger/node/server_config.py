@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
@@ -34,8 +35,6 @@ def build_dynamic_configuration(config: NodeConfig) -> dict[str, object]:
         # A synchronous standby has every acknowledged commit, however much WAL the primary wrote after them.
         "maximum_lag_on_failover": 2**62,
         "postgresql": {
-            "use_pg_rewind": True,
-            "remove_data_directory_on_rewind_failure": True,
             # A slot retains WAL without bound for a dead standby, and none for one that returns with an old disk.
             "use_slots": False,
             "parameters": {"wal_keep_size": {**REPLICATION_PARAMETERS, **config.postgres_parameters}["wal_keep_size"]},
@@ -119,16 +118,7 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
 
 def _build_clone_command(config: NodeConfig, tls: TlsFiles) -> str:
     """Patroni's own method writes in place. It also connects to a leader before its promotion and then sleeps 5 s."""
-    dsn = build_dsn(config.peers, tls, REPLICATION_USER, target_session_attrs="primary", connect_timeout="2")
-    directory, staging = str(config.postgres_directory), str(config.staging_directory)
-    pg_basebackup = str(find_postgres_directory() / "pg_basebackup")
-    steps = [
-        ["rm", "-rf", staging],
-        ["mkdir", "-p", directory],
-        ["mv", "-T", directory, staging],
-        ["rm", "-rf", staging],
-        # With a slot, pg_basebackup reports a flush position, and so could acknowledge synchronous commits.
-        [pg_basebackup, f"--dbname={dsn}", f"--pgdata={staging}", "--checkpoint=fast", "--no-slot"],
-        ["mv", "-T", staging, directory],
-    ]
-    return shlex.join(["sh", "-c", " && ".join(map(shlex.join, steps))])
+    options = {"target_session_attrs": "primary", "connect_timeout": "2", "options": "-c wal_sender_timeout=60s"}
+    dsn = build_dsn(config.peers, tls, REPLICATION_USER, **options)
+    arguments = [find_postgres_directory() / "pg_basebackup", dsn, config.postgres_directory, config.staging_directory]
+    return shlex.join([sys.executable, "-m", "nobleflow.ledger.node.clone", *map(str, arguments)])

@@ -5,14 +5,19 @@ import contextlib
 import logging
 
 import aiohttp
+from msgspec.structs import replace
 
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient
+from nobleflow.ledger.node.history import is_directory_empty, read_system_id
 from nobleflow.ledger.node.patroni_state import fence_sync_writes, read_cluster_state
 from nobleflow.ledger.node.recovery import (
+    DatabaseCopy,
     FormationError,
     NodeStatus,
+    ReadableCopy,
+    UnreadableCopy,
     find_formation,
     propose_formation,
     select_initializer,
@@ -20,6 +25,7 @@ from nobleflow.ledger.node.recovery import (
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 
 _POLL_INTERVAL_SECONDS = 0.1
+_MEASUREMENT_RETRY_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -32,16 +38,21 @@ class StartupBarrier:
         self._status = status
         self._session = session
         self._database = database
+        self._copy: DatabaseCopy | None = None
 
-    async def wait_until_open(self) -> None:
-        """Return when `status.formation` is set, or when a running etcd cluster has added this node."""
+    async def wait_until_open(self) -> DatabaseCopy | None:
+        """Return the local copy when `status.formation` is set, or when a running etcd cluster has added this node."""
         while reason := await self._try_to_open():
             if reason != self._status.waiting_reason:
                 logger.info("waiting to start", extra={"reason": reason})
                 self._status.waiting_reason = reason
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         self._status.waiting_reason = None
-        logger.info("starting", extra={"formation": self._status.formation})
+        formation = self._status.formation
+        if not formation or formation.primary_name != self._config.member.name:
+            self._config.single_copy_file.unlink(missing_ok=True)
+        logger.info("starting", extra={"formation": formation})
+        return self._copy
 
     async def _try_to_open(self) -> str | None:
         """Return why the node may not start yet, or None if it may."""
@@ -69,13 +80,26 @@ class StartupBarrier:
             return "the other two nodes are founding a cluster"
         if self._config.member.name in state.candidate_names or not await fence_sync_writes(etcd, state):
             return "the cluster still counts this node as up to date"
+        directory = self._config.postgres_directory
+        if not is_directory_empty(directory) and (system_id := read_system_id(directory)) != state.system_id:
+            return f"directory={directory} has {system_id=}, but the ledger has {state.system_id!r}; move it away"
+        if self._copy is None:
+            # Not earlier: the standbys would take the server that replays the WAL for their primary.
+            await self._measure_database()
+            return "the database has been measured"
         await etcd.replace_member(self._config.member)
         return None
 
     async def _try_to_form(self, statuses: dict[str, NodeStatus]) -> str | None:
-        if self._status.copy is None:
-            self._status.copy = await self._database.measure()
-            logger.info("database measured", extra={"copy": self._status.copy})
+        if isinstance(self._copy, UnreadableCopy):
+            self._status.copy = self._copy
+            await asyncio.sleep(_MEASUREMENT_RETRY_SECONDS)
+        if self._copy is None or isinstance(self._copy, UnreadableCopy):
+            await self._measure_database()
+        if isinstance(self._copy, ReadableCopy):
+            self._copy = replace(self._copy, may_start_alone=self._config.single_copy_file.exists())
+        previous_copy, self._status.copy = self._status.copy, self._copy
+        if type(previous_copy) is not type(self._copy):
             return "the databases are being compared"
         copies = {name: status.copy for name, status in statuses.items() if status.copy}
         if len(copies) < len(statuses):
@@ -83,10 +107,14 @@ class StartupBarrier:
         if initializer := select_initializer(copies):
             if initializer == self._config.member.name:
                 await self._database.initialize()
-                self._status.copy = await self._database.measure()
+                await self._measure_database()
             return "all nodes are empty; a database is being created"
         try:
             self._status.formation = propose_formation(statuses)
         except FormationError as error:
             return str(error)
         return None
+
+    async def _measure_database(self) -> None:
+        self._copy = await self._database.measure()
+        logger.info("database measured", extra={"copy": self._copy})

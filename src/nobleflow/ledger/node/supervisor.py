@@ -118,7 +118,7 @@ class Attempt:
                 task.cancel()
 
     async def _run_servers(self, session: aiohttp.ClientSession) -> None:
-        await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
+        copy = await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
         self._status.role = "catching_up"
         formation = self._status.formation
         command = build_etcd_command(self._config, self._tls, "".join(formation.attempt_ids) if formation else None)
@@ -127,7 +127,7 @@ class Attempt:
             group.create_task(self._run_patroni(etcd))
             group.create_task(self._monitor_cluster(session, etcd))
             group.create_task(Watchdog(self._config, self._tls, self._status, session).run())
-            group.create_task(repair_stalled_standby(self._config, self._status, session))
+            group.create_task(repair_stalled_standby(self._config, self._status, session, copy))
             raise ServerError(f"etcd exited with code={await server.wait()}")
 
     async def _run_patroni(self, etcd: EtcdClient) -> None:
@@ -164,6 +164,8 @@ class Attempt:
             state = ClusterState()
             with contextlib.suppress(*REQUEST_ERRORS):
                 state = await read_cluster_state(etcd, is_linearizable=True)
+            if state.standby_names:
+                self._config.single_copy_file.unlink(missing_ok=True)
             if (role := state.get_role(self._config.member.name)) != self._status.role:
                 logger.info("role changed", extra={"role": role})
                 self._status.role = role
