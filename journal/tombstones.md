@@ -36,5 +36,16 @@ A new boot's numbers meet an old range with a probability of about 10^-11 after 
 The horizons, the vote of two peers, the cap on the records of departures, and one message per tombstone and minute to
 each peer. An expired receipt now gets 410 even after all the routers that held it have been retired.
 
-The horizons of a format 2 catalog are dropped, because they cannot be trusted. Its receipts that had already lost their
-tombstones get 503.
+Release 0.3.0 dropped the horizons of a format 2 catalog, which [was wrong](bugs/operations-2-horizons-of-format-2.md).
+Receipts that had already lost their tombstones get 503.
+
+## The inventory
+Release 0.3.0 sent its ranges once a minute to the peers that had sent it a journal message. An idle cluster sends none, so
+new disks and routers got no tombstones, and a stale copy could win.
+
+Each process now keeps, for each neighbor's boot, the ranges that it has acknowledged, and sends the difference once a
+second. An idle cluster is silent. Sending everything each time was not built, because each tombstone of format 2 is a
+range of its own, about 350 KB for 64 processes.
+
+The same messages carry a second set: the segments that have committed an entry and have no tombstone. It is only read by
+`status`, which reports a segment in it that no running router holds.

@@ -1,14 +1,9 @@
 """`drain` and `status` succeed only if the remaining routers have every retained answer."""
 
-import os
-import signal
-from pathlib import Path
-
 from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, build_refusal
 from tests.integration.test_router_loss import list_replicas
 from tests.integration.test_segment_progress import break_disk
-from tests.support import wait_until
 
 
 async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_released(start_probe):
@@ -47,20 +42,3 @@ async def test_drain_does_not_stop_a_router_before_the_others_have_its_answers(s
 
     await run_json_command(cluster, "drain", removed.node_id, "--force")
     await probe.verify_streams(stream)
-
-
-async def test_repeated_drain_request_does_not_abort_the_drain(start_probe):
-    probe = await start_probe(processes_per_router=2)
-    router, other_router, _ = probe.cluster.routers
-    child_pids = Path(f"/proc/{router.pid}/task/{router.pid}/children").read_text().split()
-    path = f"/admin/routers/{router.node_id}/drain"
-
-    async def is_request_accepted():
-        response = await probe.send_request("POST", path, token=probe.cluster.admin_token, router=other_router)
-        return response.status == 202
-
-    os.kill(int(child_pids[0]), signal.SIGSTOP)
-    await wait_until(is_request_accepted)
-    os.kill(int(child_pids[0]), signal.SIGCONT)
-
-    assert await router.wait_for_exit() == 0

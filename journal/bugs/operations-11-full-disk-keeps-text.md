@@ -1,0 +1,28 @@
+# operations-11: a full disk kept a deleted prompt
+
+## Found
+operations-11, by an independent tester of the operators' tools (a model).
+
+## How it showed
+75 s after its deletion, the prompt was still on a running router whose disk was full.
+
+## Cause
+Items were overwritten, and logs released, only after a new catalog had been written.
+
+## Fix
+After a failed batch, erased items are overwritten first. A replaced member releases its log without the catalog. So
+does the holder of a closed segment, after 20 s, if two other routers have stored a deletion in it. A log file that
+nobody needs is deleted even if its last writes failed.
+
+## Other attempts, and limits
+The first fix covered only the archive. The same case then showed the prompt in the log.
+
+A log file stays while another open segment needs it. A copy-on-write file system may refuse the overwrite.
+
+## Test
+`tests/simulation/test_journal_erasures.py`: `test_deleted_item_is_overwritten_on_a_disk_that_takes_no_new_file` and
+`test_deleted_prompt_leaves_the_log_of_a_full_disk`.
+
+## Cost
+After a restart on the full disk, the router logs the overwritten items as corrupt, and fetches the segment from its
+peers.
