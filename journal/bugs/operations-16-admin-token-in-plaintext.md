@@ -11,6 +11,7 @@ Only the scheme's spelling was checked.
 
 ## Fix
 `AdminClient` refuses such a URL without `--allow-plaintext`. `drain` skips those that the routers advertise.
+`nobleflow chat` had the same mistake with API keys, and has the same check.
 
 ## Test
 `tests/unit/test_admin_client.py`.

@@ -1,7 +1,8 @@
-"""The admin token leaves this machine only over TLS, or by explicit permission. No test here opens a connection."""
+"""A credential leaves this machine only over TLS, or by explicit permission. No test here opens a connection."""
 
 import pytest
 
+from nobleflow.cli import chat
 from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.network.errors import ConfigError
 
@@ -19,3 +20,9 @@ def test_advertised_plaintext_url_is_not_followed():
     client = AdminClient(AdminAccess(router_url=URLS[0], admin_token="token"))
     client.add_router_urls(URLS[1:])
     assert client.router_urls == URLS[:2]
+
+
+def test_chat_refuses_a_plaintext_url_outside_loopback(monkeypatch):
+    monkeypatch.setattr(chat, "_Chat", lambda **_: pytest.fail("the URL was accepted"))
+    with pytest.raises(ConfigError, match="--allow-plaintext"):
+        chat.run_chat("Hello", router_url=URLS[2], api_key="key")

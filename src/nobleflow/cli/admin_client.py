@@ -7,7 +7,6 @@ import urllib.request
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
-from urllib.parse import urlsplit
 
 import msgspec
 
@@ -21,10 +20,10 @@ from nobleflow.cli.common import (
     RouterUrlOption,
     SecretsFileOption,
     TlsCaFileOption,
+    check_encryption,
     resolve_admin_token,
     resolve_router_urls,
 )
-from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_client_context
 
@@ -47,10 +46,10 @@ class AdminAccess:
 
 class AdminClient:
     def __init__(self, access: AdminAccess) -> None:
-        self.router_urls = resolve_router_urls(access.router_url, access.data_dir)
+        self.router_urls = resolve_router_urls(
+            access.router_url, access.data_dir, allow_plaintext=access.allow_plaintext
+        )
         self._allow_plaintext = access.allow_plaintext
-        for url in self.router_urls:
-            self._check_encryption(url)
         admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
         self._authorization = f"Bearer {admin_token}"
         tls_context = create_client_context(access.tls_ca_file)
@@ -62,19 +61,8 @@ class AdminClient:
         """Leave out those that would expose the admin token."""
         for url in urls:
             with contextlib.suppress(ConfigError):
-                self._check_encryption(url)
+                check_encryption(url, allow_plaintext=self._allow_plaintext)
                 self.router_urls.append(url)
-
-    def _check_encryption(self, url: str) -> None:
-        try:
-            parts = urlsplit(url)
-        except ValueError as error:
-            raise ConfigError(f"--router-url is invalid: {error}") from None
-        if not (parts.scheme == "https" or self._allow_plaintext or is_loopback(parts.hostname or "")):
-            raise ConfigError(
-                f"host={parts.hostname!r} of --router-url is not a loopback address, so it needs https:// "
-                "or, on a trusted network, --allow-plaintext"
-            )
 
     def send_request(
         self, method: str, path: str, document_type: type[Document], timeout_seconds: float = REQUEST_TIMEOUT_SECONDS

@@ -10,6 +10,7 @@ import typer
 
 from nobleflow.cli.common import (
     DEFAULT_DATA_DIR,
+    AllowPlaintextOption,
     ApiKeyOption,
     CommandError,
     DataDirOption,
@@ -129,12 +130,13 @@ def run_chat(
     router_url: RouterUrlOption = None,
     api_key: ApiKeyOption = None,
     tls_ca_file: TlsCaFileOption = None,
+    allow_plaintext: AllowPlaintextOption = False,
     data_dir: DataDirOption = DEFAULT_DATA_DIR,
     as_json: JsonOption = False,
 ) -> None:
     """Stream an answer. It continues unbroken if a worker or a router fails. Ctrl-C cancels it."""
     chat = _Chat(
-        router_urls=resolve_router_urls(router_url, data_dir),
+        router_urls=resolve_router_urls(router_url, data_dir, allow_plaintext=allow_plaintext),
         api_key=resolve_api_key(api_key, data_dir),
         ssl_context=create_client_context(tls_ca_file),
         model=model and _replace_invalid_unicode(model),

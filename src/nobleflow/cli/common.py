@@ -10,12 +10,13 @@ from datetime import UTC, datetime
 from enum import IntEnum
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 import typer
 
 from nobleflow.cli.output_streams import redact_credentials
-from nobleflow.network.addresses import parse_address
+from nobleflow.network.addresses import is_loopback, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
 from nobleflow.network.secrets_file import read_secrets
@@ -95,12 +96,27 @@ def resolve_ledger_addresses(ledger_addresses: str | None, data_dir: Path) -> li
     return addresses
 
 
-def resolve_router_urls(router_url: str | None, data_dir: Path) -> list[str]:
+def check_encryption(url: str, *, allow_plaintext: bool) -> None:
+    """Raise ConfigError if a credential that is sent to `url` would leave this machine unencrypted."""
+    try:
+        parts = urlsplit(url)
+    except ValueError as error:
+        raise ConfigError(f"--router-url is invalid: {error}") from None
+    if not (parts.scheme == "https" or allow_plaintext or is_loopback(parts.hostname or "")):
+        raise ConfigError(
+            f"host={parts.hostname!r} of --router-url is not a loopback address, so it needs https:// "
+            "or, on a trusted network, --allow-plaintext"
+        )
+
+
+def resolve_router_urls(router_url: str | None, data_dir: Path, *, allow_plaintext: bool) -> list[str]:
     if not router_url:
         return [router["url"] for router in read_cluster_field(data_dir, "routers", "router-url")]
     urls = [url.rstrip("/") for url in split_list(router_url)]
     if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
         raise ConfigError(f"each URL of {router_url=} must start with http:// or https://")
+    for url in urls:
+        check_encryption(url, allow_plaintext=allow_plaintext)
     return urls
 
 
