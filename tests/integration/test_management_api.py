@@ -141,3 +141,13 @@ async def test_token_is_added_to_an_older_file_without_a_restart_and_allows_noth
     assert (await send_request(probe, "GET", "/transfers")).status == 401
     for path in ("/admin/status", "/metrics", "/v1/wallet"):
         assert (await probe.send_request("GET", path, token=token)).status == 401
+
+
+async def test_router_never_issues_what_it_has_just_revoked(probe: Probe) -> None:
+    router, keys_path = probe.cluster.routers[0], f"/wallets/{probe.wallet.wallet_id}/keys"
+    for id_ in ("a", "b", "c", "d", "e"):
+        reissue = await call_api(probe, "POST", f"/volunteers/{id_}/credentials", {}, router=router)
+        enrollment = await call_api(probe, "POST", "/volunteers", {"worker_ids": [id_]}, router=router)
+        assert enrollment["credentials"] == [reissue]
+        await call_api(probe, "DELETE", f"{keys_path}/{id_}", router=router)
+        assert (await send_request(probe, "POST", keys_path, {"key_id": id_}, router=router)).status == 409

@@ -126,3 +126,17 @@ async def test_new_leader_cancels_a_stream_whose_key_was_revoked_before_the_take
         return (await call_api(probe, "GET", f"/receipts/{stream.receipt}"))["end_reason"]
 
     assert await wait_until(get_end_reason) == "cancelled"
+
+
+@pytest.mark.parametrize("cause", ["revoke", "reissue"])
+async def test_revoked_worker_earns_nothing_for_a_stream_that_ends_without_a_handoff(probe: Probe, cause: str) -> None:
+    worker = await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    await stream.disconnect()
+    await run_json_command(probe.cluster, "volunteer", cause, worker.worker_id, "--force")
+
+    assert (await probe.send_request("POST", f"/v1/streams/{stream.receipt}/cancel")).status == 200
+
+    receipt = await probe.wait_for_settlement(stream.receipt)
+    assert receipt["charged"] > 0 and (receipt["paid_worker_id"], receipt["paid_amount"]) == (None, 0)
+    assert await probe.get_earnings(worker.worker_id) == [0]

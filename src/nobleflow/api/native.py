@@ -32,7 +32,7 @@ from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
+from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 
 _END_EVENT_ID = "end"
 _RETRY_FIELD = b"retry: 250\n"
@@ -200,8 +200,12 @@ def _describe_stream(summary: StreamSummary) -> dict[str, object]:
         "is_settlement_refused": summary.is_settlement_refused,
         "time_to_first_token_seconds": summary.first_token_seconds,
         "longest_stall": summary.longest_stall and msgspec.structs.asdict(summary.longest_stall),
-        "assignments": [msgspec.structs.asdict(assignment) for assignment in summary.assignments],
+        "assignments": list(map(_describe_assignment, summary.assignments)),
     }
+
+
+def _describe_assignment(assignment: Assignment) -> dict[str, object]:
+    return {name: value for name, value in msgspec.structs.asdict(assignment).items() if name != "credential_id"}
 
 
 def _get_router_id(context: ApiContext, process_id: ProcessId) -> str | None:

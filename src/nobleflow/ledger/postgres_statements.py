@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import astuple, replace
 
+from nobleflow.ledger.revocation_rules import get_reissue_range, group_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -111,6 +112,12 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
         selections["revocations"] = f"SELECT subject FROM revocations WHERE subject = ANY({subjects})"
+    if keys.reissue_worker_ids:
+        ranges = parameters.add_rows(map(get_reissue_range, keys.reissue_worker_ids), ("text", "text"))
+        selections["reissues"] = f"""
+            SELECT ROW(sequence, subject) FROM {ranges} AS key (low, high), LATERAL (
+                SELECT * FROM revocations WHERE subject > low AND subject < high OFFSET 0
+            ) AS found"""
     if keys.fence_subjects:
         subjects = parameters.add_value(list(keys.fence_subjects), "text[]")
         selections["fences"] = f"SELECT ROW(fences.*) FROM fences WHERE subject = ANY({subjects})"
@@ -131,6 +138,7 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
         revocation_subjects=set(arrays.get("revocations", ())),
+        reissues=group_reissues(arrays.get("reissues", ())),
         fences=dict(arrays.get("fences", ())),
         partitions=dict(arrays["partitions"]),
     )

@@ -1,10 +1,11 @@
 """The rules of the revocation log. Each entry is a permanent, unique subject, and routers replay them in order."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import Any
 
-from nobleflow.ledger.state import LedgerState
+from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES
-from nobleflow.protocol.ledger import CountResult, OperationError, ReissueCredential, Revocations
+from nobleflow.protocol.ledger import CountResult, GetRevocations, OperationError, ReissueCredential, Revocations
 
 
 def format_key_subject(wallet_id: str, key_id: str) -> str:
@@ -35,7 +36,45 @@ def revoke_subject(state: LedgerState, subject: str) -> CountResult:
 def reissue_credential(state: LedgerState, operation: ReissueCredential) -> CountResult | OperationError:
     if format_worker_subject(operation.worker_id) in state.revocation_subjects:
         return OperationError("conflict", f"worker_id={operation.worker_id!r} is revoked permanently")
-    return revoke_subject(state, format_reissue_subject(operation))
+    result = revoke_subject(state, format_reissue_subject(operation))
+    if result.count:
+        state.reissues.setdefault(operation.worker_id, []).append(operation.credential_id)
+    return result
+
+
+def get_reissue_range(worker_id: str) -> tuple[str, str]:
+    """Return the bounds of the subjects of the worker's reissues."""
+    return f"reissue:{worker_id}:", f"reissue:{worker_id};"
+
+
+def group_reissues(rows: Iterable[Sequence[Any]]) -> dict[str, list[str]]:
+    """Return `LedgerState.reissues` for rows of a sequence and a subject."""
+    reissues: dict[str, list[str]] = {}
+    for worker_id, credential_id in describe_revocations(
+        0, (subject for _, subject in sorted(map(tuple, rows)))
+    ).reissues:
+        reissues.setdefault(worker_id, []).append(credential_id)
+    return reissues
+
+
+def collect_credential_keys(keys: StateKeys, worker_id: str) -> None:
+    keys.revocation_subjects.add(format_worker_subject(worker_id))
+    keys.reissue_worker_ids.add(worker_id)
+
+
+def is_credential_revoked(state: LedgerState, worker_id: str, credential_id: str | None) -> bool:
+    replaced_ids = ["", *state.reissues.get(worker_id, ())][:-1]
+    return format_worker_subject(worker_id) in state.revocation_subjects or credential_id in replaced_ids
+
+
+def find_revocations(state: LedgerState, operation: GetRevocations) -> Revocations:
+    worker_ids, subjects = dict.fromkeys(operation.worker_ids), state.revocation_subjects
+    return Revocations(
+        state.totals.revocation_count,
+        [key for key in operation.keys if format_key_subject(*key) in subjects],
+        [worker_id for worker_id in worker_ids if format_worker_subject(worker_id) in subjects],
+        [(worker_id, credential_id) for worker_id in worker_ids for credential_id in state.reissues.get(worker_id, ())],
+    )
 
 
 def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocations:

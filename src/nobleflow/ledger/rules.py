@@ -10,10 +10,13 @@ from typing import assert_never
 from nobleflow.ledger.expiry_rules import record_partition_write
 from nobleflow.ledger.fence_rules import apply_unless_fenced, format_fence_subject
 from nobleflow.ledger.revocation_rules import (
+    collect_credential_keys,
+    find_revocations,
     format_key_subject,
     format_reissue_subject,
     format_segment_subject,
     format_worker_subject,
+    is_credential_revoked,
     reissue_credential,
     revoke_subject,
 )
@@ -36,6 +39,7 @@ from nobleflow.protocol.ledger import (
     FencedOperation,
     FindIdempotencyKey,
     GetReceipts,
+    GetRevocations,
     GetWallets,
     GetWorkerAccounts,
     OperationError,
@@ -74,7 +78,11 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.revocation_subjects.add(format_segment_subject(receipt))
                 if operation.idempotency_key is not None and not operation.replaces_idempotency_key:
                     keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
-            case Settle() | WithdrawReservation():
+            case Settle():
+                keys.receipts.add(decode_receipt(operation.receipt))
+                if operation.worker_id is not None:
+                    collect_credential_keys(keys, operation.worker_id)
+            case WithdrawReservation():
                 keys.receipts.add(decode_receipt(operation.receipt))
             case FindIdempotencyKey():
                 keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
@@ -86,6 +94,10 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.worker_ids.update(operation.worker_ids)
             case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
                 _collect_fenced_keys(keys, operation)
+            case GetRevocations():
+                keys.revocation_subjects.update(format_key_subject(*key) for key in operation.keys)
+                for worker_id in operation.worker_ids:
+                    collect_credential_keys(keys, worker_id)
             case RevokeWorker():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
             case ReissueCredential():
@@ -123,6 +135,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return create_wallets(state, operation)
         case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
             return apply_unless_fenced(state, operation, _apply_fenced_operation)
+        case GetRevocations():
+            return find_revocations(state, operation)
         case RevokeWorker():
             return revoke_subject(state, format_worker_subject(operation.worker_id))
         case ReissueCredential():
@@ -273,17 +287,22 @@ def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     charged, worker_id, paid = operation.token_count, operation.worker_id, operation.worker_token_count
     if record is None or not record.is_accepted or operation.wallet_id not in (record.wallet_id, None):
         return SettleResult("conflict")
+    is_withheld = worker_id is not None and is_credential_revoked(state, worker_id, operation.credential_id)
     if record.state == "settled":
+        if is_withheld and (record.charged, record.worker_id) == (charged, None):
+            return SettleResult("settled", is_payment_withheld=True)
         is_repeat = (record.charged, record.worker_id, record.paid) == (charged, worker_id, paid)
         return SettleResult("settled" if is_repeat else "conflict")
     if not paid <= charged <= record.reserved or (paid and worker_id is None):
         return SettleResult("conflict")
+    if is_withheld:
+        worker_id, paid = None, 0
     _close_reservation(state, record, charged, worker_id, paid)
     record.end_reason = operation.end_reason
     for replaced_id in operation.replaced_worker_ids:
         for counts in (state.handoff_counts, state.changes.handoff_counts):
             counts[replaced_id] = counts.get(replaced_id, 0) + 1
-    return SettleResult("settled")
+    return SettleResult("settled", is_withheld)
 
 
 def _close_reservation(

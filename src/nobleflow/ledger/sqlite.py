@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from nobleflow.ledger.expiry_rules import get_key_range
+from nobleflow.ledger.revocation_rules import get_reissue_range, group_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -180,6 +181,10 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         state.transfers[account_id, kind, transfer_id] = amount
     for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
         state.revocation_subjects.add(subject)
+    reissue_ranges = map(get_reissue_range, keys.reissue_worker_ids)
+    state.reissues = group_reissues(
+        find_rows("SELECT * FROM revocations WHERE subject > ? AND subject < ?", reissue_ranges)
+    )
     for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject = ?", zip(keys.fence_subjects)):
         state.fences[subject] = next_attempt
     return state

@@ -80,6 +80,8 @@ class StateKeys:
     transfers: set[TransferKey] = field(default_factory=set)
     revocation_subjects: set[str] = field(default_factory=set)
     fence_subjects: set[str] = field(default_factory=set)
+    reissue_worker_ids: set[str] = field(default_factory=set)
+    """Workers whose reissues are all needed."""
 
 
 @dataclass(slots=True)
@@ -122,6 +124,8 @@ class LedgerState:
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: dict[TransferKey, int] = field(default_factory=dict)
     revocation_subjects: set[str] = field(default_factory=set)
+    reissues: dict[str, list[str]] = field(default_factory=dict)
+    """By worker, the credential ids of its reissues, oldest first."""
     fences: dict[str, int] = field(default_factory=dict)
     """By subject, the next attempt. See fence_rules.py."""
     partitions: dict[int, int] = field(default_factory=dict)

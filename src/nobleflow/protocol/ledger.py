@@ -111,6 +111,8 @@ class WithdrawReservation(Operation[ReserveResult], tag="withdraw_reservation"):
 class SettleResult(LedgerMessage, tag="settle_result"):
     status: Literal["settled", "conflict"]
     """`conflict` is final and raises an alert: the receipt has no such reservation, or other settled values."""
+    is_payment_withheld: bool = False
+    """The worker or its credential was revoked before the settlement, so its share is the operator's."""
 
 
 class Settle(Operation[SettleResult], tag="settle"):
@@ -125,6 +127,8 @@ class Settle(Operation[SettleResult], tag="settle"):
     end_reason: Label | None = None
     replaced_worker_ids: tuple[Identifier, ...] = ()
     """One entry for each handoff."""
+    credential_id: str | None = None
+    """With which `worker_id` got its last epoch, if that is known."""
 
 
 class WalletInfo(LedgerMessage, tag="wallet"):
@@ -357,6 +361,13 @@ class ListRevocations(Operation[Revocations], tag="list_revocations"):
     after_sequence: Sequence = 0
 
 
+class GetRevocations(Operation[Revocations], tag="get_revocations"):
+    """Answered with all revocations and reissues of `keys` and `worker_ids`."""
+
+    keys: Annotated[list[tuple[Identifier, Identifier]], Meta(max_length=MAX_BULK_ITEMS)]
+    worker_ids: IdentifierList
+
+
 class ReleaseSegment(Operation[CountResult], tag="release_segment"):
     """Settle every open reservation of the segment with no charge, and refuse its later reservations."""
 
@@ -396,6 +407,7 @@ TransactionOperation = (
     | CreateWallets
     | GetReceipts
     | GetWorkerAccounts
+    | GetRevocations
     | FencedOperation
     | ReissueCredential
     | RevokeWorker

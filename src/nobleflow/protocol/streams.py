@@ -97,6 +97,8 @@ class Assignment(Struct, array_like=True, gc=False):
     cause: str
     """Why the previous worker was replaced; `first` for epoch 1."""
     assigned_at: float
+    credential_id: str | None = None
+    """With which the worker was connected. None in a stream of release 0.3.0 or earlier."""
 
 
 class Stall(Struct, array_like=True, gc=False):
@@ -124,10 +126,14 @@ class StreamSummary(Struct, array_like=True, gc=False):
     first_token_seconds: float | None = None
     """From the acceptance. None without a token, and in a stream of release 0.2.0."""
     longest_stall: Stall | None = None
+    is_payment_withheld: bool = False
+    """The ledger charged the stream but paid nobody, because the payee's credential was revoked."""
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""
         if self.end is None or self.end.is_interrupted or self.is_settlement_refused or not self.assignments:
+            return None, 0
+        if self.is_payment_withheld:
             return None, 0
         worker_id = self.assignments[-1].worker_id
         # A worker has several epochs if it was preempted and then chosen again.

@@ -84,6 +84,7 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     worker_id: str | None = None
     first_token_seconds: float = 0.0
     denial: Denial = "full"
+    credential_id: str | None = None
 
 
 class JobMessage(RelayMessage):

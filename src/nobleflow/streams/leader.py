@@ -37,6 +37,7 @@ class StreamLeader:
         "_context",
         "_finish_reason",
         "_handoff",
+        "_is_payment_withheld",
         "_is_settlement_refused",
         "_paid_amount",
         "_phase",
@@ -70,7 +71,7 @@ class StreamLeader:
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
-        self._is_settlement_refused = False
+        self._is_settlement_refused = self._is_payment_withheld = False
         context.streams[self.receipt] = self
         state.set_listener(self)
         self._load_vocabulary()
@@ -166,7 +167,9 @@ class StreamLeader:
     def check_timeouts(self, read_at: float, now: float) -> None:
         subscriptions = self._subscriptions
         if self._apply_event(Event.SETTLED_PROPOSED, now):
-            self._segment.append_record(Settled(self._stream_index, self._is_settlement_refused))
+            self._segment.append_record(
+                Settled(self._stream_index, self._is_settlement_refused, self._is_payment_withheld)
+            )
             return
         if not subscriptions.vocabulary and self._load_vocabulary() and self.state.info and self._phase < Phase.ENDING:
             self.resume_stream(now)
@@ -238,6 +241,8 @@ class StreamLeader:
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult | ReserveResult) -> None:
+        if isinstance(result, SettleResult) and result.is_payment_withheld:
+            self._is_payment_withheld, self._paid_amount = True, None
         if self._apply_event(Event.LEDGER_ANSWERED, self._context.clock.monotonic()) and result.status == "conflict":
             self._is_settlement_refused = True
             self._context.metrics.count_settlement_conflict()
@@ -344,12 +349,14 @@ class StreamLeader:
         match effect:
             case None:
                 pass
-            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since):
+            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since, credential_id):
                 epoch, unix_time = (
                     self._writer.start_epoch(prompt_token_count, decodes_since),
                     self._context.clock.time(),
                 )
-                record = Assign(self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time)
+                record = Assign(
+                    self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time, credential_id
+                )
                 self._segment.append_record(record)
                 if epoch > 1:
                     self._context.outbox.request_proposal()

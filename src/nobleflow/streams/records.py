@@ -51,6 +51,7 @@ class Assign(StreamRecord, tag=4):
     prompt_token_count: int
     cause: str
     assigned_at: float
+    credential_id: str | None = None
 
 
 class Unread(StreamRecord, tag=11):
@@ -94,6 +95,7 @@ class End(StreamRecord, tag=6):
 class Settled(StreamRecord, tag=7):
     is_refused: bool = False
     """The ledger answered with a conflict, so this stream's charge and payment were not applied."""
+    is_payment_withheld: bool = False
 
 
 Record = Intent | Open | Accept | Reject | Acknowledge | Assign | Unread | TextTokens | Tokens | End | Settled

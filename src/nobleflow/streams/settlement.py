@@ -18,6 +18,7 @@ def build_settlement(summary: StreamSummary) -> Settle:
         summary.info.wallet_id,
         end_reason=summary.end.reason,
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
+        credential_id=summary.assignments[-1].credential_id if payee_id else None,
     )
 
 

@@ -126,6 +126,7 @@ class StreamState:
         summary.longest_stall = describe_longest_stall(self.token_log.row, self.assignments)
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
+            summary.is_payment_withheld = settlement.is_payment_withheld
         if includes_prompt and self.opening.request.keeps_prompt:
             summary.generation_request = self.opening.request.generation_request
         return summary
@@ -154,7 +155,14 @@ class StreamState:
             self.epoch = log.epoch = record.epoch
             self.prompt_token_count = record.prompt_token_count
             self.assignments.append(
-                Assignment(record.epoch, record.worker_id, log.token_count, record.cause, record.assigned_at)
+                Assignment(
+                    record.epoch,
+                    record.worker_id,
+                    log.token_count,
+                    record.cause,
+                    record.assigned_at,
+                    record.credential_id,
+                )
             )
         elif type(record) is End:
             if record.reason not in ("stop", "length") and self.awaits_acknowledgement:

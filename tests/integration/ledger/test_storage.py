@@ -78,7 +78,7 @@ def generate_operations(random, operation_count):
             (5, GetWorkerAccounts([*worker_ids, "z"])),
             (2, SetConcurrencyLimit(wallet_id, random.choice([None, 5]))),
             (1, RevokeKey(wallet_id, reserve.key_id)),
-            (1, RevokeWorker(random.choice(worker_ids))),
+            (1, RevokeWorker(random.choice(["y", "z"]))),  # "x" must keep earning, or no payout would succeed.
             (1, ReleaseSegment(random.choice(segment_ids))),
         ]
         weights, choices = zip(*weighted_operations, strict=True)

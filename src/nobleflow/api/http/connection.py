@@ -12,6 +12,7 @@ from nobleflow.api.http.head_parser import HeadParser
 from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES, compute_recheck_delay
 from nobleflow.api.http.messages import HttpError, RequestHead, Response, encode_response_head
 from nobleflow.connections.connection import Connection
+from nobleflow.protocol.credentials import ApiKey, ResumeGrant
 
 LINGER_SECONDS = 2.0
 """The time for which unread input is discarded. Closing would reset the connection and could destroy the response."""
@@ -76,6 +77,7 @@ class ClientConnection:
         "_sent_prefix_bytes",
         "_task",
         "_unread_body_bytes",
+        "credential",
         "is_writing_paused",
         "next_check_at",
         "observer",
@@ -100,6 +102,8 @@ class ClientConnection:
         self._is_first_request = self._keeps_connection = True
         self._is_close_delimited = self._is_input_ended = self._has_credential = self.is_writing_paused = False
         self.observer: ConnectionObserver | None = None
+        self.credential: ApiKey | ResumeGrant | None = None
+        """What authorized the latest request."""
         self.next_check_at = self._loop.time() + owner.request_timeout_seconds
         """The time for `check_timeout`. Between requests it is a deadline."""
         transport.max_unsent_bytes = WRITE_BUFFER_BYTES
@@ -269,7 +273,7 @@ class ClientConnection:
                 self._probe_client(head, 0)
 
     def _start_request(self, head: RequestHead) -> None:
-        self._head, self._head_parser = head, None
+        self._head, self._head_parser, self.credential = head, None, None
         self._unread_body_bytes = _UNKNOWN_SIZE if head.content_length is None else head.content_length
         self._keeps_connection &= head.keeps_connection
         self._is_first_request = self._has_credential = False

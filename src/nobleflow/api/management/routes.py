@@ -72,7 +72,7 @@ async def create_key(context: ApiContext, wallet_id: Identifier, body: documents
     """Create an API key. The same key_id gives the same key; the default is a random one."""
     await _load_wallet(context, wallet_id)
     key_id = body.key_id or generate_id("key")
-    if context.revocations.is_key_revoked(wallet_id, key_id):
+    if (await call_ledger(context, ledger.GetRevocations([(wallet_id, key_id)], []))).keys:
         raise RequestError("conflict", f"{key_id=} is revoked permanently")
     return documents.IssuedKey(wallet_id, key_id, sign_api_key(context.secrets, wallet_id, key_id))
 
@@ -90,11 +90,12 @@ async def revoke_key(context: ApiContext, wallet_id: Identifier, key_id: Identif
 @_add_endpoint("post", "/volunteers")
 async def enroll_volunteers(context: ApiContext, body: documents.EnrollmentBody) -> documents.CredentialList:
     """Return the current credential of each worker id, new or not."""
-    if revoked_ids := [worker_id for worker_id in body.worker_ids if context.revocations.is_worker_revoked(worker_id)]:
-        raise RequestError("conflict", f"worker_ids={revoked_ids} are revoked permanently")
-    get_credential_id = context.revocations.get_credential_id
+    revocations = await call_ledger(context, ledger.GetRevocations([], body.worker_ids))
+    if revocations.worker_ids:
+        raise RequestError("conflict", f"worker_ids={revocations.worker_ids} are revoked permanently")
+    credential_ids = dict(revocations.reissues)
     return documents.CredentialList(
-        [_issue_credential(context, id_, get_credential_id(id_), body.max_slots) for id_ in body.worker_ids]
+        [_issue_credential(context, id_, credential_ids.get(id_, ""), body.max_slots) for id_ in body.worker_ids]
     )
 
 

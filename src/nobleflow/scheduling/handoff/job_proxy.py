@@ -101,6 +101,7 @@ class JobProxy:
     predicted_at: float = -inf
     """When the first token was predicted, at the offer and again at acceptance."""
     was_warm_standby: bool = False
+    credential_id: str | None = None
     report: JobReport | None = None
     refusal: JobRefusal | None = None
     condition: Condition = "healthy"
@@ -136,7 +137,8 @@ class JobProxy:
     ) -> Self:
         assert offer.worker_id is not None
         is_standby = offer.priority is Priority.STANDBY
-        return cls(outbox, stream, offer.worker_id, registry_id, now, now + offer.first_token_seconds, is_standby)
+        predicted_at = now + offer.first_token_seconds
+        return cls(outbox, stream, offer.worker_id, registry_id, now, predicted_at, is_standby, offer.credential_id)
 
     @property
     def is_accepted(self) -> bool:

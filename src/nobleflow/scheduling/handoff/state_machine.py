@@ -51,6 +51,7 @@ class StartEpoch(NamedTuple):
     prompt_token_count: int
     cause: str
     decodes_since: float
+    credential_id: str | None
 
 
 class EndStream(NamedTuple):
@@ -457,7 +458,11 @@ class Handoff:
         self._is_committing, self._has_full_context_claim = True, False
         successor.start_epoch()
         return StartEpoch(
-            successor.worker_id, successor.report.prompt_token_count, cause, successor.decodes_since or now
+            successor.worker_id,
+            successor.report.prompt_token_count,
+            cause,
+            successor.decodes_since or now,
+            successor.credential_id,
         )
 
     def _is_preempted(self) -> bool:

@@ -76,7 +76,9 @@ class SlotAllocator:
             session.preempt_job(victim, now)
         session.hold_slot(request, leader_id, now)
         pool.record_grant(request, worker)
-        return OfferSlot(request.receipt, request.priority, worker.worker_id, seconds)
+        return OfferSlot(
+            request.receipt, request.priority, worker.worker_id, seconds, credential_id=session.connection.credential_id
+        )
 
     def review_pools(self, now: float) -> None:
         """Call it a few times a second."""

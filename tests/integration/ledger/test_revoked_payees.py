@@ -1,0 +1,58 @@
+"""The ledger decides, in the settlement's own transaction, whether the payee is revoked."""
+
+import pytest
+
+from nobleflow.protocol.ledger import (
+    Audit,
+    GetRevocations,
+    ReissueCredential,
+    Revocations,
+    RevokeKey,
+    RevokeWorker,
+    Settle,
+    SettleResult,
+)
+from tests.integration.ledger.support import build_reserve
+
+REISSUES = [ReissueCredential("worker", "z"), ReissueCredential("worker", "a")]
+
+
+@pytest.mark.parametrize(
+    ("revocations", "credential_id", "is_withheld"),
+    [
+        ([RevokeWorker("worker")], "", True),
+        ([RevokeWorker("worker")], None, True),
+        (REISSUES, "", True),
+        (REISSUES, "z", True),
+        (REISSUES, "a", False),
+        (REISSUES, None, False),
+        ([RevokeWorker("worker-2"), ReissueCredential("worker-3", "a"), ReissueCredential("work", "a")], "", False),
+    ],
+)
+async def test_revoked_payee_earns_nothing_and_the_wallet_is_charged(ledger, revocations, credential_id, is_withheld):
+    reserve = build_reserve()
+    for operation in (reserve, *revocations):
+        await ledger.execute(operation)
+    settle = Settle(reserve.receipt, 8, "worker", 5, "alice", "cancelled", credential_id=credential_id)
+
+    assert await ledger.execute(settle) == SettleResult("settled", is_withheld)
+    await ledger.execute(RevokeWorker("worker"))
+    assert await ledger.execute(settle) == SettleResult("settled", is_withheld)
+
+    (receipt,) = await ledger.get_receipts([reserve.receipt])
+    assert (receipt.charged, receipt.paid_worker_id) == (8, None if is_withheld else "worker")
+    assert await ledger.get_earnings(["worker"]) == [0 if is_withheld else 5]
+    assert (await ledger.execute(Audit())).violations == []
+
+
+async def test_lookup_returns_only_the_revocations_of_its_keys_and_workers(ledger):
+    for operation in (
+        *REISSUES,
+        RevokeWorker("a"),
+        RevokeWorker("b"),
+        RevokeKey("alice", "a"),
+        RevokeKey("alice", "b"),
+    ):
+        await ledger.execute(operation)
+    revocations = await ledger.execute(GetRevocations([("alice", "a"), ("alice", "c")], ["a", "worker", "c"]))
+    assert revocations == Revocations(6, [("alice", "a")], ["a"], [("worker", "z"), ("worker", "a")])
