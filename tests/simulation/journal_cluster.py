@@ -58,7 +58,7 @@ class Node:
 
     def start(self, disk: MemoryDisk | None = None) -> None:
         self.disk = disk or self.disk
-        self.member = Member(self.process_id, self.cluster.random.getrandbits(63))
+        self.member = Member(self.process_id, self.disk.create_boot_id(self.cluster.random))
         self.applied: dict[SegmentId, list[bytes]] = {}
         self.led_segment_ids: list[SegmentId] = []
         self.released_segment_ids: list[SegmentId] = []
@@ -185,6 +185,17 @@ class JournalCluster:
             self._nodes_by_id[member_id] for member_id in list_holders(segment_id, self.added_ids.get(segment_id, ()))
         ]
 
+    def start_second_boot(self, node: Node, disk: MemoryDisk) -> Node:
+        """Start `node`'s process on another machine. Both get its messages, unless `is_dropped` separates them."""
+        self.nodes.append(second_boot := Node(self, node.process_id))
+        second_boot.clock.now = self.now
+        second_boot.restart(disk)
+        return second_boot
+
+    def partition(self, *groups: Iterable[Node]) -> None:
+        links = {(sender, receiver) for group in groups for sender in group for receiver in group}
+        self.is_dropped = lambda packet: (packet.sender, packet.receiver) not in links
+
     def get_leader(self, segment_id: SegmentId, among: Iterable[Node] | None = None) -> Node | None:
         return next((node for node in among or self.nodes if segment_id in node.led_segment_ids), None)
 
@@ -209,9 +220,10 @@ class JournalCluster:
         if added_ids := getattr(getattr(message, "configuration", message), "added_ids", ()):
             self.added_ids[message.segment_id] = tuple({*self.added_ids.get(message.segment_id, ()), *added_ids})
         for delay_seconds in self.draw_delays() if receiver_id in self._nodes_by_id else []:
-            packet = Packet(sender, self._nodes_by_id[receiver_id], message, self.now + delay_seconds)
-            if not self.is_dropped(packet):
-                self.packets.append(packet)
+            for receiver in [node for node in self.nodes if node.process_id == receiver_id]:
+                packet = Packet(sender, receiver, message, self.now + delay_seconds)
+                if not self.is_dropped(packet):
+                    self.packets.append(packet)
 
     def record_commit(self, segment_id: SegmentId, position: int, payload: bytes) -> None:
         committed = self.committed[segment_id]

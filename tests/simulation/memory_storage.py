@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
+from nobleflow.journal.boots import UNKNOWN_DISK_ID, build_boot_id, get_disk_id
 from nobleflow.journal.storage import (
     DeleteFile,
     ReadFile,
@@ -21,6 +22,7 @@ class MemoryDisk:
 
     def __init__(self) -> None:
         self.files: dict[str, bytearray] = {}
+        self.disk_id: int | None = None
         self.free_bytes = 1 << 40
         """While this is 0, every write fails."""
         self.is_failing = False
@@ -30,6 +32,12 @@ class MemoryDisk:
         self.is_hung = False
         """While set, no new batch starts. `resume_writes` ends that."""
         self.waiting_submissions: list[Callable[[], None]] = []
+
+    def create_boot_id(self, random: Random) -> int:
+        random_bits = random.getrandbits(63)
+        if self.disk_id is None:
+            self.disk_id = UNKNOWN_DISK_ID if self.files else get_disk_id(random_bits)
+        return build_boot_id(self.disk_id, random_bits)
 
     def can_write(self) -> bool:
         return self.free_bytes > 0 and not (self.is_failing or self.is_hung)
@@ -43,6 +51,7 @@ class MemoryDisk:
         """Return a snapshot, to be restored later as an old disk."""
         snapshot = MemoryDisk()
         snapshot.files = {name: data.copy() for name, data in self.files.items()}
+        snapshot.disk_id = self.disk_id
         return snapshot
 
     def flip_bit(self, random: Random, suffix: str = "") -> None:

@@ -303,6 +303,7 @@ def test_stale_leader_cannot_truncate_a_log_that_is_known_to_be_closed() -> None
         build_first_configuration(segment_id),
         0,
         2,
+        (0, 0, 0),
         0,
         0,
         [Entry(2, EntryKind.NO_OP)],

@@ -309,10 +309,11 @@ def test_removed_member_gets_no_vote_and_cannot_raise_the_term(cluster: Configur
 
 def test_message_that_a_member_sent_in_an_older_generation_is_refused(cluster: ConfigurationCluster) -> None:
     a, b, c, *_ = cluster.nodes
-    segment_id, header_boot_ids, configuration, boot_id, _ = cluster.get_replica(b).get_envelope()
+    query = TermQuery(*cluster.get_replica(b).get_envelope())
+    query.term = 9
     c.crash()
     cluster.change_configuration((a, b))
-    a.journal.receive_message(b.process_id, TermQuery(segment_id, header_boot_ids, configuration, boot_id, 9))
+    a.journal.receive_message(b.process_id, query)
     assert cluster.get_replica(a).log.term == get_first_term(1) and cluster.get_generation(a) == 1
 
 

@@ -284,7 +284,7 @@ def test_messages_of_non_members_are_ignored() -> None:
     cluster = JournalCluster(node_count=4)
     segment_id = start_segment(cluster)
     leader, follower, _, outsider = cluster.nodes
-    envelope = segment_id, (1, 2, 3), build_first_configuration(segment_id), 4, 9
+    envelope = segment_id, (1, 2, 3), build_first_configuration(segment_id), 4, 9, (0, 0, 0)
     follower.journal.receive_message(outsider.process_id, Append(*envelope, 0, 0, [], 0, None, 0))
     outsider.journal.receive_message(leader.process_id, TermQuery(*envelope))
 

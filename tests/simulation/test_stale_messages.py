@@ -94,3 +94,29 @@ def test_leader_that_is_deposed_between_two_flushes_discards_its_records(seed):
     cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
 
     assert [stream.end for stream in cluster.checker.check_final_state()] == [("length", 200)]
+
+
+@pytest.mark.parametrize("cancels", [False, True])
+def test_deposed_leader_does_not_answer_a_query_from_its_own_state(cancels):
+    cluster = SimulatedCluster().start()
+    old_leader, other_router, _ = cluster.routers
+    cluster.add_worker(router=other_router)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=old_leader, answer_length=40, is_background=True)
+    cluster.advance_time(0.3)
+    cluster.isolate_router(old_leader)
+    old_leader.pause()
+    cluster.advance_time(8)
+    end = cluster.query_stream(client.receipt).end
+    assert end.token_count == 40
+
+    outcomes = []
+    old_leader.resume()
+    old_leader.processes[0].core.stream_service.query_stream(
+        client.receipt, client.request.wallet_id, lambda outcome, _: outcomes.append(outcome), cancels=cancels
+    )
+    cluster.advance_time(0.1)
+    cluster.network.blocked_links.clear()
+    cluster.run_until(lambda: outcomes)
+
+    assert outcomes[0].end == end

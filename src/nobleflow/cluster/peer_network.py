@@ -18,7 +18,7 @@ from nobleflow.cluster.messages import MemberRecord
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
-PEER_SERVICE = "peer/3"
+PEER_SERVICE = "peer/4"
 """Changing it rules out a rolling upgrade. router/peer_frames.py lists what a release may add instead."""
 IDLE_TIMEOUT_SECONDS = 10.0
 KEPT_LINK_COUNT = 128

@@ -163,6 +163,8 @@ class MessageDispatcher:
             replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
         elif configuration != known:
             replica.adopt_configuration(configuration)
+        if not replica.merge_incarnations(sender, message):
+            return
         replica.receive_message(sender, message)
         match message:
             case SnapshotOffer():

@@ -64,6 +64,12 @@ class JournalPort(Protocol):
     def propose_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         """Append an entry. Allowed only between the start of leadership and `stop_leading`."""
 
+    def confirm_leadership(self, segment_id: SegmentId, callback: Callable[[], None]) -> None:
+        """Run `callback` once the observer has every entry that any leader had committed before this call.
+
+        That takes the commit of a later entry. If the leadership ends first, `callback` is dropped.
+        """
+
     def close_segment(self, segment_id: SegmentId) -> None:
         """Append the last entry. Each member that applies it makes its archive durable and drops the log."""
 

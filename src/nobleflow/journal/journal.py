@@ -137,6 +137,9 @@ class Journal:
         assert not leadership.is_closing, f"segment_id={segment_id.hex()}: propose_entry after close_segment"
         leadership.append_entry(EntryKind.DATA, payload)
 
+    def confirm_leadership(self, segment_id: SegmentId, callback: Callable[[], None]) -> None:
+        self._get_leadership(segment_id).request_confirmation(callback)
+
     def close_segment(self, segment_id: SegmentId) -> None:
         leadership = self._get_leadership(segment_id)
         if not leadership.is_closing:
@@ -281,7 +284,7 @@ class Journal:
         source_ids = self._store.list_possible_sources()
         is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers(source_ids))
         has_archives = self._scrubber.has_verified_archives and not is_fetching
-        return has_archives and all(replica.is_serving() for replica in self._replicas.values())
+        return has_archives and all(item.is_serving() or item.is_unrecoverable() for item in self._replicas.values())
 
     def list_closed_segments(self) -> list[SegmentId]:
         return list(self._store.catalog.markers)

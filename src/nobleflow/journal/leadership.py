@@ -1,7 +1,8 @@
 """A leader's state for one term: replication, the commit rule, CheckQuorum and leadership transfer."""
 
 from collections import deque
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from dataclasses import dataclass
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -54,8 +55,6 @@ class Progress:
     catch_up_index: int = 0
     is_latest_term: bool = False
     """As in `Append`, until the follower has recovered."""
-    recovering_boot_ids: list[int] = field(default_factory=list)
-    """In the order in which they were first heard."""
 
 
 class Leadership:
@@ -74,6 +73,8 @@ class Leadership:
         self._prepared_removal: tuple[int, ProcessId] | None = None
         """The index of a no-op, and the voter that remains with this leader if it commits that entry."""
         self._proposal_times: deque[tuple[int, float]] = deque()
+        self._confirmations: deque[tuple[int, Callable[[], None]]] = deque()
+        """Each callback waits until the entry with its index has been applied."""
         self._followers: dict[ProcessId, Progress] = {}
         self._update_followers()
 
@@ -119,6 +120,14 @@ class Leadership:
         if kind is EntryKind.DATA:
             self._proposal_times.append((self._log.last_index, self._context.clock.now))
         self._context.request_flush()
+
+    def request_confirmation(self, callback: Callable[[], None]) -> None:
+        self._confirmations.append((self._log.last_index + 1, callback))
+        self._context.request_flush()
+
+    def run_confirmations(self) -> None:
+        while self._confirmations and self._confirmations[0][0] <= self._replica.applied_index:
+            self._confirmations.popleft()[1]()
 
     def advance_commit(self) -> None:
         """Commit what any two members hold durably. The leader need not be one of them."""
@@ -190,12 +199,17 @@ class Leadership:
         # While a follower cannot vote, no election is won without this member, so no later term has a leader.
         progress.is_latest_term = any(follower.has_resigned for follower in self._followers.values())
         progress.has_resigned = False
-        if boot_id not in progress.recovering_boot_ids:
-            progress.recovering_boot_ids.append(boot_id)
+
+    def reset_catch_up(self, peer_id: ProcessId) -> None:
+        """The follower has a new incarnation, which needs its own entry even if the boot is the same."""
+        progress = self._followers[peer_id]
+        progress.catch_up_boot_id, progress.is_serving = None, False
 
     def send_entries(self, unacknowledged_bytes: dict[ProcessId, int]) -> None:
         """Fill the send windows. `unacknowledged_bytes` accumulates over the segments of one flush."""
         log = self._log
+        if self._confirmations and self._confirmations[-1][0] > log.last_index:
+            self.append_entry(EntryKind.NO_OP)
         for peer_id, progress in self._followers.items():
             if progress.is_probing or progress.acknowledged_index == log.last_index:
                 continue
@@ -276,6 +290,7 @@ class Leadership:
         """Release the streams but keep the term, because a recovering follower could not elect a leader again."""
         self.append_entry(EntryKind.NO_OP)
         self.announcement_index, self._commit_time = self._log.last_index, -inf
+        self._confirmations.clear()
         self._replica.log_event("segment cannot commit")
         self._context.observer.stop_leading(self._replica.segment_id)
 
@@ -289,12 +304,7 @@ class Leadership:
         progress.boot_id = reply.boot_id
         if reply.boot_id == progress.catch_up_boot_id and not reply.is_recovering:
             progress.is_latest_term = False
-        # A delayed resignation must not outlast the recovery of a later boot.
-        if (
-            reply.has_resigned
-            and not reply.is_recovering
-            and progress.recovering_boot_ids[-1:] in ([], [reply.boot_id])
-        ):
+        if reply.has_resigned and not reply.is_recovering:
             progress.has_resigned = True
         progress.is_serving = reply.is_serving and reply.is_storage_healthy and not reply.has_resigned
         if reply.durable_index > progress.counted_index and (not reply.is_recovering or self._replica.is_forced()):
@@ -336,7 +346,7 @@ class Leadership:
             progress.catch_up_boot_id,
             progress.catch_up_index,
             self.count_serving_members(),
-            progress.is_latest_term,
+            progress.is_latest_term and self._replica.can_report_term(),
         )
         self._replica.send_message(peer_id, message)
 

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from nobleflow.journal.boots import Incarnations
 from nobleflow.journal.erasures import Erasures
 from nobleflow.journal.voter_configuration import ProcessIdField, VoterConfiguration
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
@@ -65,6 +66,7 @@ class ReplicaMessage(JournalMessageBase):
     configuration: VoterConfiguration
     boot_id: int
     term: Term
+    incarnations: Incarnations
 
 
 class Append(ReplicaMessage, tag="ja"):
@@ -147,9 +149,14 @@ class TermReport(ReplicaMessage, tag="jr"):
     """After a restart of all members, `entries` make their logs equal, so that each segment's opener wins."""
 
     querier_boot_id: int
+    has_new_disk: bool
     previous_index: Index = 0
     previous_term: Term = 0
     entries: list[Entry] = []
+
+
+class IncarnationNotice(ReplicaMessage, tag="jb"):
+    """Sent in answer to a message of a boot that another boot of its process has superseded."""
 
 
 class SnapshotOffer(ReplicaMessage, tag="jo"):
@@ -252,6 +259,7 @@ JournalMessage = (
     | TransferLeadership
     | TermQuery
     | TermReport
+    | IncarnationNotice
     | SnapshotOffer
     | SnapshotRequest
     | SnapshotReply

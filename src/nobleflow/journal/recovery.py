@@ -1,6 +1,6 @@
 """The conditions of restart rules 3 and 4, for a member whose disk may be older than what it acknowledged."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from nobleflow.protocol.identifiers import ProcessId
 
@@ -27,6 +27,8 @@ class Recovery:
     """The peers that have not answered a term query of this boot and generation."""
     catch_up_index: int | None = None
     """An entry that the leader of the current term appended after it heard from this boot."""
+    new_disk_ids: set[ProcessId] = field(default_factory=set)
+    """The peers whose last report said that their disk is new."""
 
     def has_adopted_term(self) -> bool:
         return not self.awaited_ids

@@ -3,9 +3,10 @@
 import logging
 from math import inf
 
+from nobleflow.journal.boots import Incarnations, raise_incarnation
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
-from nobleflow.journal.interface import LogPosition, Member
+from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.messages import (
     Append,
@@ -13,6 +14,7 @@ from nobleflow.journal.messages import (
     AppendRejected,
     EntryKind,
     HeaderBootIds,
+    IncarnationNotice,
     JournalMessage,
     LogPrefix,
     ReplicaMessage,
@@ -63,7 +65,7 @@ class Replica:
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
-        self._recovery = None if self._is_named_boot() else Recovery(set(self.peer_ids))
+        self._recovery: Recovery | None = None
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
         self._serving_index: float = inf if log.configuration.generation else 0
@@ -71,6 +73,9 @@ class Replica:
         self._serving_count = 0
         """What the leader last reported."""
         self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
+        self._deferred_queries: dict[ProcessId, TermQuery] = {}
+        if not self._is_named_boot():
+            self._start_recovery()
 
     def is_recovering(self) -> bool:
         return self._recovery is not None
@@ -78,12 +83,20 @@ class Replica:
     def has_adopted_term(self) -> bool:
         return self._recovery is None or self._recovery.has_adopted_term()
 
+    def is_unrecoverable(self) -> bool:
+        """Return whether two members have new disks, so that only a later generation or a forced close can help."""
+        return self._recovery is not None and len(self._recovery.new_disk_ids) + self.log.has_new_disk >= 2
+
     def can_vote(self) -> bool:
         return self.has_adopted_term() and not self.has_resigned
 
     def can_send_messages(self) -> bool:
         """Messages wait until their term is durable, unless the disk fails. A vote then says that it is not durable."""
         return self.log.is_term_durable() or not self.context.storage.can_write_log()
+
+    def can_report_term(self) -> bool:
+        """A report promises to ignore the querier's earlier boots, so it waits like `can_send_messages`."""
+        return self.log.are_incarnations_durable() or not self.context.storage.can_write_log()
 
     def is_serving(self) -> bool:
         return self._recovery is None and self.applied_index >= self._serving_index and not self.is_diverged
@@ -113,9 +126,10 @@ class Replica:
     def is_forced(self) -> bool:
         return is_forced_term(self.log.term)
 
-    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, VoterConfiguration, int, int]:
+    def get_envelope(self) -> tuple[SegmentId, HeaderBootIds, VoterConfiguration, int, int, Incarnations]:
         """Return the fields of `ReplicaMessage`."""
-        return self.segment_id, self.log.header_boot_ids, self.log.configuration, self.boot_id, self.log.term
+        log = self.log
+        return self.segment_id, log.header_boot_ids, log.configuration, self.boot_id, log.term, log.incarnations
 
     def send_message(self, peer_id: ProcessId, message: JournalMessage) -> None:
         """Until `can_send_messages`, the newest message of each type waits."""
@@ -124,6 +138,23 @@ class Replica:
         else:
             is_pre_vote = isinstance(message, VoteRequest | VoteReply) and message.is_pre_vote
             self._deferred_messages[peer_id, type(message), is_pre_vote] = message
+
+    def merge_incarnations(self, sender: ProcessId, message: ReplicaMessage) -> bool:
+        """Learn of later boots. Return False if `message` must be ignored, because its sender has been superseded."""
+        known = self.log.incarnations
+        if message.incarnations == known:
+            return True
+        if (merged := tuple(map(max, known, message.incarnations))) != known:
+            self.log.write_incarnations(merged)
+            self.context.request_flush()
+            for index, member_id in enumerate(self.log.configuration.member_ids):
+                if merged[index] != known[index]:
+                    self._handle_superseded_boot(member_id)
+        if self._has_latest_incarnation(message, sender):
+            return True
+        if not isinstance(message, IncarnationNotice):
+            self.send_message(sender, IncarnationNotice(*self.get_envelope()))
+        return False
 
     def receive_message(self, sender: ProcessId, message: ReplicaMessage) -> None:
         if message.term > self.log.term:
@@ -142,11 +173,7 @@ class Replica:
                 if message.term == self.log.term and not self.is_forced():
                     self.election.start_campaign()
             case TermQuery():
-                if self.leadership is not None:
-                    self.leadership.start_catch_up(sender, message.boot_id)
-                self.send_message(sender, self._build_term_report(message))
-                if sender == self.leader_id and message.term == self.log.term:
-                    self.election.start_pre_vote()  # The leader has restarted.
+                self._answer_term_query(sender, message)
             case TermReport():
                 self._receive_term_report(sender, message)
 
@@ -157,6 +184,9 @@ class Replica:
         for (peer_id, *_), message in self._deferred_messages.items():
             self.context.send_message(peer_id, message)
         self._deferred_messages.clear()
+        for peer_id in list(self._deferred_queries):
+            if self._has_latest_incarnation(query := self._deferred_queries.pop(peer_id), peer_id):
+                self._answer_term_query(peer_id, query)
         if self.leadership is not None:
             self.leadership.advance_commit()
         elif self.leader_id is not None:
@@ -205,9 +235,10 @@ class Replica:
         if leadership is None or not (leadership.proposed_configuration == configuration or self.is_forced()):
             self.step_down("new generation")
         has_log = self.is_serving() and configuration.generation == self.log.configuration.generation + 1
-        self.log.write_configuration(configuration)
+        self.log.write_configuration(configuration, self.context.member)
         self._update_peers()
         self._deferred_messages.clear()
+        self._deferred_queries.clear()
         self._enter_term()
         if self.leadership is not None:
             self.leadership.continue_in_new_generation()
@@ -218,7 +249,7 @@ class Replica:
             if leadership is not None:
                 self.election.start_pre_vote()
         else:
-            self._recovery = Recovery(set(self.peer_ids))
+            self._start_recovery()
             self.query_terms()
 
     def resign(self) -> None:
@@ -241,6 +272,8 @@ class Replica:
         )
         self.leader_id = self.process_id
         self.leadership = Leadership(self)
+        if self.log.has_new_disk:
+            self.log.write_disk_recovery()
         self.leadership.append_entry(EntryKind.NO_OP)
         if self._recovery is not None:
             self._finish_recovery(self.leadership.first_index)
@@ -308,6 +341,8 @@ class Replica:
             leadership.announcement_index = None
             due_time = self._leader_heard_at + _HEARTBEAT_SILENCE_SHARE * self.context.config.election_timeout_seconds
             self.context.observer.start_leading(self.segment_id, self.context.clock.now - due_time)
+        if self.leadership is not None:
+            self.leadership.run_confirmations()
 
     def _restore_state(self) -> None:
         if self.unrestored_state is not None:
@@ -319,9 +354,29 @@ class Replica:
         self.context.add_holders(self.segment_id, self.log.configuration.added_ids)
 
     def _is_named_boot(self) -> bool:
-        if self.log.configuration.generation == 0:
-            return self.log.header_boot_ids[self._get_member_index()] == self.boot_id
-        return self.log.configuration.names_boot(Member(self.process_id, self.boot_id))
+        return self.log.configuration.get_named_boot_id(self.process_id, self.log.header_boot_ids) == self.boot_id
+
+    def _start_recovery(self) -> None:
+        self.log.incarnations = raise_incarnation(self.log.incarnations, self._get_member_index(), self.boot_id)
+        self._recovery = Recovery(set(self.peer_ids))
+
+    def _has_latest_incarnation(self, message: ReplicaMessage, member_id: ProcessId) -> bool:
+        index = self.log.configuration.member_ids.index(member_id)
+        return message.incarnations[index] == self.log.incarnations[index]
+
+    def _handle_superseded_boot(self, member_id: ProcessId) -> None:
+        if member_id == self.process_id:
+            # The other boot may have voted and acknowledged entries, so this one continues as after a restart.
+            self.step_down("another boot")
+            self._start_recovery()
+            self._enter_term()
+            self.query_terms()
+        elif self.leadership is not None:
+            self.leadership.reset_catch_up(member_id)
+        elif self._recovery is not None and not self._recovery.has_adopted_term():
+            self._recovery.awaited_ids.add(member_id)
+        if member_id == self.leader_id:
+            self.election.start_pre_vote()
 
     def _get_member_index(self) -> int:
         return self.log.configuration.member_ids.index(self.process_id)
@@ -349,7 +404,11 @@ class Replica:
                 log.append_entry(entry)
         self._matched_index = max(self._matched_index, message.previous_index + len(message.entries))
         self.commit_index = max(self.commit_index, min(message.commit_index, self._matched_index))
-        if self._recovery is not None and message.catch_up_boot_id == self.boot_id:
+        if (
+            self._recovery is not None
+            and message.catch_up_boot_id == self.boot_id
+            and self._has_latest_incarnation(message, self.process_id)
+        ):
             self._recovery.catch_up_index = message.catch_up_index
             if message.is_latest_term:
                 self._recovery.awaited_ids.clear()
@@ -374,7 +433,11 @@ class Replica:
     def _acknowledge_entries(self, leader_id: ProcessId) -> None:
         durable_index = min(self._matched_index, self.log.get_durable_index())
         if self._recovery is not None and self._recovery.is_complete(durable_index) and self.log.is_term_durable():
-            self._finish_recovery(durable_index)
+            if self.log.has_new_disk:
+                self.log.write_disk_recovery()
+                self.context.request_flush()
+            else:
+                self._finish_recovery(durable_index)
         reply = AppendAccepted(
             *self.get_envelope(),
             *self._get_status(),
@@ -397,8 +460,16 @@ class Replica:
         """Return the fields of `AppendReply`."""
         return self.is_recovering(), self.has_adopted_term(), self.context.storage.is_healthy()
 
+    def _answer_term_query(self, sender: ProcessId, query: TermQuery) -> None:
+        if self.leadership is not None:
+            self.leadership.start_catch_up(sender, query.boot_id)
+        if self.can_report_term():
+            self.send_message(sender, self._build_term_report(query))
+        else:
+            self._deferred_queries[sender] = query
+
     def _build_term_report(self, query: TermQuery) -> TermReport:
-        log, report = self.log, TermReport(*self.get_envelope(), query.boot_id)
+        log, report = self.log, TermReport(*self.get_envelope(), query.boot_id, self.log.has_new_disk)
         if self.is_recovering() and log.evicted_index <= query.last_index < log.last_index:
             report.previous_index, report.previous_term = query.last_index, log.get_entry_term(query.last_index)
             if log.get_size_bytes(query.last_index, log.last_index) <= _MAX_REPORTED_BYTES:
@@ -420,6 +491,13 @@ class Replica:
         recovery = self._recovery
         if recovery is None or recovery.has_adopted_term() or report.querier_boot_id != self.boot_id:
             return
+        if not self._has_latest_incarnation(report, self.process_id):
+            return
+        recovery.new_disk_ids.discard(sender)
+        if report.has_new_disk:
+            recovery.new_disk_ids.add(sender)
+            if self.log.has_new_disk:
+                return  # The two lost disks were a quorum, which may have decided anything, even its own replacement.
         self._extend_log(report)
         recovery.awaited_ids.discard(sender)
         if not recovery.has_adopted_term():

@@ -55,7 +55,7 @@ class ReplicaSet:
     ) -> Replica:
         log = SegmentLog(segment_id, header_boot_ids, self._write_ahead_log)
         self._store.catalog.departures.pop(segment_id, None)
-        log.write_header(configuration)
+        log.write_header(configuration, self._context.member)
         replica = self.by_id[segment_id] = Replica(self._context, log)
         for key in sorted(self.by_id, reverse=True):
             self.by_id[key] = self.by_id.pop(key)

@@ -5,7 +5,8 @@ from bisect import bisect_left, bisect_right
 
 import msgspec
 
-from nobleflow.journal.interface import LogPosition
+from nobleflow.journal.boots import NAMED_INCARNATIONS, Incarnations, has_new_disk
+from nobleflow.journal.interface import LogPosition, Member
 from nobleflow.journal.messages import Entry, EntryKind, HeaderBootIds, LogPrefix
 from nobleflow.journal.records import RECORD_HEADER_BYTES, STATE_RECORD_KIND, Record
 from nobleflow.journal.terms import convert_term, get_first_term
@@ -26,6 +27,9 @@ class _StateRecord(msgspec.Struct, array_like=True):
     third_boot_id: int
     configuration: VoterConfiguration | None = None
     """Absent in format 1."""
+    incarnations: Incarnations = NAMED_INCARNATIONS
+    has_new_disk: bool = False
+    """Both are absent before format 4."""
 
 
 class SegmentLog:
@@ -39,9 +43,13 @@ class SegmentLog:
         self.header_boot_ids = header_boot_ids
         self.configuration = build_first_configuration(segment_id)
         self.term = get_first_term(0)
+        self.incarnations = NAMED_INCARNATIONS
+        self.has_new_disk = False
+        """The generation names a boot of another disk, and this disk has not yet completed a recovery in it."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
+        self._incarnations_position: Position = 0
         self.evicted_index = 0
         self._term_first_indexes, self._terms = [0], [0]
         self._entries: list[Entry] = []
@@ -62,6 +70,8 @@ class SegmentLog:
             self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
             if state.configuration and state.configuration.generation > self.configuration.generation:
                 self.configuration = state.configuration
+            if state.configuration == self.configuration:
+                self.incarnations, self.has_new_disk = state.incarnations, state.has_new_disk
             return
         index = record.entry_index
         is_new = index > self.evicted_index and not self.has_entry(index, record.term)
@@ -81,8 +91,8 @@ class SegmentLog:
         self._term_first_indexes = [0, *(first_index for first_index, _ in prefix.terms)]
         self._terms = [0, *(term for _, term in prefix.terms)]
 
-    def write_header(self, configuration: VoterConfiguration) -> None:
-        self.configuration = configuration
+    def write_header(self, configuration: VoterConfiguration, member: Member) -> None:
+        self._enter_generation(configuration, member)
         self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -90,9 +100,18 @@ class SegmentLog:
         self.term = term
         self._term_position = self._append_state_record()
 
-    def write_configuration(self, configuration: VoterConfiguration) -> None:
-        self.configuration = configuration
+    def write_configuration(self, configuration: VoterConfiguration, member: Member) -> None:
+        self._enter_generation(configuration, member)
         self.write_term(convert_term(self.term, configuration.generation))
+
+    def write_incarnations(self, incarnations: Incarnations) -> None:
+        self.incarnations = incarnations
+        self._incarnations_position = self._append_state_record()
+
+    def write_disk_recovery(self) -> None:
+        """Clear `has_new_disk`. That is durable when the term is."""
+        self.has_new_disk = False
+        self.write_term(self.term)
 
     def get_pending_configuration(self) -> tuple[int, VoterConfiguration] | None:
         """Return the entry that proposes the next generation, with its index."""
@@ -106,6 +125,9 @@ class SegmentLog:
     def is_term_durable(self) -> bool:
         """The configuration shares the term's record."""
         return self._term_position < self._write_ahead_log.durable_position
+
+    def are_incarnations_durable(self) -> bool:
+        return self._incarnations_position < self._write_ahead_log.durable_position
 
     def get_durable_index(self) -> int:
         return self.evicted_index + bisect_left(self._positions, self._write_ahead_log.durable_position) - 1
@@ -176,7 +198,13 @@ class SegmentLog:
         self.evicted_index += count
 
     def encode_state_record(self) -> bytes:
-        return msgspec.msgpack.encode(_StateRecord(*self.header_boot_ids, self.configuration))
+        state = _StateRecord(*self.header_boot_ids, self.configuration, self.incarnations, self.has_new_disk)
+        return msgspec.msgpack.encode(state)
+
+    def _enter_generation(self, configuration: VoterConfiguration, member: Member) -> None:
+        self.configuration, self.incarnations = configuration, NAMED_INCARNATIONS
+        named_boot_id = configuration.get_named_boot_id(member.process_id, self.header_boot_ids)
+        self.has_new_disk = has_new_disk(member.boot_id, named_boot_id)
 
     def _reset_entries(self, last_index: int) -> None:
         self.evicted_index = self.last_index = last_index

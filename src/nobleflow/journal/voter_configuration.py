@@ -27,10 +27,10 @@ class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False)
     def has_vacancy(self) -> bool:
         return len(self.member_ids) < REPLICA_COUNT
 
-    def names_boot(self, member: Member) -> bool:
-        """Such a boot is older than the generation, so it has lost nothing of it and need not recover."""
-        boot_ids = *self.retained_boot_ids, self.added_boot_id
-        return (member.process_id, member.boot_id) in zip(self.member_ids, boot_ids, strict=False)
+    def get_named_boot_id(self, process_id: ProcessId, header_boot_ids: tuple[int, ...]) -> int | None:
+        """That boot is older than the generation, so it has lost nothing of it and need not recover."""
+        boot_ids = (*self.retained_boot_ids, self.added_boot_id) if self.generation else header_boot_ids
+        return dict(zip(self.member_ids, boot_ids, strict=False)).get(process_id)
 
     def is_valid(self, segment_id: SegmentId) -> bool:
         if self.generation == 0 and self != build_first_configuration(segment_id):

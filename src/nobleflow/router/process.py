@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-import secrets
 import signal
 import time
 from functools import partial
@@ -15,6 +14,7 @@ from nobleflow.api.server import ApiServer
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.connections.table import ConnectionTable
+from nobleflow.journal.disk_id import create_boot_id
 from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.records import FormatVersionError
 from nobleflow.journal.startup import ForeignDataError
@@ -92,17 +92,17 @@ class RouterProcess:
         self._security = security = load_security(config)
         self._drain_requested = asyncio.Event()
         self.loop_monitor = LoopMonitor()
+        directory = self._data_directory.get_process_directory(process_index)
         self._info = ProcessInfo(
             process_id=build_process_id(config.router_id, process_index),
             router_id=config.router_id,
-            boot_id=secrets.randbits(63),
+            boot_id=create_boot_id(directory / "journal"),
             zone=config.zone,
             peer_address=format_address(config.get_advertise_host(), self._peer_port),
             client_url=config.get_client_url(),
             worker_url=config.get_worker_url(),
             is_retiring=process_index >= config.processes,
         )
-        directory = self._data_directory.get_process_directory(process_index)
         self._storage = FileStorage(directory / "journal")
         self._ledger = LedgerClient(
             config.ledger_addresses,

@@ -1,5 +1,7 @@
 """Routes messages about a stream to its leader here, or to this member's copy of an ended stream."""
 
+from functools import partial
+
 from nobleflow.protocol.identifiers import ProcessId, parse_receipt
 from nobleflow.scheduling.messages import (
     ConfirmJobGroup,
@@ -13,6 +15,7 @@ from nobleflow.scheduling.messages import (
 )
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.ended_streams import EndedStreams, build_not_found, is_deletion, is_internal_query
+from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.link_delays import LinkDelays
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
@@ -76,22 +79,36 @@ class StreamDispatcher:
             refused_ids = self._context.reader_grants.renew_group(process_id, message.renewal_ids, now)
             self._context.outbox.send(process_id, ConfirmReaderGroup(refused_ids))
             return
-        leader = self._streams.get(message.receipt)
         if isinstance(message, Unsubscribe):
-            if leader:
+            if leader := self._streams.get(message.receipt):
                 leader.receive_unsubscribe(message, now)
             if message.cancels and (
                 not leader.has_uncommitted_close if leader else self._knows_every_stream(message.receipt)
             ):
                 self._context.outbox.send(process_id, ReleaseReader(message.reader_id))
-        elif leader is None or (leader.state.end is not None and self._concerns_deletion(message)):
+        elif (leader := self._find_leader(message)) is None:
             self._ended_streams.answer_request(process_id, message)
         elif message.wallet_id not in (None, leader.state.opening.request.wallet_id):
             self._context.outbox.send(process_id, build_not_found(message))
         elif isinstance(message, Subscribe):
             leader.receive_subscribe(process_id, message, now)
         else:
-            leader.receive_query(process_id, message, now)
+            if message.cancels and leader.state.info:
+                leader.end_stream("cancelled", now)
+            # A later leader may have shown a client more than this one knows.
+            answer_query = partial(self._answer_confirmed_query, process_id, message)
+            self._table.journal.confirm_leadership(parse_receipt(message.receipt).segment_id, answer_query)
+
+    def _answer_confirmed_query(self, process_id: ProcessId, query: Query) -> None:
+        if leader := self._find_leader(query):
+            leader.receive_query(process_id, query, self._context.clock.monotonic())
+        else:
+            self._ended_streams.answer_request(process_id, query)
+
+    def _find_leader(self, request: Subscribe | Query) -> StreamLeader | None:
+        """Return None if `request` is for this member's copy of an ended stream."""
+        leader = self._streams.get(request.receipt)
+        return None if leader and leader.state.end is not None and self._concerns_deletion(request) else leader
 
     def _concerns_deletion(self, request: Subscribe | Query) -> bool:
         is_deleted = self._ended_streams.is_deleted(request.receipt)

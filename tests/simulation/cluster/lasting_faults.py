@@ -200,7 +200,7 @@ def _has_quorum(faults, processes, segment_id):
         replica = replicas.get(process_id)
         if replica and replica.log.configuration == configuration:
             return not replica.is_recovering()
-        return configuration.names_boot(journals[process_id]._context.member)
+        return configuration.get_named_boot_id(process_id, ()) == journals[process_id]._context.member.boot_id
 
     def count_voters(configuration):
         are_all_running = set(configuration.member_ids) <= journals.keys()

@@ -102,8 +102,9 @@ class RouterProcess:
         self.connections = {}
         """Client and worker connections, which are reset when the process is killed."""
         process_id = build_process_id(router.router_id, index)
+        boot_id = router.disks[index].create_boot_id(random)
         self.info = ProcessInfo(
-            process_id, router.router_id, random.getrandbits(63), router.zone, str(process_id), router.url, router.url
+            process_id, router.router_id, boot_id, router.zone, str(process_id), router.url, router.url
         )
         self._storage = MemoryStorage(router.disks[index], self._schedule_storage)
         self._membership = Membership(

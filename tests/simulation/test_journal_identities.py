@@ -1,0 +1,176 @@
+"""Two live boots of one process, and former members with new disks. Docstrings name the model's weakenings."""
+
+import pytest
+
+from nobleflow.journal.messages import TermReport
+from tests.simulation.identity_faults import run_new_disks, run_second_boots
+from tests.simulation.journal_cluster import JournalCluster
+from tests.simulation.memory_storage import MemoryDisk
+
+
+class Scenario(JournalCluster):
+    def __init__(self, node_count=3, seed=0):
+        super().__init__(node_count, seed)
+        self.segment_id = self.nodes[0].open_segment(*self.nodes[1:3])
+        self.commit_entry(self.segment_id, b"first")
+
+    def is_active(self, node):
+        return node.journal.get_phase(self.segment_id) == "active"
+
+    def recover_second_boot(self, node, disk):
+        self.isolate(node)
+        second_boot = self.start_second_boot(node, disk)
+        self.run_until(lambda: self.is_active(second_boot))
+        return second_boot
+
+    def can_commit(self, nodes):
+        payload = b"%f" % self.now
+        for _ in range(30):
+            if leader := self.get_leader(self.segment_id, nodes):
+                leader.journal.propose_entry(self.segment_id, payload)
+            self.advance_time(0.1)
+        return any(payload in node.list_applied(self.segment_id) for node in nodes)
+
+    def replace_member(self, leader, retained, added):
+        leader.journal._replicas[self.segment_id].election.start_campaign()
+        self.run_until(lambda: retained.process_id in leader.journal.list_retainable_voters(self.segment_id))
+        leader.journal.propose_configuration(self.segment_id, retained.process_id, added.member)
+        self.run_until(lambda: self.is_active(added))
+
+
+@pytest.mark.parametrize("has_copied_disk", [False, True])
+@pytest.mark.parametrize("member_index", [0, 2], ids=["leader", "follower"])
+def test_superseded_boot_forms_no_quorum(member_index, has_copied_disk):
+    """superseded_boot_counts"""
+    cluster = Scenario()
+    first_boot = cluster.nodes[member_index]
+    a, b = (node for node in cluster.nodes if node is not first_boot)
+    second_boot = cluster.recover_second_boot(first_boot, first_boot.disk.copy() if has_copied_disk else MemoryDisk())
+    cluster.partition([a, second_boot], [b, first_boot])
+
+    assert cluster.can_commit([a, second_boot])
+    assert not cluster.can_commit([b, first_boot])
+
+
+def test_superseded_boot_recovers_when_its_successor_has_stopped():
+    cluster = Scenario()
+    _, b, c = cluster.nodes
+    second_boot = cluster.recover_second_boot(c, MemoryDisk())
+    cluster.isolate(second_boot)
+    cluster.advance_time(1)
+    cluster.partition([b, c])
+
+    assert cluster.can_commit([b, c])
+
+
+def test_member_with_new_disk_does_not_recover_with_report_of_superseded_boot():
+    """superseded_report_counts"""
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    cluster.recover_second_boot(c, MemoryDisk())
+    b.restart(MemoryDisk())
+    for peer in (c, a):
+        cluster.partition([b, peer])
+        cluster.advance_time(0.5)
+
+    assert not b.journal._replicas[cluster.segment_id].has_adopted_term()
+
+
+def test_term_report_waits_until_the_incarnation_is_durable():
+    """incarnations_are_volatile"""
+    cluster = Scenario()
+    _, b, c = cluster.nodes
+    b.stalled_queues.add("log")
+    cluster.is_held = lambda packet: packet.sender is b and isinstance(packet.message, TermReport)
+    c.restart()
+    cluster.advance_time(1)
+
+    assert not cluster.packets
+    b.stalled_queues.clear()
+    cluster.settle()
+    assert cluster.packets
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["paused leader", "restarted leader"])
+def test_former_members_with_new_disks_do_not_revive_their_generation(is_restarted):
+    """new_disks_recover_each_other"""
+    cluster = Scenario(node_count=6)
+    a, b, c, d, e, f = cluster.nodes
+    cluster.isolate(a)
+    a.is_paused = True
+    for change in ((b, c, d), (d, c, e), (d, e, f)):
+        cluster.replace_member(*change)
+    cluster.commit_entry(cluster.segment_id, b"second", d)
+    cluster.partition([a, b, c], [d, e, f])
+    a.is_paused = False
+    if is_restarted:
+        a.restart()
+    b.restart(MemoryDisk())
+    c.restart(MemoryDisk())
+
+    assert not cluster.can_commit([a, b, c])
+    b.restart()
+    c.restart()
+    assert not cluster.can_commit([a, b, c])
+    cluster.heal()
+    cluster.run_until(lambda: not any(node.journal.list_open_segments() for node in (a, b, c)))
+
+
+def test_followers_that_crashed_before_their_first_write_do_not_count_as_new_disks():
+    cluster = JournalCluster()
+    a, b, c = cluster.nodes
+    cluster.isolate(a)
+    segment_id = a.open_segment(b, c)
+    cluster.advance_time(0.1)
+    for node in cluster.nodes:
+        node.restart()
+
+    cluster.assert_convergence(segment_id)
+
+
+def test_recovered_disk_is_not_new_after_a_crash():
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    b.restart(MemoryDisk())
+    cluster.run_until(lambda: cluster.is_active(b))
+    a.restart()
+    b.restart()
+    c.restart(MemoryDisk())
+
+    cluster.assert_convergence(cluster.segment_id)
+
+
+def test_segment_with_two_new_disks_can_be_forced_closed():
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    a.restart()
+    b.restart(MemoryDisk())
+    c.restart(MemoryDisk())
+    cluster.advance_time(3)
+    assert all(node.journal.is_recovered() for node in cluster.nodes), "the routers must stay ready for new streams"
+    a.journal.force_leadership(cluster.segment_id)
+    cluster.wait_for_leader(cluster.segment_id).journal.close_segment(cluster.segment_id)
+    cluster.run_until(lambda: all(node.journal.get_phase(cluster.segment_id) == "closed" for node in cluster.nodes))
+
+    assert b.read_archive(cluster.segment_id) == [b"first"]
+
+
+def test_only_a_leader_with_a_quorum_confirms_its_leadership():
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    confirmed_nodes = []
+    a.is_paused = True
+    cluster.isolate(a)
+    leader = cluster.wait_for_leader(cluster.segment_id, [b, c])
+    cluster.heal()
+    for node in (a, leader):
+        node.journal.confirm_leadership(cluster.segment_id, lambda node=node: confirmed_nodes.append(node))
+    cluster.advance_time(2)
+
+    assert confirmed_nodes == [leader]
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("run_faults", [run_second_boots, run_new_disks])
+def test_random_identity_faults(run_faults, seed):
+    run_faults(seed)
