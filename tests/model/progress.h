@@ -4,15 +4,18 @@
 #include "segment.h"
 
 // Two members that can write and have recovered from any restart, or all members, of which two can write.
+// No progress is expected while two members have new disks.
 inline bool has_quorum(const State& state, ProcessSet connected, int generation, Entry configuration) {
-  ProcessSet running = 0, recovered = 0;
+  ProcessSet running = 0, recovered = 0, new_disks = 0;
   for (int index = 0; index < process_count; index++) {
     const Process& process = state.processes[index];
     if (!contains(connected & configuration.members, index) || process.has_resigned) continue;
     bool is_named = contains(process.naming_terms[generation], configuration.term % TERMS_PER_GENERATION);
     running |= 1 << index;
+    new_disks |= state.has_new_disk(index, generation, configuration) << index;
     recovered |= (process.has_copy && process.generation == generation ? !process.is_recovering : is_named) << index;
   }
+  if (std::popcount(new_disks) >= 2) return false;
   for (int index = 0; index < process_count; index++) {
     // After one member's graceful stop, its leader needs only one other member, in any state.
     const Process& leader = state.processes[index];

@@ -2,6 +2,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <functional>
+#include <numeric>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -10,7 +11,9 @@
 #include "progress.h"
 
 constexpr const char* USAGE =
-    "usage: search PROCESSES(3-4) TERMS(1-3) LOG_LENGTH(0-4) CHANGES(0-2) FAULTS(0-9) [WEAKENING]";
+    "usage: search old_disks|new_disks|two_boots PROCESSES(3-4) TERMS(1-3) LOG_LENGTH(0-4) CHANGES(0-2) FAULTS(0-9) "
+    "[WEAKENING]";
+constexpr std::string_view MODE_NAMES[] = {"old_disks", "new_disks", "two_boots"};
 #define AS_STRING(name) #name,
 constexpr std::string_view WEAKENING_NAMES[] = {FOR_EACH_WEAKENING(AS_STRING)};
 constexpr const char* VIOLATION_NAMES[] = {
@@ -23,7 +26,7 @@ constexpr const char* VIOLATION_NAMES[] = {
 };
 
 // Terms are counted in each generation. The faults are restarts, resignations and disk failures; disk losses are
-// unbounded.
+// unbounded. With two boots, the processes take two incarnations more than there are faults.
 int max_term_count, max_log_length, max_generation, max_fault_count;
 
 struct Action {
@@ -74,6 +77,7 @@ void add_actions(std::vector<Action>& actions, int index) {
     add_exchange("learns the term of ", receive_term_report);
     add_exchange("answers a heartbeat of ", answer_heartbeat);
     add_exchange("catches up with ", catch_up);
+    if (mode == Mode::two_boots) add_exchange("learns the incarnations from ", merge_incarnations);
   }
   add_action("campaigns", [=](State& state) {
     return state.processes[index].term % TERMS_PER_GENERATION + 1 < max_term_count && start_campaign(state, index);
@@ -81,11 +85,21 @@ void add_actions(std::vector<Action>& actions, int index) {
   add_action("learns that its term is the latest", [=](State& state) { return receive_confirmed_term(state, index); });
   add_action("adds the removed member alone", [=](State& state) { return add_removed_member(state, index); });
   add_action("wins", [=](State& state) { return win_election(state, index); });
-  add_action("loses its disk", [=](State& state) { return lose_disk(state, index); });
+  add_action("gets an old disk", [=](State& state) { return lose_disk(state, index, OLD_DISK); });
+  if (mode == Mode::new_disks)
+    add_action("gets a new disk", [=](State& state) { return lose_disk(state, index, NEW_DISK); });
   add_action("can write again", [=](State& state) { return repair_disk(state, index); });
   add_fault("can no longer write", fail_disk);
   add_fault("resigns", resign);
-  add_fault("restarts", [](State& state, int index) { return restart_process(state, index), true; });
+  add_fault("restarts", restart_process);
+  if (mode != Mode::two_boots) return;
+  add_action("starts on a second machine", [=](State& state) { return start_second_boot(state, index); });
+  add_action("continues on its other machine", [=](State& state) { return switch_boots(state, index); });
+  for (int rank = 1; rank <= max_fault_count + 2; rank++)
+    add_action("takes an incarnation of rank " + std::to_string(rank), [=](State& state) {
+      int taken_count = std::reduce(state.incarnation_counts, state.incarnation_counts + process_count, 0);
+      return taken_count < state.fault_count + 2 && take_incarnation(state, index, rank);
+    });
 }
 
 State build_initial_state() {
@@ -108,11 +122,19 @@ void normalize_state(State& state) {
     if (state.has_adopted_term(index)) process.is_term_confirmed = 0;
     if (process.lost_generation <= process.generation && !contains(state.failing, index)) process.lost_generation = 0;
     for (int generation = 0; generation <= max_generation; generation++) {
+      u8 relevant_terms = 0;
+      for (int term = 0; generation && term < TERM_CAPACITY; term++)
+        for (Entry entry : state.appends[generation - 1][term].log.entries)
+          relevant_terms |= (entry.members && entry.term == get_first_term(generation - 1) + term) << term;
       if (generation < process.generation + process.has_copy && weakening != Weakening::forget_departure)
-        process.naming_terms[generation] = 0;
+        relevant_terms = 0;
       else if (Entry decided = state.configurations[generation]; decided.members)
-        process.naming_terms[generation] &= 1 << decided.term % TERMS_PER_GENERATION;
+        relevant_terms = 1 << decided.term % TERMS_PER_GENERATION;
+      process.naming_terms[generation] &= relevant_terms;
+      // A process that cannot write may return to an earlier generation.
+      if (!contains(state.failing, index)) process.other_disk_terms[generation] &= relevant_terms;
     }
+    std::fill(process.other_disk_terms.begin() + max_generation + 1, process.other_disk_terms.end(), 0);
     if (process.generation == max_generation) process.is_announced = process.commit_length = 0;
     for (int peer = 0; peer < process_count; peer++)
       if (!contains(state.get_members(index), peer)) process.acknowledged_lengths[peer] = 0;
@@ -190,16 +212,18 @@ int main(int argument_count, char** arguments) {
   int* bounds[] = {&process_count, &max_term_count, &max_log_length, &max_generation, &max_fault_count};
   // The progress check appends one entry in each generation.
   int limits[] = {PROCESS_CAPACITY, TERM_CAPACITY, LOG_CAPACITY - GENERATION_CAPACITY, GENERATION_CAPACITY - 1, 9};
-  bool is_valid = argument_count == 6 || argument_count == 7;
+  bool is_valid = argument_count == 7 || argument_count == 8;
   for (int index = 0; is_valid && index < 5; index++) {
-    *bounds[index] = atoi(arguments[index + 1]);
+    *bounds[index] = atoi(arguments[index + 2]);
     is_valid = 0 <= *bounds[index] && *bounds[index] <= limits[index];
   }
-  auto name = std::ranges::find(WEAKENING_NAMES, argument_count == 7 ? arguments[6] : "none");
-  if (!is_valid || process_count < 3 || !max_term_count || name == std::end(WEAKENING_NAMES)) {
+  auto name = std::ranges::find(WEAKENING_NAMES, argument_count == 8 ? arguments[7] : "none");
+  auto mode_name = std::ranges::find(MODE_NAMES, is_valid ? arguments[1] : "");
+  if (mode_name == std::end(MODE_NAMES) || process_count < 3 || !max_term_count || name == std::end(WEAKENING_NAMES)) {
     fprintf(stderr, "%s\n", USAGE);
     return 2;
   }
+  mode = Mode(mode_name - MODE_NAMES);
   weakening = Weakening(name - WEAKENING_NAMES);
   return search_states();
 }

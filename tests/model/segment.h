@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -20,7 +21,12 @@ constexpr int TERMS_PER_GENERATION = 16;
   X(any_leader_continues)               \
   X(any_boot_is_named)                  \
   X(forget_departure)                   \
-  X(former_members_may_forget)          \
+  X(former_members_restore_backups)     \
+  X(new_disks_recover_each_other)       \
+  X(new_disk_flag_is_volatile)          \
+  X(superseded_boot_counts)             \
+  X(superseded_report_counts)           \
+  X(incarnations_are_volatile)          \
   X(last_voter_adds_members)            \
   X(volatile_vote_is_durable)           \
   X(resigned_member_votes)              \
@@ -34,10 +40,15 @@ constexpr int TERMS_PER_GENERATION = 16;
 #define AS_ENUMERATOR(name) name,
 enum class Weakening { FOR_EACH_WEAKENING(AS_ENUMERATOR) };
 
+// Old disks occur in every mode. Only with two live boots does the search keep track of incarnations.
+enum class Mode { old_disks, new_disks, two_boots };
+
+inline Mode mode;
 inline Weakening weakening;
 inline int process_count;
 
 inline bool checks_progress() {
+  if (mode == Mode::two_boots) return false;
   return weakening == Weakening::none || weakening >= Weakening::pending_change_needs_both_retained;
 }
 inline bool contains(ProcessSet set, int index) { return set >> index & 1; }
@@ -65,10 +76,12 @@ struct Log {
 };
 
 enum Role : u8 { FOLLOWER, CANDIDATE, LEADER };
+enum Loss : u8 { OLD_DISK = 1, NEW_DISK = 2 };
 
 // A process without a copy keeps `generation`, the one at which it left.
 struct Disk {
-  u8 has_copy, generation, term;
+  u8 has_copy, generation, term, has_new_disk;
+  std::array<u8, PROCESS_CAPACITY> incarnations;
   Log log;
   // Return the index of the entry that proposes the next generation, or -1.
   int find_pending_configuration() const {
@@ -84,18 +97,20 @@ struct Leadership {
 };
 
 struct Process : Disk, Leadership {
-  u8 has_voted, is_recovering, has_resigned;
+  u8 has_voted, is_recovering, has_resigned, needs_incarnation;
   ProcessSet reporters;
   u8 is_term_confirmed;  // A leader has sent this boot its word that no term after the present one has been won.
   // For each generation, one bit for each term in which a proposal of it named the present boot.
   u8 naming_terms[GENERATION_CAPACITY];
-  // For the assumption: the process has lost synced state, which included this generation.
-  u8 is_lossy, lost_generation;
+  // The same for proposals that named a boot of another disk.
+  std::array<u8, GENERATION_CAPACITY> other_disk_terms;
+  // For the assumption: how the process has lost synced state, which included this generation.
+  u8 losses, lost_generation;
 };
 
 // What one leader sent in one term. Every prefix stays deliverable forever.
 struct SentAppends {
-  u8 exists, sender;
+  u8 exists, sender, incarnation;
   Log log;
 };
 
@@ -108,6 +123,10 @@ struct State {
   // At most one process cannot write. Its Disk fields are then only in memory, and `failed_disk` is what is durable.
   ProcessSet failing;
   Disk failed_disk;
+  // At most one process runs on two machines. `processes` has the boot that takes the next steps.
+  ProcessSet duplicated;
+  Process other_boot;
+  u8 incarnation_counts[PROCESS_CAPACITY];
   Log committed;
   u8 commit_term, fault_count, violation;
 
@@ -122,8 +141,20 @@ struct State {
   bool is_named(int index, int generation) const {
     return contains(processes[index].naming_terms[generation], configurations[generation].term % TERMS_PER_GENERATION);
   }
+  bool has_new_disk(int index, int generation, Entry configuration) const {
+    const Process& process = processes[index];
+    if (process.has_copy && process.generation == generation) return process.has_new_disk;
+    return contains(process.other_disk_terms[generation], configuration.term % TERMS_PER_GENERATION);
+  }
+  // A request and its reply merge the incarnations on both sides, which `merge_incarnations` does in separate steps.
+  bool have_equal_incarnations(int index, int peer_index) const {
+    const Process &process = processes[index], &peer = processes[peer_index];
+    if (process.needs_incarnation || peer.needs_incarnation) return false;
+    return process.incarnations == peer.incarnations || weakening == Weakening::superseded_boot_counts;
+  }
   bool are_peers(int index, int peer_index) const {
     const Process &process = processes[index], &peer = processes[peer_index];
+    if (!have_equal_incarnations(index, peer_index)) return false;
     return index != peer_index && process.has_copy && peer.has_copy && process.generation == peer.generation;
   }
 };
@@ -137,11 +168,18 @@ inline void raise_term(Process& process, int term) {
   step_down(process);
 }
 
+inline void start_recovery(Process& process) {
+  step_down(process);
+  process.is_recovering = process.has_voted = 1;
+  process.reporters = process.is_term_confirmed = 0;
+  process.needs_incarnation = mode == Mode::two_boots;
+}
+
 inline void finish_recovery(State& state, int index) {
   Process& process = state.processes[index];
-  process.is_recovering = process.reporters = process.is_term_confirmed = 0;
+  process.is_recovering = process.reporters = process.is_term_confirmed = process.has_new_disk = 0;
   if (!contains(state.failing, index) && process.generation >= process.lost_generation)
-    process.is_lossy = process.lost_generation = 0;
+    process.losses = process.lost_generation = 0;
 }
 
 inline SentAppends* find_appends(State& state, int term) {
@@ -149,9 +187,13 @@ inline SentAppends* find_appends(State& state, int term) {
   return term_index < TERM_CAPACITY ? &state.appends[term / TERMS_PER_GENERATION][term_index] : nullptr;
 }
 
-inline void send_appends(State& state, int index) {
+inline SentAppends build_appends(const State& state, int index) {
   const Process& leader = state.processes[index];
-  if (SentAppends* sent = find_appends(state, leader.term)) *sent = {1, u8(index), leader.log};
+  return {1, u8(index), leader.incarnations[index], leader.log};
+}
+
+inline void send_appends(State& state, int index) {
+  if (SentAppends* sent = find_appends(state, state.processes[index].term)) *sent = build_appends(state, index);
 }
 
 inline void start_term(State& state, int index) {
@@ -169,7 +211,10 @@ inline void adopt_configuration(State& state, int index, int generation) {
   bool is_proposer = process.term == configuration.term || weakening == Weakening::any_leader_continues;
   bool keeps_leading = process.role == LEADER && is_proposer && contains(configuration.members, index);
   if (!keeps_leading) step_down(process);
+  process.has_new_disk = contains(configuration.members, index) && state.has_new_disk(index, generation, configuration);
   process.generation = generation;
+  process.incarnations = {};
+  process.needs_incarnation = 0;
   process.is_recovering = process.reporters = process.is_term_confirmed = process.resigned_followers = 0;
   process.has_copy = process.has_voted = contains(configuration.members, index);
   process.term = get_first_term(generation);
@@ -177,7 +222,7 @@ inline void adopt_configuration(State& state, int index, int generation) {
   bool is_added = generation && !contains(state.configurations[generation - 1].members, index);
   bool is_named = state.is_named(index, generation) || (generation && weakening == Weakening::any_boot_is_named);
   if (process.has_copy && (!is_named || (is_added && weakening == Weakening::added_member_needs_term_reports)))
-    process.is_recovering = 1;
+    start_recovery(process);
   else
     finish_recovery(state, index);
   if (!process.has_copy && weakening == Weakening::forget_departure) process.generation = 0;
@@ -245,8 +290,10 @@ inline bool propose_entry(State& state, int index, ProcessSet members) {
       // The leader knows a retained voter's boot from a reply in its term. An earlier boot's reply names no live boot.
       Process& member = state.processes[peer];
       bool has_replied = member.has_copy && member.term >= leader.term && !member.is_recovering;
-      if (contains(members, peer) && (has_replied || !contains(retained, peer)))
-        member.naming_terms[leader.generation + 1] |= 1 << leader.term % TERMS_PER_GENERATION;
+      bool has_disk_replied = member.has_copy && member.term >= leader.term && !member.has_new_disk;
+      u8 term_bit = contains(members, peer) << leader.term % TERMS_PER_GENERATION;
+      if (has_replied || !contains(retained, peer)) member.naming_terms[leader.generation + 1] |= term_bit;
+      if (has_disk_replied || !contains(retained, peer)) member.other_disk_terms[leader.generation + 1] &= ~term_bit;
     }
   }
   leader.log.entries[leader.log.length++] = {leader.term, members};
@@ -259,6 +306,8 @@ inline bool receive_append(State& state, int index, int term, const SentAppends&
   Process& follower = state.processes[index];
   if (!sent.exists || sent.sender == index || length > sent.log.length) return false;
   if (!follower.has_copy || follower.generation != term / TERMS_PER_GENERATION || term < follower.term) return false;
+  bool is_superseded = follower.incarnations[sent.sender] != sent.incarnation;
+  if (follower.needs_incarnation || (is_superseded && weakening != Weakening::superseded_boot_counts)) return false;
   raise_term(follower, term);
   step_down(follower);
   if (follower.log.count_common_entries(sent.log) < length) {
@@ -267,6 +316,7 @@ inline bool receive_append(State& state, int index, int term, const SentAppends&
   }
   Process& leader = state.processes[sent.sender];
   if (leader.role != LEADER || leader.term != term || follower.is_recovering) return true;
+  if (!state.have_equal_incarnations(index, sent.sender)) return true;
   u8& acknowledged_length = leader.acknowledged_lengths[index];
   acknowledged_length = std::max<int>(acknowledged_length, std::min(length, state.get_durable_length(index)));
   leader.resigned_followers |= follower.has_resigned << index;
@@ -275,7 +325,8 @@ inline bool receive_append(State& state, int index, int term, const SentAppends&
 
 inline bool receive_present_log(State& state, int index, int leader_index, int length) {
   const Process& leader = state.processes[leader_index];
-  return leader.role == LEADER && receive_append(state, index, leader.term, {1, u8(leader_index), leader.log}, length);
+  if (leader.role != LEADER || !state.have_equal_incarnations(index, leader_index)) return false;
+  return receive_append(state, index, leader.term, build_appends(state, leader_index), length);
 }
 
 inline bool commit_entries(State& state, int index, int length) {
@@ -360,7 +411,8 @@ inline bool receive_term_report(State& state, int index, int peer_index) {
   Process& process = state.processes[index];
   if (!state.are_peers(index, peer_index) || state.has_adopted_term(index)) return false;
   raise_term(process, state.processes[peer_index].term);
-  process.reporters |= 1 << peer_index;
+  bool are_both_new = process.has_new_disk && state.processes[peer_index].has_new_disk;
+  if (!are_both_new || weakening == Weakening::new_disks_recover_each_other) process.reporters |= 1 << peer_index;
   process.has_voted |= state.has_adopted_term(index);
   if (weakening != Weakening::resignation_survives_term_report)
     hear_recovering_boot(state, index, state.processes[peer_index]);
@@ -414,30 +466,98 @@ inline bool repair_disk(State& state, int index) {
   return true;
 }
 
-inline void restart_process(State& state, int index) {
+// The assumption: while a present or former member has an old disk and has not recovered, no other has lost synced
+// state. Any number may have new disks. Return false if this loss would exceed that.
+inline bool record_loss(State& state, int index, Loss loss) {
+  ProcessSet counted = 0;
+  for (Entry configuration : state.configurations) {
+    if (configuration.members && weakening == Weakening::former_members_restore_backups) counted = 0;
+    counted |= configuration.members;
+  }
+  for (int peer = 0; peer < process_count; peer++) {
+    u8 peer_losses = state.processes[peer].losses | (contains(state.duplicated, peer) ? state.other_boot.losses : 0);
+    bool is_counted = peer != index && contains(counted, index) && contains(counted, peer);
+    if (is_counted && peer_losses && (peer_losses | loss) & OLD_DISK) return false;
+  }
+  Process& process = state.processes[index];
+  process.losses = contains(counted, index) ? loss : 0;
+  process.lost_generation = process.losses ? std::max(process.generation, process.lost_generation) : 0;
+  return true;
+}
+
+inline bool restart_process(State& state, int index) {
   Process& process = state.processes[index];
   Process restarted{};
   static_cast<Disk&>(restarted) = contains(state.failing, index) ? state.failed_disk : process;
-  restarted.is_recovering = restarted.has_voted = restarted.has_copy;
-  restarted.is_lossy = process.is_lossy;
+  if (restarted.incarnations != process.incarnations && !record_loss(state, index, OLD_DISK)) return false;
+  if (weakening == Weakening::incarnations_are_volatile) restarted.incarnations = {};
+  if (weakening == Weakening::new_disk_flag_is_volatile) restarted.has_new_disk = 0;
+  if (restarted.has_copy) start_recovery(restarted);
+  restarted.losses = process.losses;
   restarted.lost_generation = process.lost_generation;
+  restarted.other_disk_terms = process.other_disk_terms;
   process = restarted;
+  return true;
 }
 
-// The assumption: among the present and former members, at most one has lost synced state and not recovered.
-inline bool lose_disk(State& state, int index) {
+// An old disk is empty too, because it can receive any earlier log again. No rule can tell it from the present one.
+inline bool lose_disk(State& state, int index, Loss loss) {
   Process& process = state.processes[index];
   if ((!process.has_copy && !process.generation) || contains(state.failing, index)) return false;
-  ProcessSet counted = 0;
-  for (Entry configuration : state.configurations) {
-    if (configuration.members && weakening == Weakening::former_members_may_forget) counted = 0;
-    counted |= configuration.members;
+  if (!record_loss(state, index, loss)) return false;
+  Process restarted{};
+  restarted.losses = process.losses;
+  restarted.lost_generation = process.lost_generation;
+  restarted.other_disk_terms.fill(loss == NEW_DISK ? 0xff : 0);
+  process = restarted;
+  return true;
+}
+
+inline bool start_second_boot(State& state, int index) {
+  Process first_boot = state.processes[index];
+  if (state.duplicated || !lose_disk(state, index, OLD_DISK)) return false;
+  state.duplicated = 1 << index;
+  state.other_boot = first_boot;
+  return true;
+}
+
+// The two boots never talk to each other, so every interleaving of their steps is a series of these switches.
+inline bool switch_boots(State& state, int index) {
+  if (!contains(state.duplicated & ~state.failing, index)) return false;
+  std::swap(state.processes[index], state.other_boot);
+  return true;
+}
+
+// A boot's number is unique, and only known to exceed those that it has seen. So it may get any higher rank.
+inline bool take_incarnation(State& state, int index, int rank) {
+  Process& process = state.processes[index];
+  if (!process.needs_incarnation || rank <= process.incarnations[index]) return false;
+  if (rank > state.incarnation_counts[index] + 1) return false;
+  // Each machine lacks what the other one has acknowledged.
+  if (contains(state.duplicated, index) && !record_loss(state, index, OLD_DISK)) return false;
+  auto shift_rank = [&](u8& incarnation) { incarnation += incarnation >= rank; };
+  for (Process& peer : state.processes) shift_rank(peer.incarnations[index]);
+  shift_rank(state.other_boot.incarnations[index]);
+  shift_rank(state.failed_disk.incarnations[index]);
+  for (auto& generation_appends : state.appends)
+    for (SentAppends& sent : generation_appends)
+      if (sent.sender == index) shift_rank(sent.incarnation);
+  state.incarnation_counts[index]++;
+  process.incarnations[index] = rank;
+  process.needs_incarnation = 0;
+  return true;
+}
+
+inline bool merge_incarnations(State& state, int index, int peer_index) {
+  Process &process = state.processes[index], &peer = state.processes[peer_index];
+  if (!process.has_copy || !peer.has_copy || process.generation != peer.generation) return false;
+  for (int member = 0; member < process_count; member++) {
+    if (peer.incarnations[member] <= process.incarnations[member]) continue;
+    process.incarnations[member] = peer.incarnations[member];
+    if (member == index)
+      start_recovery(process);
+    else if (!state.has_adopted_term(index) && weakening != Weakening::superseded_report_counts)
+      process.reporters &= ~(1 << member);
   }
-  for (int peer = 0; peer < process_count; peer++)
-    if (peer != index && contains(counted, index) && contains(counted, peer) && state.processes[peer].is_lossy)
-      return false;
-  u8 lost_generation = std::max(process.generation, process.lost_generation);
-  process = {};
-  if (contains(counted, index)) process.is_lossy = 1, process.lost_generation = lost_generation;
   return true;
 }

@@ -13,7 +13,15 @@ from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.heartbeat_table import HeartbeatTable
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.member_view import Member, MemberView
-from nobleflow.cluster.messages import Gossip, Heartbeats, MemberQuery, MemberRecord, MemberRecords, MembershipMessage
+from nobleflow.cluster.messages import (
+    Gossip,
+    GossipRequest,
+    Heartbeats,
+    MemberQuery,
+    MemberRecord,
+    MemberRecords,
+    MembershipMessage,
+)
 from nobleflow.cluster.topology import Topology
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, count_routers
@@ -26,6 +34,11 @@ PROBE_INTERVAL_SECONDS = 0.25
 """How often seeds and dead peers are contacted, which is how a cluster forms and a partition heals."""
 PROBES_PER_ADDRESS = 2
 """By the whole cluster, in one interval."""
+FORGOTTEN_PROBE_INTERVAL_SECONDS = 5.0
+"""How often the whole cluster contacts each router that it forgot without its retirement."""
+MAX_FORGOTTEN_ROUTER_COUNT = 256
+QUERY_TIMEOUT_SHARE = 0.6
+"""Of the failure timeout. Neighbors are asked for heartbeats that are older, because the gossip's links may be cut."""
 RECORDS_PER_MESSAGE = 128
 REPLICA_COUNT = 3
 
@@ -70,6 +83,8 @@ class Membership(MemberView):
         self._reviewed_topology: Topology[Member] | None = None
         self._retired_ids: list[ProcessId] = []
         self._probed_addresses: list[str] = []
+        self._forgotten_addresses: dict[str, str] = {}
+        """By router id. They may be on the other side of a long partition."""
         self.congestion = CongestionMonitor()
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
@@ -83,7 +98,7 @@ class Membership(MemberView):
     def get_own_record(self) -> MemberRecord:
         return MemberRecord(self._info, self._build_heartbeats([self._info.process_id]))
 
-    def admit_member(self, record: MemberRecord) -> str | None:
+    def admit_member(self, record: MemberRecord, *, is_introduction: bool = False) -> str | None:
         """Learn of a process that opened a link. Return the reason if it must be refused."""
         info = record.info
         if info == self._info:
@@ -93,8 +108,11 @@ class Membership(MemberView):
             return conflict
         known = self._members.get(info.process_id)
         is_joining = known is None or not known.is_alive or known.info.boot_id != info.boot_id
+        if known is not None and not known.is_alive and known.info.boot_id != info.boot_id:
+            # The link proves that this boot runs. If its version is behind the dead boot's, the answer raises it.
+            self._add_boots([info], self._clock.monotonic() - FAILURE_TIMEOUT_SECONDS)
         self._merge_records([info], record.heartbeat)
-        if is_joining:
+        if is_joining or is_introduction:
             self._host.send_membership_message(info.process_id, Gossip(self._build_heartbeats()))
         return None
 
@@ -106,6 +124,8 @@ class Membership(MemberView):
                 # Its clock may be behind the version of its previous boot, which it must learn to exceed.
                 self._host.send_membership_message(sender, MemberRecords([], self._build_heartbeats([sender])))
             self._announcements.receive_announcements(message.announcements)
+        elif isinstance(message, GossipRequest):
+            self._host.send_membership_message(sender, Gossip(self._build_heartbeats()))
         elif isinstance(message, MemberQuery):
             self._send_records(sender, message.process_ids)
         else:
@@ -125,6 +145,7 @@ class Membership(MemberView):
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
             self._review_members(now)
             self._probe_addresses()
+            self._probe_forgotten_address()
         topology = self._get_topology()
         while now >= self._next_round_time and topology.gossip_indexes:
             # A tick that is longer than a round sends two.
@@ -132,6 +153,13 @@ class Membership(MemberView):
             self._next_round_time = max(now - round_seconds / 2, self._next_round_time + round_seconds)
             gossip = Gossip(self._build_heartbeats(), self._announcements.take_round())
             self._host.send_membership_message(self._select_target(topology, now), gossip)
+            self._query_late_heartbeats(now - QUERY_TIMEOUT_SHARE * timeout_seconds)
+
+    def _query_late_heartbeats(self, since: float) -> None:
+        is_late = any(self._members[key].is_alive for key in self._table.list_silent_ids(since))
+        if is_late and (neighbors := self.list_neighbors()):
+            neighbor_id = neighbors[self._round_count % len(neighbors)].info.process_id
+            self._host.send_membership_message(neighbor_id, GossipRequest())
 
     def _select_target(self, topology: Topology[Member], now: float) -> ProcessId:
         """Skip peers that may have failed, or a process whose targets fail together would be taken for dead too."""
@@ -149,16 +177,31 @@ class Membership(MemberView):
 
     def _review_members(self, now: float) -> None:
         if (expired_ids := self._table.list_silent_ids(since=now - self._retention_seconds)) and self._can_forget():
-            self._remove_members(expired_ids)
+            self._forget_members(expired_ids)
         topology, retired_ids = self._get_topology(), self._table.list_retired_ids()
         if topology is self._reviewed_topology and retired_ids == self._retired_ids:
             return
         self._reviewed_topology, self._retired_ids = topology, retired_ids
+        for member in topology.peers:
+            self._forgotten_addresses.pop(member.info.router_id, None)
         alive_addresses = {member.info.peer_address for member in topology.alive_peers}
         addresses = [address for address in self._seeds if address not in alive_addresses]
         addresses += [member.info.peer_address for member in topology.peers if not member.is_alive]
         self._probed_addresses = list(dict.fromkeys(addresses))
         self._save_members()
+
+    def _forget_members(self, process_ids: list[ProcessId]) -> None:
+        for process_id in process_ids:
+            if not (member := self._members[process_id]).is_retired:
+                self._forgotten_addresses.setdefault(member.info.router_id, member.info.peer_address)
+        self._forgotten_addresses = dict(list(self._forgotten_addresses.items())[-MAX_FORGOTTEN_ROUTER_COUNT:])
+        self._remove_members(process_ids)
+
+    def _probe_forgotten_address(self) -> None:
+        addresses, process_count = list(self._forgotten_addresses.values()), 1 + len(self._get_topology().alive_peers)
+        probe_count = len(addresses) * PROBE_INTERVAL_SECONDS / FORGOTTEN_PROBE_INTERVAL_SECONDS
+        if addresses and self._random.random() * process_count < probe_count:
+            self._host.introduce_to(self._random.choice(addresses))
 
     def _save_members(self) -> None:
         members = [member.info for member in self._members.values() if not member.is_retired]

@@ -49,6 +49,10 @@ class Gossip(Struct, array_like=True, gc=False, tag="gossip"):
     announcements: list[Announcement] = []
 
 
+class GossipRequest(Struct, array_like=True, gc=False, tag="gossip_request"):
+    """Asks for a `Gossip`, because a live process's heartbeat is overdue."""
+
+
 class MemberQuery(Struct, array_like=True, gc=False, tag="member_query"):
     """Asks for the records of the boots that a `Gossip` named and its receiver does not know."""
 
@@ -60,4 +64,4 @@ class MemberRecords(Struct, array_like=True, gc=False, tag="member_records"):
     heartbeats: Heartbeats
 
 
-MembershipMessage = Gossip | MemberQuery | MemberRecords
+MembershipMessage = Gossip | GossipRequest | MemberQuery | MemberRecords

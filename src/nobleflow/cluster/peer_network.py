@@ -15,6 +15,7 @@ import msgspec
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.cluster.messages import MemberRecord
+from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
@@ -74,7 +75,8 @@ class PeerNetwork:
         self.observer = observer
         self._server_options = server_options
         self._client_options = client_options
-        self._outbound_links: dict[ProcessId, _OutboundLink] = {}
+        self._outbound_links: dict[tuple[ProcessId, int, str], _OutboundLink] = {}
+        """By boot and address too, because the kernel of a hung boot keeps its link open."""
         self._introduction_addresses: set[str] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -83,11 +85,10 @@ class PeerNetwork:
 
     def send_frame(self, process_id: ProcessId, payload: bytes) -> None:
         """Send `payload` in order, at most once. It is dropped if the process is unknown or unreachable."""
-        outbound = self._outbound_links.get(process_id)
-        if outbound is None:
-            if (peer := self.membership.get_peer(process_id)) is None:
-                return
-            outbound = self._outbound_links[process_id] = _OutboundLink(self, process_id, self._client_options)
+        if (peer := self.membership.get_peer(process_id)) is None:
+            return
+        if (outbound := self._outbound_links.get(key := _get_link_key(peer.info))) is None:
+            outbound = self._outbound_links[key] = _OutboundLink(self, process_id, self._client_options)
             self._start_task(self._maintain_link(peer.info, outbound))
         outbound.send_frame(payload)
 
@@ -100,20 +101,25 @@ class PeerNetwork:
         return len(self._outbound_links)
 
     async def _maintain_link(self, info: ProcessInfo, outbound: "_OutboundLink") -> None:
-        process_id = info.process_id
-        with suppress(OSError):
+        key = _get_link_key(info)
+        with suppress(OSError, ConfigError):
             await outbound.connect(info.peer_address)
             while not await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS):
                 if not (outbound.was_used or self._should_keep_link(info)):
-                    del self._outbound_links[process_id]
+                    del self._outbound_links[key]
                     outbound.close()
                     return
                 outbound.was_used = False
         outbound.close()
-        asyncio.get_running_loop().call_soon(self.observer.handle_link_reset, process_id)
+        if self._is_present_boot(info):
+            asyncio.get_running_loop().call_soon(self.observer.handle_link_reset, info.process_id)
         # Frames are dropped during the delay, which limits the rate of attempts.
         await asyncio.sleep(RECONNECT_DELAY_SECONDS)
-        del self._outbound_links[process_id]
+        del self._outbound_links[key]
+
+    def _is_present_boot(self, info: ProcessInfo) -> bool:
+        peer = self.membership.get_peer(info.process_id)
+        return peer is not None and peer.info.boot_id == info.boot_id
 
     def _should_keep_link(self, info: ProcessInfo) -> bool:
         """The link to a boot that has lost power would look open until its next frame."""
@@ -128,7 +134,7 @@ class PeerNetwork:
             await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS)
         except (ConnectionRefusedError, TimeoutError):
             pass
-        except OSError as error:
+        except (OSError, ConfigError) as error:
             outbound.refusal = str(error)
         outbound.close()
         if outbound.refusal:
@@ -140,6 +146,10 @@ class PeerNetwork:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+
+
+def _get_link_key(info: ProcessInfo) -> tuple[ProcessId, int, str]:
+    return info.process_id, info.boot_id, info.peer_address
 
 
 class _OutboundLink:
@@ -202,7 +212,7 @@ class _InboundLink:
             self._link.abort(f"invalid frame: {error}")
 
     def _receive_hello(self, hello: LinkHello) -> None:
-        refusal = self._network.membership.admit_member(hello.sender)
+        refusal = self._network.membership.admit_member(hello.sender, is_introduction=hello.receiver_id is None)
         if refusal is None and hello.receiver_id == self._network.process_id:
             self._sender = hello.sender.info.process_id
             return

@@ -1,6 +1,7 @@
 """`host:port` addresses and web origins."""
 
 import ipaddress
+import re
 from urllib.parse import urlsplit
 
 from nobleflow.network.errors import ConfigError
@@ -19,6 +20,13 @@ def parse_address(address: str) -> tuple[str, int]:
 
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_valid_host(host: str) -> bool:
+    try:
+        return bool(ipaddress.ip_address(host) if ":" in host else re.fullmatch(rb"[\w.-]+", host.encode("idna")))
+    except ValueError:
+        return False
 
 
 def normalize_origin(origin: str) -> str:

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 from msgspec.structs import force_setattr
 
-from nobleflow.network.addresses import format_address, normalize_origin, parse_address
+from nobleflow.network.addresses import format_address, is_valid_host, normalize_origin, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import require_tls_outside_loopback
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
@@ -109,6 +109,11 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
             raise ConfigError(f"router_id={self.router_id!r} must match {IDENTIFIER_PATTERN.pattern}")
         if self.get_advertise_host() in ("", "0.0.0.0", "::"):
             raise ConfigError(f"host={self.host!r} is a wildcard, so advertise_host must name this machine")
+        if not is_valid_host(self.get_advertise_host()):
+            raise ConfigError(
+                f"advertise_host={self.get_advertise_host()!r}, which defaults to host, "
+                "must be a host name or an IP address, without a scheme, brackets or a port"
+            )
         if self.drain_delay_seconds >= self.drain_timeout_seconds:
             raise ConfigError(
                 f"drain_delay_seconds={self.drain_delay_seconds} must be less than "

@@ -211,7 +211,9 @@ class RouterProcess:
 
     def introduce_to(self, address):
         record = self._membership.get_own_record()
-        self.cluster.network.send(self, int(address), lambda peer: peer._membership.admit_member(record))
+        self.cluster.network.send(
+            self, int(address), lambda peer: peer._membership.admit_member(record, is_introduction=True)
+        )
 
     def save_members(self, members):
         self.router.saved_members = members

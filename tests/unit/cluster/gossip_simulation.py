@@ -52,7 +52,7 @@ class SimulatedProcess:
 
     def introduce_to(self, address: str) -> None:
         self.cluster.introduction_count += 1
-        self.cluster.transmit(self, address, self._open_link)
+        self.cluster.transmit(self, address, lambda receiver: self._open_link(receiver, is_introduction=True))
 
     def save_members(self, members: list[ProcessInfo]) -> None:
         self.cluster.saved_members[self.info.peer_address] = members
@@ -67,8 +67,10 @@ class SimulatedProcess:
             self.membership.check_timeouts()
             self.cluster.schedule(TICK_SECONDS, self.run_tick)
 
-    def _open_link(self, receiver: "SimulatedProcess") -> bool:
-        if refusal := receiver.membership.admit_member(self.membership.get_own_record()):
+    def _open_link(self, receiver: "SimulatedProcess", *, is_introduction: bool = False) -> bool:
+        if refusal := receiver.membership.admit_member(
+            self.membership.get_own_record(), is_introduction=is_introduction
+        ):
             self.refusals.add(refusal)
         return refusal is None
 
@@ -81,6 +83,7 @@ class GossipCluster(EventQueue):
         self.loss_ratio = 0.0
         self.introduction_count = 0
         self.isolated_router_ids: set[str] = set()
+        self.cut_links: list[set[SimulatedProcess]] = []
         self.processes: dict[str, SimulatedProcess] = {}
         self.saved_members: dict[str, list[ProcessInfo]] = {}
         for router_index, process_index in itertools.product(range(router_count), range(processes_per_router)):
@@ -98,7 +101,7 @@ class GossipCluster(EventQueue):
 
     def transmit(self, sender: SimulatedProcess, address: str, deliver: Callable[[SimulatedProcess], object]) -> None:
         receiver = self.processes.get(address)
-        if receiver is None or self.random.random() < self.loss_ratio:
+        if receiver is None or {sender, receiver} in self.cut_links or self.random.random() < self.loss_ratio:
             return
         if len({process.info.router_id in self.isolated_router_ids for process in (sender, receiver)}) == 1:
             self.schedule(0.001, lambda: deliver(receiver))

@@ -198,3 +198,32 @@ def test_announcement_reaches_every_other_process_once() -> None:
     sender.membership.announce_to_peers("topic of a later release", b"ignored")
     cluster.advance_time(1)
     assert payloads == {sender: [], **{process: [b"news"] for process in others}}
+
+
+def test_router_that_moves_to_another_address_joins_although_its_clock_is_behind() -> None:
+    cluster = start_converged_cluster(3)
+    del cluster.processes["r2:0"]
+    cluster.start_process("r2", host="other", clock_skew_seconds=-3600)
+    cluster.advance_time(5)
+    assert cluster.is_converged()
+
+
+@pytest.mark.parametrize("direction", [-1, 1], ids=["sources", "targets"])
+def test_process_that_loses_its_gossip_links_sees_all_peers_and_is_seen_by_them(direction: int) -> None:
+    cluster = start_converged_cluster(7)
+    processes = sorted(cluster.processes.values(), key=lambda process: process.info.process_id)
+    cluster.cut_links = [{processes[0], processes[direction * distance]} for distance in (1, 2, 4)]
+    for _ in range(100):
+        cluster.advance_time(0.1)
+        assert cluster.is_converged()
+
+
+def test_sides_that_have_forgotten_each_other_merge_without_seeds() -> None:
+    cluster = start_converged_cluster(8)
+    del cluster.processes["r0:0"], cluster.processes["r1:0"]
+    cluster.isolated_router_ids = {"r2", "r3", "r4"}
+    cluster.advance_time(RETENTION_SECONDS + 5)
+    assert len(cluster.processes["r2:0"].membership.list_peers()) == 2
+    cluster.isolated_router_ids = set()
+    cluster.advance_time(10)
+    assert cluster.is_converged()

@@ -27,11 +27,11 @@ OPTIONS = LinkOptions(PEER_SERVICE, generate_secrets())
 class Process:
     """A PeerNetwork whose membership sends no gossip, so that only the test uses its links."""
 
-    def __init__(self, router_id: str, options: LinkOptions = OPTIONS) -> None:
+    def __init__(self, router_id: str, options: LinkOptions = OPTIONS, boot_id: int = 1) -> None:
         self.process_id = build_process_id(router_id, 0)
         self.frames: list[tuple[ProcessId, bytes]] = []
         self.reset_ids: list[ProcessId] = []
-        info = ProcessInfo(self.process_id, router_id, 1, "", "", "", "")
+        info = ProcessInfo(self.process_id, router_id, boot_id, "", "", "", "")
         self.membership = Membership(
             info=info, seeds=[], saved_members=[], retention_seconds=60, clock=time, random=Random(1), host=self
         )
@@ -114,6 +114,27 @@ async def test_refused_connection_is_reported(connection: Connection) -> None:
     server.close()
     sender.network.send_frame(receiver.process_id, b"frame")
     await wait_until(lambda: sender.reset_ids == [receiver.process_id])
+
+
+async def test_frames_go_to_a_new_boot_while_the_link_to_the_hung_one_is_open(connection: Connection) -> None:
+    sender, hung_boot, _ = connection
+    sender.network.send_frame(hung_boot.process_id, b"1")
+    await wait_until(lambda: hung_boot.frames)
+    sender.membership.handle_link_reset(hung_boot.process_id)
+    new_boot = Process("receiver", boot_id=2)
+    server = await new_boot.network.start_server("127.0.0.1", 0)
+    sender.learn_address(new_boot, get_address(server))
+    sender.network.send_frame(new_boot.process_id, b"2")
+    await wait_until(lambda: new_boot.frames == [(sender.process_id, b"2")])
+    server.close()
+
+
+@pytest.mark.parametrize("address", ["[127.0.0.1:1]:2", "empty..label:1"])
+async def test_link_to_an_invalid_address_is_reported_and_removed(address: str) -> None:
+    sender, receiver = Process("sender"), Process("receiver")
+    sender.learn_address(receiver, address)
+    sender.network.send_frame(receiver.process_id, b"frame")
+    await wait_until(lambda: sender.reset_ids == [receiver.process_id] and sender.network.get_link_count() == 0)
 
 
 async def test_frame_never_reaches_another_process_on_the_same_address(connection: Connection) -> None:

@@ -83,6 +83,8 @@ def test_missing_setting_names_its_flag_and_variable() -> None:
         ({"models": "small"}, "models must be a JSON array"),
         ({"models": f"[{SMALL_MODEL}, {SMALL_MODEL}]"}, "distinct names"),
         ({"host": "0.0.0.0", **TLS}, "advertise_host must name this machine"),
+        ({"advertise_host": "127.0.0.1:7102"}, "must be a host name or an IP address"),
+        ({"advertise_host": "router..example"}, "must be a host name or an IP address"),
         ({"tls_cert_file": "node.pem"}, "must be set together"),
         ({"public_url": "chat.example"}, "must start with http"),
     ],
