@@ -290,10 +290,10 @@ inline bool propose_entry(State& state, int index, ProcessSet members) {
       // The leader knows a retained voter's boot from a reply in its term. An earlier boot's reply names no live boot.
       Process& member = state.processes[peer];
       bool has_replied = member.has_copy && member.term >= leader.term && !member.is_recovering;
-      bool has_disk_replied = member.has_copy && member.term >= leader.term && !member.has_new_disk;
       u8 term_bit = contains(members, peer) << leader.term % TERMS_PER_GENERATION;
       if (has_replied || !contains(retained, peer)) member.naming_terms[leader.generation + 1] |= term_bit;
-      if (has_disk_replied || !contains(retained, peer)) member.other_disk_terms[leader.generation + 1] &= ~term_bit;
+      if (contains(retained, peer) && member.losses == NEW_DISK && (member.has_new_disk || !member.has_copy))
+        member.other_disk_terms[leader.generation + 1] |= term_bit;
     }
   }
   leader.log.entries[leader.log.length++] = {leader.term, members};
