@@ -99,7 +99,7 @@ def test_leader_that_is_deposed_between_two_flushes_discards_its_records(seed):
 @pytest.mark.parametrize("cancels", [False, True])
 def test_deposed_leader_does_not_answer_a_query_from_its_own_state(cancels):
     cluster = SimulatedCluster().start()
-    old_leader, other_router, _ = cluster.routers
+    other_router, old_leader, _ = cluster.routers
     cluster.add_worker(router=other_router)
     cluster.advance_time(1.5)
     client = cluster.open_stream(router=old_leader, answer_length=40, is_background=True)

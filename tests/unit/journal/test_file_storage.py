@@ -190,9 +190,9 @@ async def test_closing_deletes_the_log_and_a_corrupt_item_is_repaired(
 
 @pytest.mark.parametrize("name", ["0000000001.log", "catalog"])
 async def test_unknown_format_version_is_refused_and_left_untouched(tmp_path: Path, name: str) -> None:
-    (tmp_path / name).write_bytes(encode_file_header(version=4))
+    (tmp_path / name).write_bytes(encode_file_header(version=5))
 
-    with pytest.raises(FormatVersionError, match="format_version=4"):
+    with pytest.raises(FormatVersionError, match="format_version=5"):
         Process({}, 1, tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == [name]
 
