@@ -10,7 +10,9 @@ UNKNOWN_DISK_ID = 0
 
 _NONCE_BITS = 32
 
-Incarnations = Annotated[tuple[int, ...], msgspec.Meta(min_length=3, max_length=3)]
+_Incarnation = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+
+Incarnations = Annotated[tuple[_Incarnation, ...], msgspec.Meta(min_length=3, max_length=3)]
 """By member index, the highest number that a boot has taken in one generation of a segment. Only that boot counts."""
 
 NAMED_INCARNATIONS: Incarnations = (0, 0, 0)

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from nobleflow.journal.archive import IndexLocation
 from nobleflow.journal.catalog import Catalog, CloseMarker, decode_catalog, encode_catalog
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.messages import JournalMessage, SegmentBehindHorizon
+from nobleflow.journal.messages import JournalMessage, SegmentBehindHorizon, TermQuery
 from nobleflow.journal.records import FILE_HEADER_BYTES, Record, decode_records, encode_record_header
 from nobleflow.journal.tombstones import SerialSet, build_ranges, build_serial_set
 from tests.simulation.journal_cluster import JournalCluster, Packet
@@ -129,8 +129,10 @@ def sample_messages() -> list[bytes]:
         cluster.commit_entry(segment_id, b"entry %d" % index)
     leader.journal.delete_archive_item(segment_id, 0)
     old_disk = second.disk.copy()
+    superseded_query = TermQuery(*first.journal._replicas[segment_id].get_envelope())
     first.restart(MemoryDisk())
     cluster.advance_time(1)
+    leader.journal.receive_message(first.process_id, superseded_query)
     first.journal._locator.advance_sweep(segment_id)
     leader.journal.transfer_leadership(segment_id)
     cluster.settle()
