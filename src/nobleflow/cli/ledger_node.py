@@ -127,15 +127,17 @@ def show_status(
 
 
 def _describe_node(member: Member, status: NodeStatus | None) -> dict[str, object]:
+    link_fault = "no response from a peer" if status and status.has_silent_peer else None
     return {
         "address": member.service_address,
         "role": status.role if status else "unreachable",
         "pending_rotations": status and status.pending_rotation_count,
-        "waiting_reason": status and status.waiting_reason,
+        "waiting_reason": status and (status.waiting_reason or link_fault),
     }
 
 
 def _parse_parameters(assignments: list[str]) -> dict[str, str]:
     if invalid := [assignment for assignment in assignments if "=" not in assignment]:
         raise ConfigError(f"postgres_parameter={invalid[0]!r} must be NAME=VALUE")
-    return dict(assignment.split("=", 1) for assignment in assignments)
+    pairs = (assignment.split("=", 1) for assignment in assignments)
+    return {name.lower().replace("-", "_"): value for name, value in pairs}  # As PostgreSQL reads its options.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from nobleflow.ledger.node.config import parse_members
 from nobleflow.ledger.node.history import Timeline
+from nobleflow.ledger.node.postgres_settings import validate_overrides
 from nobleflow.ledger.node.recovery import (
     DatabaseCopy,
     EmptyCopy,
@@ -17,6 +18,7 @@ from nobleflow.ledger.node.recovery import (
     UnreadableCopy,
     find_formation,
     find_restart_reason,
+    is_fully_replicated,
     propose_formation,
     select_initializer,
 )
@@ -126,3 +128,20 @@ def test_running_node_restarts_only_if_the_cluster_cannot_continue(
 def test_invalid_members_are_refused(addresses: list[str]) -> None:
     with pytest.raises(ConfigError):
         parse_members(addresses)
+
+
+def test_ledger_is_degraded_while_the_standbys_cannot_reach_each_other() -> None:
+    roles = {"a": "primary", "b": "synchronous_standby", "c": "synchronous_standby"}
+    statuses = {name: NodeStatus(attempt_id=name, role=role) for name, role in roles.items()}
+    assert is_fully_replicated(statuses)
+    statuses["b"].has_silent_peer = True
+    assert not is_fully_replicated(statuses)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("max_connections", "50"), ("fsync", "off"), ("synchronous_commit", "local"), ("wal_level", "minimal")],
+)
+def test_parameter_that_endangers_commits_or_their_replay_is_refused(name: str, value: str) -> None:
+    with pytest.raises(ConfigError, match=name):
+        validate_overrides({"max_locks_per_transaction": "256", name: value})

@@ -43,6 +43,10 @@ def find_postgres_directory() -> Path:
     return find_executable("postgres").parent
 
 
+def get_server_user_name() -> str:
+    return UNPRIVILEGED_USER if os.geteuid() == 0 else pwd.getpwuid(os.geteuid()).pw_name
+
+
 def prepare_server_directory(directory: Path) -> None:
     """Create `directory` if necessary and make it private to the user that runs the servers."""
     directory.mkdir(parents=True, exist_ok=True)

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from nobleflow.ledger.node.postgres_settings import validate_overrides
 from nobleflow.network.addresses import format_address, parse_address
 from nobleflow.network.errors import ConfigError
 
@@ -80,6 +81,7 @@ class NodeConfig:
     """Additional arguments of `nobleflow ledger serve`."""
 
     def __post_init__(self) -> None:
+        validate_overrides(self.postgres_parameters)
         if self.member not in self.members:
             addresses = [member.service_address for member in self.members]
             raise ConfigError(f"address={self.member.service_address} must be one of members={addresses}")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 import shutil
 import signal
 
@@ -18,7 +19,7 @@ from nobleflow.ledger.node.history import (
     truncate_history,
 )
 from nobleflow.ledger.node.launcher import Launcher, ServerError
-from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME
+from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME, REPLAY_LIMITS
 from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, ReadableCopy, UnreadableCopy
 from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
@@ -30,6 +31,7 @@ from nobleflow.ledger.node.server_config import (
 from nobleflow.network.errors import ConfigError
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
+_PAUSE_MESSAGE = b"recovery has paused"
 _FOREIGN_TIMELINE_MESSAGE = "FATAL:  requested timeline"
 _CONNECT_ATTEMPT_COUNT = 20
 
@@ -82,7 +84,7 @@ class LocalDatabase:
 
     def reset_volatile_files(self) -> None:
         """Replace the files that Patroni and PostgreSQL write without a sync, so that a power loss can garble them."""
-        if read_system_id(self._directory) is None:
+        if self.find_refusal_reason():
             return
         for name in ("postmaster.pid", "patroni.dynamic.json"):
             (self._directory / name).unlink(missing_ok=True)
@@ -107,9 +109,17 @@ class LocalDatabase:
                 return await self.measure()
             return UnreadableCopy(str(error)[-300:])
 
-    async def _measure_database(self) -> ReadableCopy:
+    def find_refusal_reason(self) -> str | None:
+        """Return why the node must neither change nor start what the directory holds."""
         if read_system_id(self._directory) is None:
-            raise ServerError(f"directory={self._directory} is not empty, but has no global/pg_control")
+            return f"directory={self._directory} is not empty, but has no global/pg_control"
+        if (self._directory / "recovery.signal").exists():
+            return f"directory={self._directory} has recovery.signal; complete that recovery on a temporary server"
+        return None
+
+    async def _measure_database(self) -> ReadableCopy:
+        if reason := self.find_refusal_reason():
+            raise ServerError(reason)
         self.reset_volatile_files()
         label_file = self._directory / "backup_label"
         if label_file.exists() and f"LABEL: {CLONE_LABEL}\n" not in label_file.read_text():
@@ -128,10 +138,15 @@ class LocalDatabase:
     async def _replay_and_identify(self) -> str:
         parameters = {
             **build_postgres_parameters(self._config, self._tls),
+            **await self._read_replay_limits(),
             "config_file": "/dev/null",
             "listen_addresses": self._config.member.host,
             "port": str(self._config.member.postgres_port),
-            "primary_conninfo": "",
+            # A backup's postgresql.auto.conf could otherwise make this server follow another, stop early or promote.
+            **dict.fromkeys(["primary_conninfo", "restore_command", "recovery_target"], ""),
+            **{f"recovery_target_{kind}": "" for kind in ("lsn", "name", "time", "xid")},
+            "recovery_target_timeline": "latest",
+            "synchronous_standby_names": NO_STANDBY_NAME,
             "logging_collector": "off",
             "log_destination": "stderr",
             "log_min_messages": "warning",
@@ -145,11 +160,22 @@ class LocalDatabase:
                 if not (line := await server.stdout.readline()):
                     raise ServerError(f"postgres exited during recovery: {log!r}")
                 log = log[-2000:] + line
+                if _PAUSE_MESSAGE in line:  # The next attempt finds the primary's higher limit in pg_control.
+                    raise ServerError(f"postgres paused its recovery: {log!r}")
             try:
                 return await self._identify_system()
             finally:
                 server.send_signal(signal.SIGINT)  # A fast shutdown.
                 await server.communicate()
+
+    async def _read_replay_limits(self) -> dict[str, str]:
+        """Return the limits of the primary that wrote the WAL, or this node's own where they are higher."""
+        control_text = await self._launcher.run_tool([self._binaries / "pg_controldata", self._directory])
+        settings = dict(re.findall(r"^(\w+) setting: +(\d+)$", control_text, re.MULTILINE))
+        return {
+            name: str(max(int(settings.get(control_name, 0)), int(self._config.postgres_parameters.get(name, default))))
+            for name, (control_name, default) in REPLAY_LIMITS.items()
+        }
 
     async def _identify_system(self) -> str:
         """Retry briefly: the postmaster starts to accept connections shortly after recovery has become consistent."""

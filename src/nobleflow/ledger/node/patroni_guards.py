@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 import patroni.postgresql
+from patroni.config import Config
 from patroni.dcs import SyncState
 from patroni.dcs.etcd3 import PatroniEtcd3Client, base64_decode, base64_encode
 from patroni.postgresql import Postgresql
@@ -20,6 +21,7 @@ from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME
 
 _call_rpc = PatroniEtcd3Client.call_rpc
 _set_standby_names = ConfigHandler.set_synchronous_standby_names
+_process_parameters = Config._process_postgresql_parameters
 _get_sync_state = SyncHandler.current_state
 
 logger = logging.getLogger(__name__)
@@ -31,6 +33,8 @@ def install_guards() -> None:
     SyncHandler.current_state = _get_verified_sync_state
     Postgresql.remove_data_directory = Postgresql.move_data_directory = _keep_data_directory
     patroni.ha.Ha = LedgerHa
+    # Patroni would ignore the local value of max_connections, wal_keep_size and some other parameters.
+    Config._process_postgresql_parameters = staticmethod(lambda values, *_, **__: _process_parameters(values))
     # Patroni names the first standby only after it has seen the promotion end, for which it polls once a second.
     patroni.postgresql.polling_loop = partial(patroni.postgresql.polling_loop, interval=0.05)
 

@@ -72,6 +72,7 @@ class NodeStatus(Struct, kw_only=True):
     """Set if the node is a founder of its etcd cluster."""
     waiting_reason: str | None = None
     has_primary_contact: bool = False
+    has_silent_peer: bool = False
     pending_rotation_count: int = 0
     """The changes of the cluster secrets that the servers have not loaded yet."""
 
@@ -136,4 +137,6 @@ def find_restart_reason(
 
 def is_fully_replicated(statuses: Mapping[str, NodeStatus]) -> bool:
     """Return whether any one node may fail now."""
+    if any(status.has_silent_peer for status in statuses.values()):
+        return False
     return sorted(status.role for status in statuses.values()) == ["primary", *["synchronous_standby"] * 2]

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
-from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.node.binaries import find_postgres_directory, get_server_user_name
 from nobleflow.ledger.node.certificates import COMMON_NAME, TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.patroni_state import SCOPE
@@ -20,7 +20,7 @@ LEDGER_USER = "nobleflow"
 """Owns the database of the same name, and is not a superuser."""
 
 
-def build_dynamic_configuration(config: NodeConfig) -> dict[str, object]:
+def build_dynamic_configuration() -> dict[str, object]:
     """Return the settings that Patroni accepts only from etcd."""
     return {
         # The smallest values that Patroni accepts.
@@ -37,7 +37,6 @@ def build_dynamic_configuration(config: NodeConfig) -> dict[str, object]:
         "postgresql": {
             # A slot retains WAL without bound for a dead standby, and none for one that returns with an old disk.
             "use_slots": False,
-            "parameters": {"wal_keep_size": {**REPLICATION_PARAMETERS, **config.postgres_parameters}["wal_keep_size"]},
         },
     }
 
@@ -67,9 +66,10 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
     """Write all configuration files and return Patroni's, which has no `bootstrap` section: it never runs initdb."""
     parameters = build_postgres_parameters(config, tls)
     rules = (f"hostssl {database} all all cert map=nodes\n" for database in ("all", "replication"))
-    Path(parameters["hba_file"]).write_text("".join(rules))
+    # Only pg_upgrade starts a server with a Unix socket.
+    Path(parameters["hba_file"]).write_text("".join(rules) + f"local all {SUPERUSER} peer map=owner\n")
     mappings = (f"nodes {COMMON_NAME} {user}\n" for user in (SUPERUSER, REPLICATION_USER, LEDGER_USER))
-    Path(parameters["ident_file"]).write_text("".join(mappings))
+    Path(parameters["ident_file"]).write_text("".join(mappings) + f'owner "{get_server_user_name()}" {SUPERUSER}\n')
 
     member = config.member
     postgres_address = format_address(member.host, member.postgres_port)

@@ -81,8 +81,11 @@ class StartupBarrier:
         if self._config.member.name in state.candidate_names or not await fence_sync_writes(etcd, state):
             return "the cluster still counts this node as up to date"
         directory = self._config.postgres_directory
-        if not is_directory_empty(directory) and (system_id := read_system_id(directory)) != state.system_id:
-            return f"directory={directory} has {system_id=}, but the ledger has {state.system_id!r}; move it away"
+        if not is_directory_empty(directory):
+            if reason := self._database.find_refusal_reason():
+                return reason
+            if (system_id := read_system_id(directory)) != state.system_id:
+                return f"directory={directory} has {system_id=}, but the ledger has {state.system_id!r}; move it away"
         if self._copy is None:
             # Not earlier: the standbys would take the server that replays the WAL for their primary.
             await self._measure_database()

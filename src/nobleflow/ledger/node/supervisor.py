@@ -7,13 +7,13 @@ import shutil
 import signal
 import sys
 import time
-from asyncio.subprocess import DEVNULL, Process
+from asyncio.subprocess import Process
 from secrets import token_hex
 
 import aiohttp
 
 from nobleflow.ledger.node.binaries import prepare_server_directory
-from nobleflow.ledger.node.certificates import TlsFiles, write_certificates
+from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
@@ -23,11 +23,10 @@ from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason
 from nobleflow.ledger.node.repair import repair_stalled_standby
 from nobleflow.ledger.node.rotation import SecretRotation
 from nobleflow.ledger.node.server_config import (
-    LEDGER_USER,
-    build_dsn,
     build_dynamic_configuration,
     write_server_configuration,
 )
+from nobleflow.ledger.node.service_process import ServiceProcess
 from nobleflow.ledger.node.startup_barrier import StartupBarrier
 from nobleflow.ledger.node.status import REQUEST_ERRORS, create_session, fetch_statuses, serve_status
 from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
@@ -36,6 +35,7 @@ from nobleflow.ledger.node.watchdog import Watchdog
 _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.2
 _STOP_TIMEOUT_SECONDS = 8.0
+_MIN_FREE_BYTES = 16 * 2**20  # One WAL segment.
 
 logger = logging.getLogger(__name__)
 
@@ -89,8 +89,10 @@ class Attempt:
 
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
         shutil.rmtree(config.etcd_directory, ignore_errors=True)
+        shutil.rmtree(config.staging_directory, ignore_errors=True)
         self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
+        self._service = ServiceProcess(config, self._tls)
         self._database = LocalDatabase(config, self._tls, launcher)
         self._database.reset_volatile_files()
         prepare_server_directory(config.server_directory)
@@ -108,7 +110,7 @@ class Attempt:
                 group.create_task(self._rotation.wait_for_next_step(self._status, session)),
             ]
             tasks = [
-                group.create_task(_run_service(self._config, self._tls)),
+                group.create_task(self._service.run()),
                 group.create_task(self._run_servers(session)),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
@@ -117,7 +119,16 @@ class Attempt:
             for task in (*stop_conditions, *tasks):
                 task.cancel()
 
+    def _find_local_fault(self) -> str | None:
+        """Return why this node could not serve as the primary. It then stays out of the cluster, like a crashed one."""
+        if (free_bytes := shutil.disk_usage(self._config.server_directory).free) < _MIN_FREE_BYTES:
+            return f"data_dir={self._config.data_directory} has {free_bytes=}, less than {_MIN_FREE_BYTES}"
+        return None if self._service.is_startable else "the ledger service is not listening"
+
     async def _run_servers(self, session: aiohttp.ClientSession) -> None:
+        while reason := self._find_local_fault():
+            self._status.waiting_reason = reason
+            await asyncio.sleep(0.05)
         copy = await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
         self._status.role = "catching_up"
         formation = self._status.formation
@@ -143,7 +154,7 @@ class Attempt:
         """Return whether Patroni may start. It reads the local member without a quorum, so that must be current."""
         with contextlib.suppress(*REQUEST_ERRORS):
             if self._status.formation:
-                await create_cluster_state(etcd, self._status.formation, build_dynamic_configuration(self._config))
+                await create_cluster_state(etcd, self._status.formation, build_dynamic_configuration())
             await read_cluster_state(etcd, is_linearizable=True)
             return await etcd.has_cluster_version()
         return False
@@ -158,6 +169,8 @@ class Attempt:
     async def _monitor_cluster(self, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
         seconds_without_quorum = 0.0
         while True:
+            if fault := self._find_local_fault():
+                raise RestartRequiredError(fault)
             # The peers are read first: a node that was waiting then cannot be in a later state by its own merit.
             peers = await fetch_statuses(session, self._config.peers)
             start_time = time.monotonic()
@@ -170,6 +183,7 @@ class Attempt:
                 logger.info("role changed", extra={"role": role})
                 self._status.role = role
             has_both_peers = len(peers) == len(self._config.peers)
+            self._status.has_silent_peer = not has_both_peers
             if state.system_id or not has_both_peers:
                 seconds_without_quorum = 0.0
             else:
@@ -179,25 +193,3 @@ class Attempt:
             ):
                 raise RestartRequiredError(reason)
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
-
-
-async def _run_service(config: NodeConfig, tls: TlsFiles) -> None:
-    """Keep the ledger service running. It accepts operations only while the local server is the primary."""
-    command = [
-        *("setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "nobleflow", "ledger", "serve"),
-        f"--host={config.member.host}",
-        f"--port={config.member.port}",
-        f"--dsn={build_dsn([config.member], tls, LEDGER_USER)}",
-        f"--secrets-file={config.secrets_file}",
-        *config.service_arguments,
-    ]
-    while True:
-        service = await asyncio.create_subprocess_exec(*command, stdin=DEVNULL)
-        try:
-            exit_code = await service.wait()
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                service.kill()
-            await service.wait()
-        logger.error("ledger service exited", extra={"exit_code": exit_code})
-        await asyncio.sleep(_RESTART_DELAY_SECONDS)

@@ -1,0 +1,154 @@
+"""Overlapping faults of three real ledger nodes, in a forced order. No acknowledged commit may be lost."""
+
+import asyncio
+import socket
+import ssl
+
+import asyncpg
+import psutil
+
+from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses, wait_until_fully_replicated
+from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.localcluster import LocalCluster
+from nobleflow.localcluster.node import LedgerNode
+from nobleflow.protocol.ledger import Deposit
+from tests.conftest import ClusterFactory
+from tests.support import wait_until
+
+
+async def start_ledger(start_cluster: ClusterFactory, *parameters: str) -> tuple[LocalCluster, list[LedgerNode]]:
+    options = {"postgres_parameter": list(parameters)}
+    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options)
+    await cluster.create_wallet(100, "alice")
+    return cluster, await wait_until_fully_replicated(cluster)
+
+
+async def deposit_credits(cluster: LocalCluster, amount: int) -> None:
+    await cluster.ledger_client.execute(Deposit("alice", f"deposit-{amount}", amount), TIMEOUT_SECONDS)
+
+
+async def assert_balance(cluster: LocalCluster, expected_balance: int) -> None:
+    await wait_until_fully_replicated(cluster)
+    await deposit_credits(cluster, 1)
+    [wallet] = await cluster.ledger_client.get_wallets(["alice"])
+    assert wallet.balance == expected_balance + 1
+
+
+async def wait_for_status(cluster: LocalCluster, nodes: list[LedgerNode], expected_text: str) -> LedgerNode:
+    """Return the first of `nodes` whose role is `expected_text`, or whose waiting reason contains it."""
+
+    async def find_node() -> LedgerNode | None:
+        statuses = await fetch_node_statuses(cluster)
+        for node in nodes:
+            if (status := statuses.get(node.node_id)) and expected_text in (status.waiting_reason or status.role):
+                return node
+        return None
+
+    return await wait_until(find_node, TIMEOUT_SECONDS, 0.2)
+
+
+async def fetch_value(node: LedgerNode, query: str, user: str = "postgres") -> object:
+    context = TlsFiles(node.data_directory / "servers/tls").create_context(ssl.Purpose.SERVER_AUTH)
+    connection = await asyncpg.connect(f"postgresql://{user}@{node.host}:{node.port + 1}/{user}", ssl=context)
+    try:
+        return await connection.fetchval(query)
+    finally:
+        await connection.close()
+
+
+async def test_primary_that_resumes_after_its_lease_cannot_take_a_free_lock(start_cluster: ClusterFactory) -> None:
+    cluster, (old_primary, *others) = await start_ledger(start_cluster)
+    old_primary.pause()
+    lease_expiry = asyncio.create_task(asyncio.sleep(25))
+    new_primary = await wait_for_status(cluster, others, "primary")
+    others.remove(new_primary)
+    await deposit_credits(cluster, 777)
+    await lease_expiry
+    standby = await wait_for_status(cluster, others, "synchronous_standby")
+
+    [subreaper] = [
+        process
+        for process in psutil.Process(standby.pid).children()
+        if "nobleflow.ledger.node.patroni_main" in process.cmdline()
+    ]
+    [patroni] = [process for process in subreaper.children() if process.name() != "postgres"]
+    await cluster.kill([new_primary])
+    await asyncio.sleep(2)
+    # The standby revokes the lock, but only the old primary's Patroni competes for it.
+    patroni.suspend()
+    old_primary.resume()
+    await asyncio.sleep(3)
+    patroni.resume()
+    await asyncio.sleep(5)
+    await cluster.restart(new_primary)
+    await assert_balance(cluster, 877)
+
+
+async def test_former_primary_with_an_old_disk_gets_the_commits_that_it_lacks(start_cluster: ClusterFactory) -> None:
+    """With archiving, a shutdown and a recovery in single-user mode write different WAL up to the same position."""
+    cluster, (primary, *_) = await start_ledger(start_cluster, "archive_mode=on", "archive_command=true")
+    await cluster.save_snapshot(primary)
+    await deposit_credits(cluster, 777)
+    psutil.Process(primary.pid).terminate()
+    await primary.wait_for_exit()
+    await cluster.restart(primary, disk="snapshot")
+    await wait_until_fully_replicated(cluster)
+    await wait_until(lambda: fetch_value(primary, "SELECT count(*) FROM wallets WHERE balance = 877", "nobleflow"))
+
+
+async def test_nodes_wait_for_an_unreadable_copy_and_keep_unknown_files(start_cluster: ClusterFactory) -> None:
+    cluster, (primary, rolled_back, stale) = await start_ledger(start_cluster)
+    await cluster.save_snapshot(rolled_back)
+    await cluster.kill([stale])
+    await deposit_credits(cluster, 777)
+    await cluster.kill([primary, rolled_back])
+
+    directory = primary.data_directory / "servers/postgres"
+    moved_directory = directory.rename(directory.with_name("moved"))
+    directory.mkdir()
+    nested_directory = moved_directory.rename(directory / "backup")
+    await cluster.restart(rolled_back, disk="snapshot")
+    for node in (primary, stale):
+        await cluster.restart(node)
+    await wait_for_status(cluster, [stale], "has no global/pg_control")
+
+    await cluster.kill([primary])
+    nested_directory.rename(moved_directory).replace(directory)
+    (directory / "recovery.signal").touch()
+    with socket.create_server((primary.host, primary.port + 1)):
+        await cluster.restart(primary)
+        await wait_for_status(cluster, [primary], "has recovery.signal")
+        (directory / "recovery.signal").unlink()
+        await wait_until(lambda: "could not bind" in primary.read_log(), TIMEOUT_SECONDS)
+    await assert_balance(cluster, 877)
+
+
+async def test_single_copy_starts_only_after_the_operator_accepts_it(start_cluster: ClusterFactory) -> None:
+    cluster, (primary, _, survivor) = await start_ledger(start_cluster, "max_connections=120")
+    assert await fetch_value(primary, "SHOW max_connections") == "120"
+    await cluster.kill(cluster.ledger_nodes)
+    for node in cluster.ledger_nodes:  # The WAL was written with a higher limit than the next start has.
+        node.command = [argument.replace("max_connections=120", "max_connections=100") for argument in node.command]
+        await cluster.restart(node, disk="intact" if node is survivor else "empty")
+    await wait_for_status(cluster, [primary], "servers/accept-single-copy")
+    (survivor.data_directory / "servers/accept-single-copy").touch()
+    await assert_balance(cluster, 100)
+
+
+async def test_primary_rejoins_after_its_wal_is_recycled_but_not_without_its_service(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster, (old_primary, *others) = await start_ledger(start_cluster, "wal_keep_size=64MB")
+    await cluster.kill([old_primary])
+    await deposit_credits(cluster, 777)
+    new_primary = await wait_for_status(cluster, others, "primary")
+    for _ in range(8):
+        await fetch_value(new_primary, "SELECT pg_logical_emit_message(true, 'traffic', ''), pg_switch_wal()")
+    await fetch_value(new_primary, "CHECKPOINT")
+
+    with socket.create_server((old_primary.host, old_primary.port)):
+        await cluster.restart(old_primary)
+        await wait_until(lambda: old_primary.read_log().count("ledger service exited") >= 2, TIMEOUT_SECONDS)
+        await wait_for_status(cluster, [old_primary], "the ledger service is not listening")
+    await assert_balance(cluster, 877)
+    assert len({item.process for item in old_primary.pop_unplanned_exits()}) == 1

@@ -1,0 +1,86 @@
+"""Runs the commands of docs/ledger-failover.md against three real ledger nodes."""
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from benchmarks.ledger_load import wait_until_fully_replicated
+from nobleflow.ledger.node.binaries import build_server_command, find_postgres_directory, prepare_server_directory
+from nobleflow.localcluster import LocalCluster
+from nobleflow.protocol.ledger import Audit, Deposit
+from tests.conftest import ClusterFactory
+
+MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
+
+
+@pytest.fixture
+def work_directory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory() as name:
+        prepare_server_directory(Path(name))
+        yield Path(name)
+
+
+def read_commands(heading: str) -> str:
+    return re.search(rf"### {heading}\n.*?```sh\n(.*?)```", MANUAL_FILE.read_text(), re.DOTALL)[1]
+
+
+async def run_commands(commands: str, server_directory: Path, directory: Path, **variables: str) -> None:
+    command = build_server_command(["bash", "-ec", commands], server_directory, parent_death_signal="KILL")
+    environment = {"PATH": f"{find_postgres_directory()}:{os.defpath}", **variables}
+    await asyncio.to_thread(subprocess.run, command, cwd=directory, env=environment, check=True)
+
+
+async def assert_wallet_is_usable(cluster: LocalCluster, expected_balance: int) -> None:
+    await wait_until_fully_replicated(cluster)
+    await cluster.ledger_client.execute(Deposit("saved", "afterwards", 1), timeout_seconds=60)
+    [wallet] = await cluster.ledger_client.get_wallets(["saved"])
+    assert wallet.balance == expected_balance + 1
+    assert (await cluster.ledger_client.execute(Audit(), timeout_seconds=60)).violations == []
+
+
+async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    cluster = await start_cluster(ledger="postgres", router_count=0)
+    await cluster.create_wallet(123, "saved")
+    nodes = cluster.ledger_nodes
+    server_directory = nodes[0].data_directory / "servers"
+    commands = read_commands("Back up and restore").replace("/var/lib/nobleflow/ledger", str(nodes[0].data_directory))
+    commands = re.sub(r"ledger-\d.example.com", nodes[0].host, commands)
+    commands = commands.replace("PGPORT=8431", "PGPORT=" + ",".join(str(node.port + 1) for node in nodes))
+    await run_commands(commands, server_directory, work_directory)
+    assert (work_directory / "backup/backup_label").exists()
+    shutil.rmtree(work_directory / "backup")
+
+    await cluster.kill(nodes)
+    await run_commands(read_commands("Restore a dump"), server_directory, work_directory)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+    shutil.copytree(work_directory / "backup", server_directory / "postgres")
+    for node in nodes:
+        await cluster.restart(node)
+    await assert_wallet_is_usable(cluster, 123)
+
+
+async def test_pg_upgrade_keeps_the_ledger(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    """pg_upgrade accepts the same major version as both the old and the new one."""
+    cluster = await start_cluster(ledger="postgres", router_count=0)
+    await cluster.create_wallet(123, "saved")
+    primary, *standbys = await wait_until_fully_replicated(cluster)
+    for node in (standbys[0], primary, standbys[1]):
+        node.send_signal(signal.SIGTERM)
+        await node.wait_for_exit()
+
+    directory = primary.data_directory / "servers"
+    variables = {"OLD_BINDIR": str(find_postgres_directory()), "TMPDIR": str(work_directory)}
+    await run_commands(read_commands("Upgrade PostgreSQL to a new major version"), directory, directory, **variables)
+    for node in standbys:
+        await cluster.restart(node, disk="empty")
+    await cluster.restart(primary)
+    await assert_wallet_is_usable(cluster, 123)
