@@ -1,0 +1,28 @@
+# consensus-1: replaced members elected a second leader
+
+Found by the independent tester of replication (a model).
+
+## How it showed
+Three drained routers started again, two of them wiped. A stream of 258 delivered tokens ended with 3.
+
+## Cause
+An empty member recovered from the term report of another empty member.
+
+## Fix
+An empty directory gets a random disk id, which is part of each boot id. A member whose generation names another disk is marked
+as new, durably, until it has recovered. Two such members ignore each other's reports.
+
+Rejected on paper: treating every member without a log as new, which strands a segment after a power failure before the
+followers' first write; and restricting only elections, because a paused former leader needs none.
+
+## Tests
+`test_journal_identities.py`, `identity_faults.py`, `test_disk_id.py`. The model's mode `new_disks` wipes any number of
+processes, and finds two leaders in 13 steps without the rule. Four processes did not finish in 4 minutes or 8 GB, so only the
+simulator covers the replacement of all three members.
+
+## Cost and limits
+Partly fixed: backups restored on former members look to them like a plain restart, so they still count as old disks.
+
+An open segment that loses two disks now waits for `force-close`, even under a live leader. Seed 18 of `journal_faults.py`
+showed a second case: a segment that never committed returned on an old disk after both other disks had been replaced. Its
+members cannot tell that from this bug, so that simulation now forces such a segment closed. These segments do not fail `/readyz`.
