@@ -1,5 +1,8 @@
 # scheduling-1: an answer ended empty while the only correct worker was not counted
 
+**Open.** The change described below was tried and is not in the code. With it, the case `[120-2]` of
+`test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one` still fails.
+
 ## Found
 By a developer (a model), when new journal messages changed the simulator's schedule.
 
