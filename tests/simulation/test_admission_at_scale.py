@@ -45,6 +45,8 @@ FLOODER_ID = "flooder"
 
 
 class Session:
+    connection = SimpleNamespace(credential_id="")
+
     def __init__(self, fleet, pool, worker):
         self._fleet, self._pool, self._worker = fleet, pool, worker
 
