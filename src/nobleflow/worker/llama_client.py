@@ -1,6 +1,7 @@
 """The requests that a worker makes to llama.cpp's llama-server."""
 
 from typing import Any, TypeVar
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -47,6 +48,8 @@ class ServerProperties(Struct):
     total_slots: int
     model_path: str
     chat_template: str
+    media_marker: str = ""
+    """Random in each run of the server, so it reveals a restart between two polls."""
 
     @property
     def context_tokens(self) -> int:
@@ -120,6 +123,10 @@ class LlamaClient:
         self._url = url.rstrip("/")
         # An idle connection occupies one of the server's threads, and the server closes it without warning.
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(force_close=True))
+
+    @property
+    def port(self) -> int | None:
+        return urlsplit(self._url).port
 
     async def aclose(self) -> None:
         await self._session.close()

@@ -17,6 +17,7 @@ from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, LlamaServerError, ServerProperties
+from nobleflow.worker.llama_process import is_newer_than_server
 
 _QUESTION = ChatMessage("user", " Why do tides turn? 🌊 東京")
 _ANSWER = ChatMessage("assistant", "<think>\nGravity.\n</think>\n\nThe moon.")
@@ -87,8 +88,11 @@ async def identify_model(client: LlamaClient, properties: ServerProperties, mode
     try:
         with path.open("rb") as file:
             digest = await asyncio.to_thread(hashlib.file_digest, file, "sha256")
+        is_replaced = is_newer_than_server(path, client.port, properties.model_path)
     except OSError as error:
         raise LlamaServerError(f"cannot read the server's model file; give --model-file: {error}") from error
+    if is_replaced:
+        raise LlamaServerError(f"model_file={path} has changed since llama-server loaded it; restart llama-server")
     prompts = [await _tokenize_sample(client, properties, messages) for messages in _SAMPLE_CONVERSATIONS]
     return ModelIdentity(digest, properties.chat_template, prompts)
 

@@ -1,5 +1,8 @@
 """The fingerprint, vocabulary and reasoning format that `nobleflow fingerprint` takes from llama-server."""
 
+import asyncio
+import subprocess
+import sys
 import tomllib
 
 import msgspec
@@ -8,6 +11,7 @@ import pytest
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.router.vocabulary_files import read_model_vocabulary
+from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from nobleflow.worker.llama_model import identify_model
 from tests.integration.commands import run_command
 from tests.support import get_token_bytes
@@ -20,6 +24,20 @@ async def get_fingerprint(client, model_file=None):
 
 async def test_fingerprint_is_that_of_release_0_2_0(client):
     assert await get_fingerprint(client) == "287d804b6d45a1c4ae906d73acd4d24a"
+
+
+async def test_model_file_that_was_replaced_under_a_running_server_is_refused(client, tmp_path, monkeypatch):
+    program = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
+    (tmp_path / "llama-server").symlink_to(sys.executable)
+    command = [tmp_path / "llama-server", "-u", "-c", program]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        monkeypatch.setattr(LlamaClient, "port", int(process.stdout.readline()), raising=False)
+        await get_fingerprint(client)
+        await asyncio.sleep(1.2)
+        (tmp_path / "download").write_bytes(b"other weights")
+        (tmp_path / "download").replace(tmp_path / "model.gguf")
+        with pytest.raises(LlamaServerError, match="restart llama-server"):
+            await get_fingerprint(client)
 
 
 async def test_fingerprint_covers_the_weights_and_everything_that_changes_the_prompt(server, client, tmp_path):
