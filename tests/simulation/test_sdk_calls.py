@@ -1,6 +1,8 @@
 """Calls of an OpenAI SDK, which has no idempotency key, do not affect each other's answers and charges."""
 
-from tests.simulation.test_undelivered_answers import create_cluster
+import pytest
+
+from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
 
 def test_request_after_a_close_is_not_shortened_by_the_closed_request():
@@ -15,3 +17,49 @@ def test_request_after_a_close_is_not_shortened_by_the_closed_request():
     cluster.run_until(lambda: following.is_finished)
 
     assert following.end == ("stop", 60)
+
+
+@pytest.mark.parametrize("api", ["chat", "responses"])
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize("refusal_count", [1, 2])
+def test_retry_of_a_refused_request_gets_its_own_answer_at_any_router(api, is_streaming, refusal_count):
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("limited", 100_000)
+    cluster.ledger.state.wallets["limited"].concurrency_limit = 1
+    fields = {"wallet_id": "limited", "api": api, "is_streaming": is_streaming, "is_sdk": True, "answer_length": 5}
+    earlier = cluster.open_stream(**fields)
+    cluster.advance_time(3)
+    other = cluster.open_stream(wallet_id="limited", answer_length=200)
+    cluster.run_until(lambda: other.token_times)
+
+    call = cluster.send_request(earlier.request, cluster.routers[0])
+    for index in range(refusal_count):
+        cluster.run_until(lambda: call.is_finished)
+        assert call.error.code == "concurrency_limit"
+        if index == refusal_count - 1:
+            cluster.ledger.state.wallets["limited"].concurrency_limit = None
+        call.error = None
+        call.connect(cluster.routers[index + 1])
+    cluster.run_until(lambda: call.is_finished)
+
+    assert call.end == ("stop", 5)
+    assert call.receipt != earlier.receipt
+
+
+def test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stopped():
+    cluster = create_cluster()
+    fields = {**WHOLE_ANSWER, "is_sdk": True, "answer_length": 200}
+    call = cluster.open_stream(**fields)
+    cluster.advance_time(0.3)
+    stopped = cluster.send_request(call.request)
+    cluster.advance_time(0.3)
+    stopped.disconnect()
+    cluster.run_until(lambda: call.is_finished)
+
+    lost_receipt, call.receipt, call.end = call.receipt, None, None
+    cluster.advance_time(0.4)
+    call.connect()
+    cluster.run_until(lambda: call.is_finished)
+    cluster.advance_time(1)
+
+    assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (200, 0))

@@ -5,7 +5,7 @@ from importlib.util import find_spec
 from nobleflow.network.errors import ConfigError
 
 _CLI_MODULES = ("typer",)
-_WORKER_MODULES = (*_CLI_MODULES, "picows")
+_WORKER_MODULES = (*_CLI_MODULES, "picows", "psutil")
 _ROUTER_MODULES = (
     *_WORKER_MODULES,
     "asyncpg",
@@ -13,7 +13,6 @@ _ROUTER_MODULES = (
     "httptools",
     "numba",
     "prometheus_client",
-    "psutil",
     "uvloop",
 )
 

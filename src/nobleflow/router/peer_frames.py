@@ -11,6 +11,7 @@ from functools import lru_cache
 
 import msgspec
 
+from nobleflow.api.attempt_outcomes import OutcomeMessage
 from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.router.core import PeerMessage
 from nobleflow.router.peer_calls import PeerCall, PeerReply
@@ -32,7 +33,7 @@ class _Tagged(msgspec.Struct, array_like=True):
     tag: str
 
 
-PeerFrame = CoreBatch | MembershipMessage | PeerCall | PeerReply
+PeerFrame = CoreBatch | MembershipMessage | PeerCall | PeerReply | OutcomeMessage
 
 encode_peer_frame = msgspec.msgpack.Encoder().encode
 _decode_frame: Callable[[bytes], PeerFrame] = msgspec.msgpack.Decoder(PeerFrame).decode

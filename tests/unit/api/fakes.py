@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import socket
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
@@ -12,6 +13,7 @@ from typing import Any
 
 import aiohttp
 
+from nobleflow.api.attempt_outcomes import OutcomeDirectory
 from nobleflow.api.context import ApiContext
 from nobleflow.api.server import ApiServer
 from nobleflow.cluster.interface import ProcessInfo
@@ -227,6 +229,9 @@ class FakeLedger:
         self.is_available = True
         self._state = LedgerState()
 
+    def get_receipt_time(self) -> float:
+        return UNIX_TIME
+
     def get_outage_seconds(self) -> float:
         return 0.0 if self.is_available else 10.0
 
@@ -282,6 +287,7 @@ async def serve_api(
         membership=FakeMembership(),
         process=PROCESSES[0],
         ledger=FakeLedger(),
+        attempt_outcomes=OutcomeDirectory(PROCESSES[0].process_id, FakeMembership(), time, None),
         secrets=SECRETS,
         models=[MODEL],
         **options,

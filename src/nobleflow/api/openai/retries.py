@@ -1,7 +1,8 @@
 """Makes the official SDKs' automatic retries idempotent, although they send no idempotency key.
 
 The key is derived from the request's body. A first attempt always starts a stream and takes the key over, so a
-deliberate repeat gets a new answer. A retry attaches to the stream that holds the key.
+deliberate repeat gets a new answer. A retry attaches to the stream that holds the key, unless the outcome of the
+previous attempt shows that this is another call's stream.
 
 Our transports generate a key for each call, and number its attempts in ATTEMPT_HEADER. The application never sees that
 key, so such a request is treated like one without a key.
@@ -12,58 +13,107 @@ from functools import partial
 
 import msgspec
 
+from nobleflow.api.attempt_outcomes import AttemptOutcomes
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
-from nobleflow.api.validation import get_idempotency_key
+from nobleflow.api.validation import get_idempotency_key, parse_offset
+from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
+from nobleflow.streams.interface import StreamSink
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
 
 
-def choose_idempotency_key(request: Request, api_key: ApiKey, body: msgspec.Struct) -> str | None:
-    """Return the client's own key, else a derived one for an official SDK, else None."""
-    if not _uses_derived_key(request):
-        return get_idempotency_key(request)
-    digest = hashlib.sha256(f"{api_key.key_id} {request.head.path} ".encode())
-    digest.update(msgspec.json.encode(body))
-    return f"sdk-{digest.hexdigest()[:32]}"
+class CallAttempt:
+    """One HTTP request of an SDK's call."""
 
+    def __init__(self, request: Request, api_key: ApiKey, body: msgspec.Struct) -> None:
+        self._request = request
+        self._wallet_id = api_key.wallet_id
+        self._previous_outcomes = AttemptOutcomes()
+        self._retry_count: int | None = None
+        """Set only if the key is derived."""
+        self.idempotency_key = get_idempotency_key(request)
+        """The client's own key, else a derived one for an official SDK, else None."""
+        if self.idempotency_key is None and _RETRY_COUNT_HEADER in request.head.headers:
+            self._retry_count = parse_offset("X-Stainless-Retry-Count", request.head.headers[_RETRY_COUNT_HEADER])
+            digest = hashlib.sha256(f"{api_key.key_id} {request.head.path} ".encode())
+            digest.update(msgspec.json.encode(body))
+            self.idempotency_key = f"sdk-{digest.hexdigest()[:32]}"
 
-async def choose_reader_opener(request: Request, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
-    """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
-    stream_service, headers = request.context.stream_service, request.head.headers
-    attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
-    if not new_stream.is_background:
-        new_stream.is_buffered = not is_streaming
-        new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
-    if attempt_index is None:
-        return partial(stream_service.create_stream, new_stream)
-    record_transport_attempt(request, new_stream)
-    if attempt_index != "0" and (receipt := await _find_usable_stream(request, new_stream)):
-        return partial(stream_service.rejoin_stream, receipt, new_stream)
-    # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
-    replaces_key = new_stream.transport_attempt != "first"
-    new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)
-    return partial(stream_service.create_stream, new_stream)
+    async def find_previous_attempt(self) -> None:
+        """Call it before any step that may refuse the request for a passing reason."""
+        if self._retry_count is None:
+            return
+        directory = self._request.context.attempt_outcomes
+        if self._retry_count:
+            self._previous_outcomes = await directory.take_outcomes(self._format_attempt_id(self._retry_count - 1))
+        if not self._retry_count or self._previous_outcomes.refusal_count:
+            attempt_id = self._format_attempt_id(self._retry_count)
+            self._request.record_refusal = partial(directory.add_outcomes, attempt_id, AttemptOutcomes(refusal_count=1))
 
+    async def choose_reader_opener(self, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
+        """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
+        request = self._request
+        stream_service, headers = request.context.stream_service, request.head.headers
+        attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
+        if not new_stream.is_background:
+            new_stream.is_buffered = not is_streaming
+            new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
+        if attempt_index is None:
+            return partial(stream_service.create_stream, new_stream)
+        record_transport_attempt(request, new_stream)
+        may_have_stream = attempt_index != "0" and not self._previous_outcomes.refusal_count
+        if may_have_stream and (receipt := await self._find_usable_stream(new_stream)):
+            return partial(stream_service.rejoin_stream, receipt, new_stream)
+        # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
+        replaces_key = new_stream.transport_attempt != "first"
+        new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)
+        return lambda sink: stream_service.create_stream(new_stream, _AcceptanceObserver(request, sink))
 
-def _uses_derived_key(request: Request) -> bool:
-    return _RETRY_COUNT_HEADER in request.head.headers and "idempotency-key" not in request.head.headers
+    def record_whole_answer(self, receipt: str, end: StreamEnd) -> None:
+        context = self._request.context
+        if self._retry_count is not None and not _is_cut_short(end):
+            outcomes = AttemptOutcomes(completed_receipt=receipt, completed_at=context.ledger.get_receipt_time())
+            context.attempt_outcomes.add_outcomes(self._format_attempt_id(self._retry_count), outcomes)
 
+    def _format_attempt_id(self, retry_count: int) -> str:
+        return f"{self.idempotency_key} {retry_count} {self._wallet_id}"
 
-async def _find_usable_stream(request: Request, new_stream: NewStream) -> str | None:
-    """Return the receipt of the key's stream, starting one if there is none; None if it is gone or cut short."""
-    sink = AcceptanceSink(request)
-    try:
-        await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
-        summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
-    except RequestError as error:
-        if error.code in ("expired", "not_found"):
-            return None
-        raise
-    end = summary.end
-    if end is not None and (end.reason in ("cancelled", "abandoned") or (end.is_interrupted and not end.token_count)):
+    async def _find_usable_stream(self, new_stream: NewStream) -> str | None:
+        """Return the receipt of the call's stream, starting one if there is none; None if it is gone or cut short."""
+        request, outcomes = self._request, self._previous_outcomes
+        sink = AcceptanceSink(request)
+        try:
+            await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
+            summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
+            if summary.end is None or not _is_cut_short(summary.end):
+                return sink.info.receipt
+            # An identical request took the key over while the call ran, and was then stopped.
+            if outcomes.completed_receipt and sink.info.created_at <= outcomes.completed_at:
+                await query_stream(request, outcomes.completed_receipt, new_stream.wallet_id)
+                return outcomes.completed_receipt
+        except RequestError as error:
+            if error.code not in ("expired", "not_found"):
+                raise
         return None
-    return sink.info.receipt
+
+
+class _AcceptanceObserver:
+    """Implements StreamSink. An error that follows the acceptance is no refusal, because the call has a stream."""
+
+    __slots__ = ("_request", "_sink", "end", "fail", "is_resumable")
+
+    def __init__(self, request: Request, sink: StreamSink) -> None:
+        self._request, self._sink = request, sink
+        self.end, self.fail, self.is_resumable = sink.end, sink.fail, sink.is_resumable
+
+    def start(self, info: StreamInfo, output: TokenOutput) -> None:
+        self._request.record_refusal = None
+        self._sink.start(info, output)
+
+
+def _is_cut_short(end: StreamEnd) -> bool:
+    return end.reason in ("cancelled", "abandoned") or (end.is_interrupted and not end.token_count)

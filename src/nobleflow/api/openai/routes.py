@@ -18,7 +18,7 @@ from nobleflow.api.openai.response_encoding import (
     build_ended_response,
     build_response,
 )
-from nobleflow.api.openai.retries import choose_idempotency_key, choose_reader_opener
+from nobleflow.api.openai.retries import CallAttempt
 from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
@@ -39,6 +39,8 @@ async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
     body.validate_features(get_model(request.context, body.model))
+    attempt = CallAttempt(request, api_key, body)
+    await attempt.find_previous_attempt()
     messages = body.list_messages()
     reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     new_stream = build_new_stream(
@@ -47,10 +49,10 @@ async def create_chat_completion(request: Request) -> Response | None:
         body,
         messages=messages,
         max_tokens=body.max_completion_tokens or body.max_tokens,
-        idempotency_key=choose_idempotency_key(request, api_key, body),
+        idempotency_key=attempt.idempotency_key,
         attributes=msgspec.msgpack.encode(StreamAttributes(reasoning=reasoning)) if reasoning else b"",
     )
-    open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
+    open_reader = await attempt.choose_reader_opener(new_stream, is_streaming=bool(body.stream))
     if body.stream:
         includes_usage = bool(body.stream_options and body.stream_options.include_usage)
         encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
@@ -58,6 +60,7 @@ async def create_chat_completion(request: Request) -> Response | None:
         EventStreamSink(request, encoder).attach_reader(open_reader)
         return None
     answer = await wait_for_answer(request, new_stream, open_reader)
+    attempt.record_whole_answer(answer.info.receipt, answer.stream_end)
     if not has_finish_reason(answer.stream_end):
         raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_completion(answer.info, answer.get_text(), answer.stream_end))
@@ -81,6 +84,8 @@ async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
     body.validate_features(get_model(request.context, body.model))
+    attempt = CallAttempt(request, api_key, body)
+    await attempt.find_previous_attempt()
     messages = await build_messages(request, api_key.wallet_id, body)
     reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
     attributes = StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning, bool(body.instructions))
@@ -91,11 +96,11 @@ async def create_response(request: Request) -> Response | None:
         messages=messages,
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
-        idempotency_key=choose_idempotency_key(request, api_key, body),
+        idempotency_key=attempt.idempotency_key,
         attributes=msgspec.msgpack.encode(attributes),
     )
     new_stream.keeps_prompt = body.store is not False
-    open_reader = await choose_reader_opener(request, new_stream, is_streaming=bool(body.stream))
+    open_reader = await attempt.choose_reader_opener(new_stream, is_streaming=bool(body.stream))
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
@@ -110,6 +115,7 @@ async def create_response(request: Request) -> Response | None:
                 return await _describe_response(request, summary)
         return build_json_response(build_response(acceptance.info, "queued"))
     answer = await wait_for_answer(request, new_stream, open_reader)
+    attempt.record_whole_answer(answer.info.receipt, answer.stream_end)
     if answer.stream_end.is_failed:
         raise build_early_end_error(request, answer.info, answer.stream_end)
     return build_json_response(build_ended_response(answer.info, answer.get_text(), answer.stream_end))

@@ -1,0 +1,43 @@
+# known-1: after a 429, an SDK's retry returned an earlier call's answer
+
+## Found by
+
+known-1, independent tester of the known and suspected bugs (a model).
+
+## How it showed
+
+A call repeated an earlier prompt, as Regenerate does, and got 429. Its retry returned the earlier call's id and "random
+password".
+
+## Cause
+
+The SDKs send no key, so the router derives one from the body. A first attempt takes that key over only if it is
+accepted. After a refusal, the key still named the earlier stream.
+
+## Fix
+
+A router that answers 429 or 503 to a call that has no stream tells three processes, chosen by rendezvous hashing of the
+key and the attempt's index. A retry asks them first, on whichever router it arrives. If it finds a refusal, it uses
+that up and acts as a first attempt. An error after the acceptance is not recorded, because that call has a stream,
+which may be charged.
+
+One case cannot be fixed. If a first attempt never reaches a router, the routers see exactly what they see when the
+earlier call's response was lost: one answered first attempt, then a retry. A new answer would charge the second history
+twice, and the old answer is wrong in the first. The routers keep choosing the old answer, which is free. A refusal by a
+router that is cut off, or that has not read the body, is not recorded either.
+
+## Other attempts and options
+
+Considered and not built: Unbinding the key in the ledger fails when the refusal is the ledger's overload, and would
+lose the stream of a running identical call. `X-Should-Retry: false` on every refusal is safe, but turns each overload
+into an error of the application. A broadcast costs a message to every process for each refusal, and may take longer
+than the SDK's first backoff of 0.4 s.
+
+## Test
+
+`tests/simulation/test_sdk_calls.py`: `test_retry_of_a_refused_request_gets_its_own_answer_at_any_router`.
+
+## Cost
+
+Three small messages for each such refusal, and a round trip for each keyless retry, which waits up to 0.3 s for a
+silent holder. Each process keeps at most 20,000 entries. CPU was not measured.
