@@ -65,8 +65,8 @@ class CallAttempt:
         if attempt_index is None:
             return partial(stream_service.create_stream, new_stream)
         record_transport_attempt(request, new_stream)
-        may_have_stream = attempt_index != "0" and not self._previous_outcomes.refusal_count
-        if may_have_stream and (receipt := await self._find_usable_stream(new_stream)):
+        if attempt_index != "0" and (receipt := await self._find_usable_stream(new_stream)):
+            request.record_refusal = None
             return partial(stream_service.rejoin_stream, receipt, new_stream)
         # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
         replaces_key = new_stream.transport_attempt != "first"
@@ -89,6 +89,9 @@ class CallAttempt:
         try:
             await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
             summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
+            # An open stream is still joined: the refusal may be another call's, and this one would then pay twice.
+            if outcomes.refusal_count and summary.is_settled:
+                return None
             if summary.end is None or not _is_cut_short(summary.end):
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
