@@ -18,8 +18,8 @@ accepted. After a refusal, the key still named the earlier stream.
 
 A router that answers 429 or 503 to a call that has no stream tells three processes, chosen by rendezvous hashing of the
 key and the attempt's index. A retry asks them first, on whichever router it arrives. If it finds a refusal, it uses
-that up and acts as a first attempt. An error after the acceptance is not recorded, because that call has a stream,
-which may be charged.
+that up, and starts a new stream if the key's stream is settled. An error after the acceptance is not recorded, because
+that call has a stream, which may be charged.
 
 One case cannot be fixed. If a first attempt never reaches a router, the routers see exactly what they see when the
 earlier call's response was lost: one answered first attempt, then a retry. A new answer would charge the second history
@@ -27,6 +27,10 @@ twice, and the old answer is wrong in the first. The routers keep choosing the o
 router that is cut off, or that has not read the body, is not recorded either.
 
 ## Other attempts and options
+
+The first version started a new stream after every refusal. The simulator's seed `clients 17` failed: of several
+identical calls, one was refused and gave up, and the retry of an accepted one used up that refusal and left its own
+stream. So a retry still joins an open stream, and identical calls that overlap can still share an answer.
 
 Considered and not built: Unbinding the key in the ledger fails when the refusal is the ledger's overload, and would
 lose the stream of a running identical call. `X-Should-Retry: false` on every refusal is safe, but turns each overload
