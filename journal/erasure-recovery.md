@@ -18,10 +18,12 @@ A new copy is *unverified*, and is not served. The catalog stores that. It becom
 holder, or of all holders, or by `segment force-close`.
 
 A holder may have missed a deletion after a restart, after a stall of 2 s, or if two other holders fell silent within 5 s of
-each other. It then asks them, and keeps serving. If one of them has no verified copy, it becomes unverified too.
+each other. It then asks them, and keeps serving. If one of them started on an empty disk, the copy is *suspended*: it is
+not served until another intact holder, or every holder, has answered.
 
 ## What remains
 - A holder that reaches no other still serves what was deleted in its absence. So do new holders that copy from it, if both
   holders of the deletion are down.
 - A disk that is restored from an old image looks verified. With the second holder down, it undoes the deletion until that returns.
+- An emptied disk that restarts again before it hears of the segment no longer reports the loss.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

@@ -4,6 +4,7 @@ from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, build_refusal
 from tests.integration.test_router_loss import list_replicas
 from tests.integration.test_segment_progress import break_disk
+from tests.support import wait_until
 
 
 async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_released(start_probe):
@@ -19,6 +20,8 @@ async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_re
     arguments = ["drain", old_routers[0].node_id, "--force", "--data-dir", cluster.config.directory]
     assert "segment force-close" in (await run_command(*arguments, expected_code=1)).stderr
     [segment] = (await run_json_command(cluster, "status", expected_code=4))["unavailable_segments"]
+    unused_serial = f"{int(segment, 16) ^ 1 << 40:016x}"
+    await run_command("segment", "force-close", unused_serial, *arguments[2:], expected_code=1)
 
     result = await run_json_command(cluster, "segment", "force-close", segment, "--force")
     assert (result["outcome"], result["released_reservation_count"]) == ("released", 1)
@@ -36,6 +39,12 @@ async def test_drain_does_not_stop_a_router_before_the_others_have_its_answers(s
     with break_disk(incomplete, "hung"):
         await probe.cancel_stream(stream)
         await probe.wait_for_segment_phase(stream, "closed")
+
+        async def is_degraded():
+            status = await probe.get_document("/admin/status", token=cluster.admin_token)
+            return status["totals"]["degraded_segment_count"]
+
+        await wait_until(is_degraded, interval_seconds=0.2)
         options = ["--force", "--timeout-seconds", 10, "--data-dir", cluster.config.directory]
         assert "keeps running" in (await run_command("drain", removed.node_id, *options, expected_code=1)).stderr
         assert removed.is_running

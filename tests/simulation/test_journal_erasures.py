@@ -5,6 +5,7 @@ import pytest
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.messages import ItemsErased
 from nobleflow.journal.storage import ReplaceFile, StorageCompletion
+from nobleflow.router.segment_copies import list_copy_states
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_closing import close_segment, fill_segment, has_log_payload
@@ -156,3 +157,51 @@ def test_deleted_prompt_leaves_the_log_of_a_full_disk(is_closed):
     full.restart()
     cluster.advance_time(5)
     assert leader.read_archive(segment_id) == [None, b"kept"]
+
+
+def test_two_intact_holders_do_not_wait_for_a_replaced_one():
+    cluster = JournalCluster(node_count=4)
+    emptied, replaced, *intact_nodes = cluster.nodes
+    segment_id = emptied.open_segment(replaced, intact_nodes[0])
+    cluster.commit_entry(segment_id, b"kept")
+    emptied.journal.close_segment(segment_id)
+    cluster.advance_time(2)
+    replaced.crash()
+    emptied.journal.add_holder(segment_id, intact_nodes[1].process_id)
+    cluster.advance_time(3)
+    emptied.restart(MemoryDisk())
+    for node in intact_nodes:
+        node.restart()
+    cluster.is_dropped = lambda packet: emptied not in (packet.sender, packet.receiver)
+    cluster.advance_time(1)
+    cluster.isolate()
+
+    cluster.run_until(lambda: all(is_served(node, segment_id) for node in (emptied, *intact_nodes)))
+
+
+def test_member_that_missed_a_whole_segment_is_no_lost_disk():
+    cluster = JournalCluster()
+    crashed, restarted, absent = cluster.nodes
+    cluster.advance_time(1)
+    absent.crash()
+    segment_id = crashed.open_segment(restarted, absent)
+    cluster.commit_entry(segment_id, b"kept")
+    crashed.journal.close_segment(segment_id)
+    cluster.advance_time(2)
+    crashed.crash()
+    restarted.restart()
+    absent.start()
+
+    cluster.run_until(lambda: is_served(restarted, segment_id) and is_served(absent, segment_id))
+
+
+def test_archive_counts_as_incomplete_only_once_its_write_stalls():
+    cluster = JournalCluster()
+    segment_id, node = fill_segment(cluster, [b"kept"]), cluster.nodes[0]
+    cluster.advance_time(2)
+    node.stalled_queues.add("archive")
+    node.journal.close_segment(segment_id)
+    cluster.advance_time(0.1)
+    assert list_copy_states(node.journal, ()) == {segment_id: "closed"}
+    cluster.advance_time(1)
+    assert list_copy_states(node.journal, ()) == {segment_id: "writing"}

@@ -3,7 +3,7 @@
 import msgspec
 
 from nobleflow.journal.archive import IndexLocation
-from nobleflow.journal.erasures import Erasures
+from nobleflow.journal.erasures import CopyTrust, Erasures
 from nobleflow.journal.records import (
     FILE_HEADER_BYTES,
     add_checksum,
@@ -41,7 +41,7 @@ class Catalog(msgspec.Struct, array_like=True):
     erasures: dict[SegmentId, Erasures] = {}
     retained_serials: SerialSet = msgspec.field(default_factory=SerialSet)
     """The cluster's segments that have committed an entry and have no tombstone, wherever they are stored."""
-    unverified_ids: dict[SegmentId, None] = {}
+    unverified_ids: dict[SegmentId, CopyTrust] = {}
     """The copies that are not served, because they may lack a confirmed deletion."""
     item_countdowns: dict[SegmentId, list[tuple[float, bytes]]] = {}
     """For each open segment, bitmaps of its items after their remaining retention in seconds, the oldest first."""

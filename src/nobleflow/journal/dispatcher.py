@@ -159,7 +159,7 @@ class MessageDispatcher:
             has_leader = isinstance(message, Append | SnapshotOffer)
             if not (is_first_member or has_leader) and self._horizons.refuse_segment(sender, segment_id):
                 return
-            self._store.set_verified(segment_id, is_verified=is_first_member)
+            self._store.set_trust(segment_id, "verified" if is_first_member else self._store.initial_trust)
             replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
         elif configuration != known:
             replica.adopt_configuration(configuration)
@@ -239,7 +239,7 @@ class MessageDispatcher:
         self._store.add_holders(notice.segment_id, notice.added_ids)
         if replica is None:
             if is_new:
-                self._store.set_verified(notice.segment_id, is_verified=False)
+                self._store.set_trust(notice.segment_id, self._store.initial_trust)
                 self._store.adopt_closed_segment(notice, keeps_items=False)
         elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
             replica.close_notice = notice

@@ -1,7 +1,7 @@
 """Keeps a copy that may lack a confirmed deletion from being served. See journal/erasure-recovery.md.
 
 Two holders store each deletion, so a holder that was absent learns it from either of the others. That fails if one of
-them has lost its disk. The copy is then unverified, as a new copy is, until a verified holder or all holders answer.
+them has lost its disk. The copy is then suspended until another intact holder, or every holder, has answered.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -9,6 +9,7 @@ from math import inf
 
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
+from nobleflow.journal.erasures import CopyTrust
 from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.clock import Clock
@@ -60,32 +61,38 @@ class ErasureRecovery:
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""
         self._awaited_ids.pop(segment_id, None)
-        self._store.set_verified(segment_id, is_verified=True)
+        self._store.set_trust(segment_id, "verified")
 
     def receive_query(self, sender: ProcessId, query: ErasureQuery) -> None:
         self._detect_stall()
         reply = ErasureReply(query.boot_id, [])
-        for segment_id, is_verified in query.segments:
+        for segment_id, trust in query.segments:
             if self._store.get_phase(segment_id) == "deleted":
                 self._context.send_message(sender, SegmentDeleted(segment_id))
                 continue
-            if not is_verified and sender in self._awaited_ids.get(segment_id, ()):
-                self._store.set_verified(segment_id, is_verified=False)
-            reply.segments.append((segment_id, self._is_verified(segment_id), self._store.get_erasures(segment_id)))
+            self._check_loss(sender, segment_id, trust)
+            reply.segments.append((segment_id, self._get_trust(segment_id), self._store.get_erasures(segment_id)))
         self._context.send_message(sender, reply)
 
     def receive_reply(self, sender: ProcessId, reply: ErasureReply) -> None:
         if reply.querier_boot_id != self._context.member.boot_id:
             return
-        for segment_id, is_verified, erasures in reply.segments:
+        for segment_id, trust, erasures in reply.segments:
             if (awaited_ids := self._awaited_ids.get(segment_id)) is None:
                 continue
             self._store.add_erasures(segment_id, erasures)
-            if is_verified or awaited_ids.intersection(self._list_peers(segment_id)) <= {sender}:
+            are_both_intact = trust == "suspended" and self._get_trust(segment_id) in ("verified", "suspended")
+            is_last_answer = awaited_ids.intersection(self._list_peers(segment_id)) <= {sender}
+            if trust == "verified" or are_both_intact or is_last_answer:
                 self.accept_copy(segment_id)
-            elif sender in awaited_ids:
-                awaited_ids.remove(sender)
-                self._store.set_verified(segment_id, is_verified=False)
+            else:
+                self._check_loss(sender, segment_id, trust)
+                awaited_ids.discard(sender)
+
+    def _check_loss(self, sender: ProcessId, segment_id: SegmentId, sender_trust: CopyTrust) -> None:
+        is_awaited = sender in self._awaited_ids.get(segment_id, ())
+        if sender_trust == "lost" and is_awaited and self._get_trust(segment_id) == "verified":
+            self._store.set_trust(segment_id, "suspended")
 
     def _detect_stall(self) -> None:
         checked_at, self._checked_at = self._checked_at, self._clock.monotonic()
@@ -108,10 +115,10 @@ class ErasureRecovery:
                 self._awaited_ids.setdefault(segment_id, set()).update(silent_ids)
 
     def _send_queries(self, segment_ids: Iterable[SegmentId]) -> None:
-        segments_by_peer: dict[ProcessId, list[tuple[SegmentId, bool]]] = {}
+        segments_by_peer: dict[ProcessId, list[tuple[SegmentId, CopyTrust]]] = {}
         for segment_id in segment_ids:
             for peer_id in filter(self._alive_ids.__contains__, self._list_peers(segment_id)):
-                segments_by_peer.setdefault(peer_id, []).append((segment_id, self._is_verified(segment_id)))
+                segments_by_peer.setdefault(peer_id, []).append((segment_id, self._get_trust(segment_id)))
         for peer_id, segments in segments_by_peer.items():
             self._context.send_message(peer_id, ErasureQuery(self._context.member.boot_id, segments))
 
@@ -122,5 +129,7 @@ class ErasureRecovery:
     def _has_copy(self, segment_id: SegmentId) -> bool:
         return segment_id in self._replicas or segment_id in self._store.catalog.markers
 
-    def _is_verified(self, segment_id: SegmentId) -> bool:
-        return self._has_copy(segment_id) and segment_id not in self._unverified_ids
+    def _get_trust(self, segment_id: SegmentId) -> CopyTrust:
+        if not self._has_copy(segment_id):
+            return self._store.initial_trust
+        return self._unverified_ids.get(segment_id, "verified")

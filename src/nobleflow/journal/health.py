@@ -82,6 +82,9 @@ class MonitoredStorage:
     def is_slow(self) -> bool:
         return self._clock.now < self._healthy_time
 
+    def get_wait_seconds(self, queue: StorageQueue) -> float:
+        return self._clock.now - self._submit_times.get(queue, self._clock.now)
+
     def is_busy(self, queue: StorageQueue) -> bool:
         return queue in self._submit_times
 

@@ -200,8 +200,11 @@ class Journal:
     def has_closed_archive(self, segment_id: SegmentId) -> bool:
         return self._store.get_phase(segment_id) == "closed"
 
-    def is_archive_durable(self, segment_id: SegmentId) -> bool:
-        return not self._store.archives[segment_id].buffer
+    def is_archive_write_stalled(self, segment_id: SegmentId) -> bool:
+        """Every close leaves bytes in memory for a moment, while the log still has them."""
+        storage = self._context.storage
+        is_slow = storage.get_wait_seconds("archive") > self._context.config.journal_slow_write_seconds
+        return bool(self._store.archives[segment_id].buffer) and (is_slow or not storage.is_healthy())
 
     def get_tombstones(self) -> SerialSet:
         return SerialSet(self._store.catalog.tombstones.ranges)

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from nobleflow.journal.boots import Incarnations
-from nobleflow.journal.erasures import Erasures
+from nobleflow.journal.erasures import CopyTrust, Erasures
 from nobleflow.journal.voter_configuration import ProcessIdField, VoterConfiguration
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SEGMENT_ID_BYTES
 
@@ -239,13 +239,12 @@ class ItemsErased(JournalMessageBase, tag="je"):
 
 class ErasureQuery(msgspec.Struct, array_like=True, gc=False, tag="jeq"):
     boot_id: int
-    segments: list[tuple[SegmentIdField, bool]]
-    """Each with whether the sender has a verified copy."""
+    segments: list[tuple[SegmentIdField, CopyTrust]]
 
 
 class ErasureReply(msgspec.Struct, array_like=True, gc=False, tag="jer"):
     querier_boot_id: int
-    segments: list[tuple[SegmentIdField, bool, Erasures]]
+    segments: list[tuple[SegmentIdField, CopyTrust, Erasures]]
 
 
 JournalMessage = (

@@ -11,7 +11,7 @@ from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.operations import ForceCloseResult, SegmentMember, SegmentReport
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
-from nobleflow.journal.tombstones import build_serial_set
+from nobleflow.journal.tombstones import SerialSet, build_serial_set
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
     SEGMENT_ID_BYTES,
@@ -22,9 +22,17 @@ from nobleflow.protocol.identifiers import (
     parse_receipt,
 )
 from nobleflow.protocol.ledger import ListReceipts, ReleaseSegment
-from nobleflow.router.peer_calls import ForceCloseSegment, GetStatus, InspectSegment, PeerCaller, StoreTombstones
+from nobleflow.router.peer_calls import (
+    ForceCloseSegment,
+    GetInventory,
+    GetStatus,
+    InspectSegment,
+    PeerCaller,
+    StoreTombstones,
+)
 from nobleflow.router.process_status import ProcessStatus
 from nobleflow.router.segment_copies import SegmentCopy, select_best_copy, select_member_copies
+from nobleflow.router.segment_inventory import Inventory
 
 LEADER_WAIT_SECONDS = 4.0
 """A segment is closed by force only after this long without a leader, which covers an election past a hung disk."""
@@ -128,6 +136,10 @@ class SegmentAdminApi:
 
     async def _resolve_segment_id(self, text: str) -> SegmentId:
         if re.fullmatch("[0-9a-fA-F]{16}", text):
+            query = GetInventory(SerialSet(int(text, 16).to_bytes(8, "little") * 2))
+            answers = await self._caller.call_processes(self._list_alive_ids(), query)
+            if not any(isinstance(answer, Inventory) and answer.known_serials.ranges for answer in answers):
+                raise RequestError("not_found", f"no router knows a segment with serial={text!r}")
             return await self._find_segment_id(int(text, 16))
         try:
             is_segment_id = len(text) == 2 * SEGMENT_ID_BYTES and text.isalnum()

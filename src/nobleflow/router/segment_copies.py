@@ -73,7 +73,7 @@ def list_copy_states(journal: Journal, queried_ids: Iterable[SegmentId]) -> dict
         if journal.get_phase(segment_id) != "closed":
             states[segment_id] = "fetching"
         else:
-            states[segment_id] = "closed" if journal.is_archive_durable(segment_id) else "writing"
+            states[segment_id] = "writing" if journal.is_archive_write_stalled(segment_id) else "closed"
     for segment_id in journal.list_open_segments():
         voter_count = len(journal.find_members(segment_id))
         if journal.can_commit(segment_id):
