@@ -1,8 +1,5 @@
 # scheduling-1: an answer ended empty while the only correct worker was not counted
 
-**Open.** The change described below was tried and is not in the code. With it, the case `[120-2]` of
-`test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one` still fails.
-
 ## Found
 By a developer (a model), when new journal messages changed the simulator's schedule.
 
@@ -12,17 +9,20 @@ simulator, 0.3.0 does this for 2 of 20 seeds.
 
 ## Cause
 The answer counts as empty once every worker of the pool agrees. The pool's size comes from gossip, which showed 12 of
-13 at that moment, as it does while a worker changes routers.
+13 at that moment, as it does while a worker changes routers. The end of the 10 s search used such a single count too,
+also to believe one worker's `invalid_prompt`.
 
 ## Fix
-The comparison uses the largest size since the stream's first suspect.
+All three verdicts use the largest count of the last 3 s, the time that a move may take, and need 3 s of counts
+(`scheduling/handoff/pool_size.py`).
 
 ## Other attempts, and limits
-It was not reproduced on real processes.
+A first attempt kept the largest count for one verdict only, and the test still failed. A maximum that never expires
+would also keep the double count of a moving worker. The bug was not reproduced on real processes.
 
 ## Test
 `tests/simulation/test_invalid_output.py`:
-`test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one`.
+`test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one`, with three seeds that failed.
 
 ## Cost
-If a worker really leaves, such an answer ends only when the search of 10 s does.
+In a pool of 2 to 31 workers, an answer of only control tokens ends no sooner than 3 s after its first worker's failure.

@@ -237,10 +237,13 @@ def test_output_that_a_prompt_can_provoke_quarantines_only_on_the_streams_of_two
     assert list_quarantined_ids(cluster) == [suspect.worker_id] * is_quarantined
 
 
+@pytest.mark.parametrize("seed", [0, 13, 27])
 @pytest.mark.parametrize(("answer_length", "min_complete_count"), [(60, 3), (120, 2)])
-def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one(answer_length, min_complete_count):
+def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one(
+    answer_length, min_complete_count, seed
+):
     """Two answers of 120 tokens occupy the only correct slot for 10.3 s, so the third may be interrupted."""
-    cluster = SimulatedCluster().start(12)
+    cluster = SimulatedCluster(seed=seed).start(12)
     for worker in cluster.workers:
         write_control_tokens(worker)
     correct_worker = cluster.add_worker(slot_count=1, prefill_tokens_per_second=100)

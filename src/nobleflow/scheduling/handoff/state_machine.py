@@ -18,6 +18,7 @@ from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMEN
 from nobleflow.scheduling.handoff.attempts import EMPTY_OUTPUT_VIOLATIONS, is_request_at_fault
 from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, SlotQuery
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
+from nobleflow.scheduling.handoff.pool_size import PoolSizeBound
 from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, Fence, Rule, State
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
@@ -69,6 +70,7 @@ class Handoff:
         "_is_committing",
         "_last_writer",
         "_needed_since",
+        "_pool_size",
         "_primary",
         "_replaced",
         "_reviewed_offset",
@@ -99,6 +101,7 @@ class Handoff:
         self._slot_priority = Priority.HANDOFF
         self._search_seconds = 0.0
         self._counted_at: float | None = None
+        self._pool_size = PoolSizeBound()
         self._last_writer: JobProxy | None = None
         """The primary at the stream's end."""
         self.deadline = inf
@@ -315,6 +318,8 @@ class Handoff:
         if self._has_full_context_claim and self._is_context_full(now):
             return EndStream("length")
         self._review_primary(state, now)
+        if candidates.attempts.awaits_progress:
+            self._pool_size.record_count(self._context.directory.count_workers(candidates.pool_key), now)
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
         candidates.review_jobs(now, decodes_early=decodes_early)
@@ -530,10 +535,9 @@ class Handoff:
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
         if attempts.suspects and attempts.is_empty_output_confirmed(is_search_exhausted=is_exhausted):
             return EndStream("stop")
-        # Gossip can miss a worker that joins or moves, so another stream's slot counts as an untried worker.
-        directory, pool_key = self._context.directory, candidates.pool_key
-        if is_exhausted and attempts.count_empty_outputs() > 1 and directory.count_used_slots(pool_key) <= 1:
-            return EndStream("stop") if attempts.count_empty_outputs() >= directory.count_workers(pool_key) else None
+        if is_exhausted and attempts.count_empty_outputs() >= max(2, self._pool_size.compute_bound(now)):
+            # A worker that agreed may have left, so another stream's slot counts as an untried worker.
+            return EndStream("stop") if self._context.directory.count_used_slots(candidates.pool_key) <= 1 else None
         return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
@@ -555,12 +559,12 @@ class Handoff:
             return None
         # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
         is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS
-        return self._end_search() if is_expired else None
+        return self._end_search(now) if is_expired else None
 
-    def _end_search(self) -> EndStream:
+    def _end_search(self, now: float) -> EndStream:
         """One worker's word on the prompt is believed only if the model has no other worker."""
         stream, attempts = self._stream, self._candidates.attempts
-        worker_count = max(1, self._context.directory.count_workers(self._candidates.pool_key))
+        worker_count = self._pool_size.compute_bound(now)
         if stream.next_offset == 0 and attempts.prompt_refusal_count >= min(worker_count, 2):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
         if attempts.count_empty_outputs() >= worker_count:
