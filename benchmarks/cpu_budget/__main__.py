@@ -40,7 +40,7 @@ REQUEST_PATTERNS = {
     "connection": "_accept_connection|_queue_connection|_serve_batch|finish_output|connection_lost|_check_connections"
     r"|poll_without_accepting|Driver.\w+;ConnectionTable.poll|_charge_connection",
     "http": "ClientConnection.data_received|serve_request|_ChargedCoroutine",
-    "prompt": "read_json_body|build_new_stream|compute_conversation_key",
+    "prompt": "read_json_body|apply_model|_pack_prompt_token_ids|compute_conversation_key",
     "admission": r"StreamService.create_stream|Admission\.|WalletPrecheck",
     "placement": "SlotAllocator.(grant|hold)_slot",
     "ledger client": r"LedgerClient|_Endpoint\.",

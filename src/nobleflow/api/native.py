@@ -21,9 +21,11 @@ from nobleflow.api.validation import (
     NO_TOKEN_IDS,
     GenerationOptions,
     JsonTokenIds,
+    ParsedRequest,
     TokenLimit,
-    build_new_stream,
+    find_accepted_stream,
     get_idempotency_key,
+    get_model,
     parse_offset,
 )
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
@@ -111,8 +113,7 @@ async def create_stream(request: Request) -> None:
     context = request.context
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _BODY_DECODER)
-    new_stream = build_new_stream(
-        context,
+    parsed_request = ParsedRequest(
         api_key,
         body,
         messages=body.messages,
@@ -121,9 +122,16 @@ async def create_stream(request: Request) -> None:
         is_background=body.background,
         idempotency_key=get_idempotency_key(request),
     )
+    new_stream = parsed_request.new_stream
     record_transport_attempt(request, new_stream)
-    sink = EventStreamSink(request, NewStreamEncoder(context.secrets, api_key))
-    sink.attach_reader(partial(context.stream_service.create_stream, new_stream))
+    open_reader = partial(context.stream_service.create_stream, new_stream)
+    try:
+        parsed_request.apply_model(get_model(context, body.model))
+    except RequestError:
+        if (receipt := await find_accepted_stream(context, new_stream)) is None:
+            raise
+        open_reader = partial(context.stream_service.rejoin_stream, receipt, new_stream)
+    EventStreamSink(request, NewStreamEncoder(context.secrets, api_key)).attach_reader(open_reader)
 
 
 @routes.add("GET", "/v1/streams/{receipt}", allows_head=False)

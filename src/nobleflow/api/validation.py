@@ -8,11 +8,13 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 
 from nobleflow.api.context import ApiContext
+from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.prompts import pack_token_ids
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig, TokenId
+from nobleflow.protocol.ledger import FindIdempotencyKey
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
@@ -81,25 +83,27 @@ def get_model(context: ApiContext, name: str) -> ModelConfig:
     raise UnknownModelError("invalid", f"model={name[:80]!r} does not exist; it must be one of {names}", "model")
 
 
-def build_new_stream(
-    context: ApiContext,
-    api_key: ApiKey,
-    options: GenerationOptions,
-    *,
-    messages: list[ChatMessage] | None,
-    prompt_token_ids: JsonTokenIds = NO_TOKEN_IDS,
-    max_tokens: int | None,
-    is_background: bool = False,
-    idempotency_key: str | None,
-    attributes: bytes = b"",
-) -> NewStream:
-    model = get_model(context, options.model)
-    packed_token_ids, token_id_count = _pack_prompt_token_ids(prompt_token_ids)
-    min_prompt_tokens, prompt_token_estimate = _count_prompt_tokens(messages, token_id_count)
-    token_limit = _choose_max_tokens(model, min_prompt_tokens, max_tokens)
-    stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
-    generation_request = _encode_msgpack(
-        GenerationRequest(
+class ParsedRequest:
+    """A request as its client sent it. Its hash depends on nothing else, so a repeat matches whatever has changed."""
+
+    def __init__(
+        self,
+        api_key: ApiKey,
+        options: GenerationOptions,
+        *,
+        messages: list[ChatMessage] | None,
+        prompt_token_ids: JsonTokenIds = NO_TOKEN_IDS,
+        max_tokens: int | None,
+        is_background: bool = False,
+        idempotency_key: str | None,
+        attributes: bytes = b"",
+        other_fields: tuple[object, ...] = (),
+    ) -> None:
+        """`other_fields` are whatever else distinguishes two requests."""
+        packed_token_ids, token_id_count = _pack_prompt_token_ids(prompt_token_ids)
+        self._token_id_count: int | None = token_id_count
+        self._max_tokens = max_tokens
+        self._generation_request = GenerationRequest(
             messages=messages,
             prompt_token_ids=packed_token_ids,  # type: ignore[arg-type]  # It encodes as the list would.
             ignore_eos=options.ignore_eos,
@@ -112,28 +116,50 @@ def build_new_stream(
             min_p=options.min_p,
             repetition_penalty=options.repetition_penalty,
         )
-    )
-    request_hash = b""
-    if idempotency_key is not None:
-        # The parsed request is hashed, so key order and white space in the body do not cause a conflict.
-        fields = (model.name, generation_request, max_tokens, is_background, stop, attributes)
-        request_hash = hashlib.sha256(_encode_msgpack(fields)).digest()[:16]
-    return NewStream(
-        wallet_id=api_key.wallet_id,
-        key_id=api_key.key_id,
-        secret_id=api_key.secret_id,
-        model=model.name,
-        generation_request=generation_request,
-        prompt_token_estimate=min(prompt_token_estimate, model.context_tokens),
-        max_tokens=token_limit,
-        is_max_tokens_default=max_tokens is None,
-        is_background=is_background,
-        stop=stop,
-        ignores_eos=options.ignore_eos,
-        idempotency_key=idempotency_key,
-        request_hash=request_hash,
-        attributes=attributes,
-    )
+        encoded_request = _encode_msgpack(self._generation_request)
+        stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
+        request_hash = b""
+        if idempotency_key is not None:
+            # The parsed request is hashed, so key order and white space in the body do not cause a conflict.
+            fields = (options.model, encoded_request, max_tokens, is_background, stop, attributes, *other_fields)
+            request_hash = hashlib.sha256(_encode_msgpack(fields)).digest()[:16]
+        self.new_stream = NewStream(
+            wallet_id=api_key.wallet_id,
+            key_id=api_key.key_id,
+            secret_id=api_key.secret_id,
+            model=options.model,
+            generation_request=encoded_request,
+            prompt_token_estimate=0,
+            max_tokens=0,
+            is_max_tokens_default=max_tokens is None,
+            is_background=is_background,
+            stop=stop,
+            ignores_eos=options.ignore_eos,
+            idempotency_key=idempotency_key,
+            request_hash=request_hash,
+            attributes=attributes,
+        )
+        """Until `apply_model`, it can only rejoin a stream."""
+
+    def replace_messages(self, messages: list[ChatMessage]) -> None:
+        if messages != self._generation_request.messages:
+            self._generation_request = msgspec.structs.replace(self._generation_request, messages=messages)
+            self.new_stream.generation_request = _encode_msgpack(self._generation_request)
+
+    def apply_model(self, model: ModelConfig) -> None:
+        """Set the token limits, or raise RequestError if the request does not fit `model`."""
+        min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
+        self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
+        self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)
+        self.new_stream.context_tokens = model.context_tokens
+
+
+async def find_accepted_stream(context: ApiContext, new_stream: NewStream) -> str | None:
+    """Return the receipt that an earlier attempt got. Call it before refusing for a reason that may be newer."""
+    if new_stream.idempotency_key is None or not new_stream.may_be_repeat:
+        return None
+    lookup = FindIdempotencyKey(new_stream.wallet_id, new_stream.idempotency_key, new_stream.request_hash)
+    return (await call_ledger(context, lookup)).earlier_receipt
 
 
 def _pack_prompt_token_ids(prompt_token_ids: JsonTokenIds) -> tuple[Raw, int] | tuple[None, None]:

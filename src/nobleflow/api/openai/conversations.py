@@ -26,14 +26,24 @@ _RETENTION_NOTE = "An answer is kept for a limited time, 10 minutes by default."
 _decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
 
 
+def list_literal_messages(body: ResponseBody) -> list[ChatMessage]:
+    """Return the messages that `body` itself holds."""
+    return _list_instructions(body) + [item.to_chat_message() for item in _list_items(body) if not item.is_reference]
+
+
+def list_references(body: ResponseBody) -> list[tuple[int, str | None]]:
+    """Return the index and the id of each reference. That of `previous_response_id` is -1."""
+    references = [(index, item.id) for index, item in enumerate(_list_items(body)) if item.is_reference]
+    return [(-1, body.previous_response_id), *references] if body.previous_response_id else references
+
+
 async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -> list[ChatMessage]:
     """What a reference stands for counts toward the limits on bodies, as if the client had sent it."""
     context = request.context
-    items = [InputItem(role="user", content=body.input)] if isinstance(body.input, str) else body.input
-    items = [item for item in items if not item.is_reasoning]
+    items = _list_items(body)
     if (reference_count := sum(item.is_reference for item in items)) > MAX_ITEM_REFERENCES:
         raise RequestError("too_large", f"{reference_count=} exceeds {MAX_ITEM_REFERENCES}", "input")
-    messages = [ChatMessage("system", body.instructions)] if body.instructions else []
+    messages = _list_instructions(body)
     remaining_bytes = context.max_request_bytes - request.body_bytes
     reservations = contextlib.ExitStack()
 
@@ -63,6 +73,15 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
             else:
                 messages.append(item.to_chat_message())
     return messages
+
+
+def _list_items(body: ResponseBody) -> list[InputItem]:
+    items = [InputItem(role="user", content=body.input)] if isinstance(body.input, str) else body.input
+    return [item for item in items if not item.is_reasoning]
+
+
+def _list_instructions(body: ResponseBody) -> list[ChatMessage]:
+    return [ChatMessage("system", body.instructions)] if body.instructions else []
 
 
 async def _read_message(request: Request, info: StreamInfo) -> ChatMessage:

@@ -5,7 +5,6 @@ from functools import partial
 from nobleflow.api.openai.answers import build_early_end_error
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ReaderOpener, RequestSink
-from nobleflow.api.validation import get_model
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
@@ -42,8 +41,7 @@ class _AssignmentSink(RequestSink):
 
 async def wait_for_prompt_check(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:
     """Return the call that reads the stream, or raise the error of a prompt that the workers refused."""
-    model = get_model(request.context, new_stream.model)
-    if len(new_stream.generation_request) + _MAX_TEMPLATE_TOKENS < model.context_tokens:
+    if len(new_stream.generation_request) + _MAX_TEMPLATE_TOKENS < new_stream.context_tokens:
         return open_reader
     sink = _AssignmentSink(request)
     await sink.run_reader(open_reader)

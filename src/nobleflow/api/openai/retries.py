@@ -9,14 +9,16 @@ key, so such a request is treated like one without a key.
 """
 
 import hashlib
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
 
 from nobleflow.api.attempt_outcomes import AttemptOutcomes
+from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
-from nobleflow.api.validation import get_idempotency_key, parse_offset
+from nobleflow.api.validation import find_accepted_stream, get_idempotency_key, parse_offset
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
@@ -54,20 +56,35 @@ class CallAttempt:
             attempt_id = self._format_attempt_id(self._retry_count)
             self._request.record_refusal = partial(directory.add_outcomes, attempt_id, AttemptOutcomes(refusal_count=1))
 
-    async def choose_reader_opener(self, new_stream: NewStream, *, is_streaming: bool) -> ReaderOpener:
-        """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's."""
+    async def choose_reader_opener(
+        self, new_stream: NewStream, complete_request: Callable[[], Awaitable[None]], *, is_streaming: bool
+    ) -> ReaderOpener:
+        """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's.
+
+        `complete_request` adds to `new_stream` what depends on the configuration or on other streams. Its refusal
+        does not apply to a request that was accepted before.
+        """
         request = self._request
         stream_service, headers = request.context.stream_service, request.head.headers
         attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
         if not new_stream.is_background:
             new_stream.is_buffered = not is_streaming
             new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
-        if attempt_index is None:
-            return partial(stream_service.create_stream, new_stream)
         record_transport_attempt(request, new_stream)
-        if attempt_index != "0" and (receipt := await self._find_usable_stream(new_stream)):
-            request.record_refusal = None
-            return partial(stream_service.rejoin_stream, receipt, new_stream)
+        try:
+            await complete_request()
+        except (RequestError, OpenAiError):
+            receipt = None if attempt_index == "0" else await find_accepted_stream(request.context, new_stream)
+            if receipt and attempt_index is not None:
+                receipt = await self._find_usable_stream(partial(stream_service.rejoin_stream, receipt, new_stream))
+            if receipt is None:
+                raise
+            return self._rejoin_stream(receipt, new_stream)
+        create_stream = partial(stream_service.create_stream, new_stream)
+        if attempt_index is None:
+            return create_stream
+        if attempt_index != "0" and (receipt := await self._find_usable_stream(create_stream)):
+            return self._rejoin_stream(receipt, new_stream)
         # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
         replaces_key = new_stream.transport_attempt != "first"
         new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)
@@ -82,13 +99,17 @@ class CallAttempt:
     def _format_attempt_id(self, retry_count: int) -> str:
         return f"{self.idempotency_key} {retry_count} {self._wallet_id}"
 
-    async def _find_usable_stream(self, new_stream: NewStream) -> str | None:
-        """Return the receipt of the call's stream, starting one if there is none; None if it is gone or cut short."""
+    def _rejoin_stream(self, receipt: str, new_stream: NewStream) -> ReaderOpener:
+        self._request.record_refusal = None
+        return partial(self._request.context.stream_service.rejoin_stream, receipt, new_stream)
+
+    async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
+        """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
         request, outcomes = self._request, self._previous_outcomes
         sink = AcceptanceSink(request)
         try:
-            await sink.run_reader(partial(request.context.stream_service.create_stream, new_stream))
-            summary, _ = await query_stream(request, sink.info.receipt, new_stream.wallet_id)
+            await sink.run_reader(open_reader)
+            summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
             # An open stream is still joined: the refusal may be another call's, and this one would then pay twice.
             if outcomes.refusal_count and summary.is_settled:
                 return None
@@ -96,7 +117,7 @@ class CallAttempt:
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
             if outcomes.completed_receipt and sink.info.created_at <= outcomes.completed_at:
-                await query_stream(request, outcomes.completed_receipt, new_stream.wallet_id)
+                await query_stream(request, outcomes.completed_receipt, self._wallet_id)
                 return outcomes.completed_receipt
         except RequestError as error:
             if error.code not in ("expired", "not_found"):

@@ -9,7 +9,7 @@ from nobleflow.api.http.messages import Response
 from nobleflow.api.openai.answers import build_early_end_error, read_answer, wait_for_answer
 from nobleflow.api.openai.attributes import StreamAttributes
 from nobleflow.api.openai.chat_encoding import ChatEncoder, build_completion, has_finish_reason
-from nobleflow.api.openai.conversations import build_messages
+from nobleflow.api.openai.conversations import build_messages, list_literal_messages, list_references
 from nobleflow.api.openai.prompt_check import wait_for_prompt_check
 from nobleflow.api.openai.reasoning import choose_reasoning_format
 from nobleflow.api.openai.requests import ChatCompletionBody, OpenAiBodyDecoder, ResponseBody
@@ -23,7 +23,7 @@ from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
 from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, build_reader_opener, query_stream
-from nobleflow.api.validation import build_new_stream, get_model, parse_offset
+from nobleflow.api.validation import ParsedRequest, get_model, parse_offset
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.streams import StreamSummary
@@ -38,21 +38,26 @@ routes = RouteList()
 async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
-    body.validate_features(get_model(request.context, body.model))
     attempt = CallAttempt(request, api_key, body)
     await attempt.find_previous_attempt()
     messages = body.list_messages()
-    reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
-    new_stream = build_new_stream(
-        request.context,
+    parsed_request = ParsedRequest(
         api_key,
         body,
         messages=messages,
         max_tokens=body.max_completion_tokens or body.max_tokens,
         idempotency_key=attempt.idempotency_key,
-        attributes=msgspec.msgpack.encode(StreamAttributes(reasoning=reasoning)) if reasoning else b"",
     )
-    open_reader = await attempt.choose_reader_opener(new_stream, is_streaming=bool(body.stream))
+    new_stream = parsed_request.new_stream
+
+    async def complete_request() -> None:
+        model = get_model(request.context, body.model)
+        body.validate_features(model)
+        if reasoning := choose_reasoning_format(model, messages):
+            new_stream.attributes = msgspec.msgpack.encode(StreamAttributes(reasoning=reasoning))
+        parsed_request.apply_model(model)
+
+    open_reader = await attempt.choose_reader_opener(new_stream, complete_request, is_streaming=bool(body.stream))
     if body.stream:
         includes_usage = bool(body.stream_options and body.stream_options.include_usage)
         encoder = ChatEncoder(includes_usage=includes_usage, is_resumable=_is_resumable(request))
@@ -83,24 +88,35 @@ async def resume_chat_completion(request: Request) -> None:
 async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
-    body.validate_features(get_model(request.context, body.model))
     attempt = CallAttempt(request, api_key, body)
     await attempt.find_previous_attempt()
-    messages = await build_messages(request, api_key.wallet_id, body)
-    reasoning = choose_reasoning_format(get_model(request.context, body.model), messages)
-    attributes = StreamAttributes(body.temperature, body.top_p, body.metadata, reasoning, bool(body.instructions))
-    new_stream = build_new_stream(
-        request.context,
+    metadata = body.metadata and dict(sorted(body.metadata.items()))
+    attributes = StreamAttributes(body.temperature, body.top_p, metadata, has_instructions=bool(body.instructions))
+    references = list_references(body)
+    keeps_prompt = body.store is not False
+    parsed_request = ParsedRequest(
         api_key,
         body,
-        messages=messages,
+        messages=list_literal_messages(body),
         max_tokens=body.max_output_tokens,
         is_background=bool(body.background),
         idempotency_key=attempt.idempotency_key,
         attributes=msgspec.msgpack.encode(attributes),
+        other_fields=(references, keeps_prompt) if references or not keeps_prompt else (),
     )
-    new_stream.keeps_prompt = body.store is not False
-    open_reader = await attempt.choose_reader_opener(new_stream, is_streaming=bool(body.stream))
+    new_stream = parsed_request.new_stream
+    new_stream.keeps_prompt = keeps_prompt
+
+    async def complete_request() -> None:
+        model = get_model(request.context, body.model)
+        body.validate_features(model)
+        messages = await build_messages(request, api_key.wallet_id, body)
+        attributes.metadata, attributes.reasoning = body.metadata, choose_reasoning_format(model, messages)
+        new_stream.attributes = msgspec.msgpack.encode(attributes)
+        parsed_request.replace_messages(messages)
+        parsed_request.apply_model(model)
+
+    open_reader = await attempt.choose_reader_opener(new_stream, complete_request, is_streaming=bool(body.stream))
     if body.stream:
         encoder = ResponseEncoder(is_resumable=_is_resumable(request))
         open_reader = await wait_for_prompt_check(request, new_stream, open_reader)
