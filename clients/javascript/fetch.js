@@ -64,7 +64,7 @@ class Call {
   constructor(pool, request, body, init) {
     const { pathname, searchParams } = new URL(request.url);
     this.#pool = pool;
-    this.#failover = new Failover(pool, this.#closure.signal);
+    this.#failover = new Failover(pool, this.#closure.signal, body);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
     // The path of the client's base URL, which may come from its environment, is replaced with /v1.
@@ -123,7 +123,7 @@ class Call {
       try {
         const response = await (this.#awaitsWholeAnswer
           ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS)
-          : this.#reader.read(this.#pool.hedgeAfterMs));
+          : this.#reader.read(this.#failover.hedgeAfterMs));
         this.#failover.recordProgress();
         this.#isStreaming = isEventStream(response);
         this.#receipt = response.headers.get("X-Request-Id");
@@ -141,7 +141,7 @@ class Call {
   #createAttempt = (routerUrl) => {
     let [method, path, body] = [this.#method, this.#path, this.#body];
     if (this.#ownsKey) this.#headers.set("Nobleflow-Attempt", this.#attemptCount++);
-    let timeoutMs = this.#awaitsWholeAnswer ? null : RESPONSE_TIMEOUT_MS;
+    let timeoutMs = this.#awaitsWholeAnswer ? null : this.#failover.responseTimeoutMs;
     if (this.#sequenceNumber !== null) {
       timeoutMs = this.#pool.idleTimeoutMs;
       this.#query.set("stream", true);

@@ -14,6 +14,11 @@ HEDGE_INTERVAL_SECONDS = 1.2
 MAX_HEDGE_BUDGET = 10
 HEDGE_BUDGET_PER_OPERATION = 0.1
 
+_UPLOAD_BYTES_PER_SECOND = 64_000
+_MIN_UPLOAD_BYTES_PER_SECOND = 8000
+_MAX_UPLOAD_SECONDS = 10.0
+_SLOW_RESPONSE_TIMEOUT_SECONDS = 26.0
+"""Also covers the upload, and the 10 s for which a router may have workers check a long prompt."""
 _INITIAL_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 1.0
 _IMMEDIATE_RETRY_COUNT = 2
@@ -47,8 +52,12 @@ class RouterPool:
 
 
 class Failover:
-    def __init__(self, pool: RouterPool) -> None:
+    def __init__(self, pool: RouterPool, body_bytes: int = 0) -> None:
         self.pool = pool
+        self._body_bytes = body_bytes
+        self._upload_seconds = min(body_bytes / _UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)
+        self.response_timeout_seconds = RESPONSE_TIMEOUT_SECONDS + self._upload_seconds
+        """It grows once a request's body has timed out at every router, because the request itself may be slow."""
         self.router_url = pool.preferred_url
         self.suggested_urls: Sequence[str] = ()
         """The routers that the last answer named. Only configured ones are used."""
@@ -64,6 +73,12 @@ class Failover:
         self._refusal_backoff_seconds = 0.0
         pool.hedge_budget = min(pool.hedge_budget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET)
 
+    @property
+    def hedge_after_seconds(self) -> float | None:
+        """A hedge would compete with the upload for the same link, so it waits for that."""
+        seconds = self.pool.hedge_after_seconds
+        return None if seconds is None else seconds + self._upload_seconds
+
     def start_wait(self) -> None:
         self._wait_started_at = time.monotonic()
         self.hedged_urls.clear()
@@ -71,6 +86,7 @@ class Failover:
     def record_progress(self) -> None:
         self.forget_failures()
         self._has_progressed, self._refusal_backoff_seconds = True, 0.0
+        self._upload_seconds = 0.0
         self.pool.preferred_url = self.router_url
 
     def record_data(self) -> None:
@@ -97,6 +113,9 @@ class Failover:
         remaining_seconds = self._first_failure_time + self.pool.retry_timeout_seconds - now
         if remaining_seconds <= 0 and (is_backing_off or self._round_count):
             return None
+        has_timed_out = not status and now - self._wait_started_at > RESPONSE_TIMEOUT_SECONDS / 2
+        if is_round_complete and has_timed_out and self._body_bytes and not self._has_progressed:
+            self._extend_timeouts(remaining_seconds)
         urls = self._list_other_urls() or [self.router_url]
         if is_backing_off:
             self.router_url = random.choice(urls)  # Adjacent routers may share a fault.
@@ -120,6 +139,11 @@ class Failover:
     def list_hedge_urls(self) -> Sequence[str]:
         """A single URL may be a load balancer's, where another connection reaches another router."""
         return self.pool.urls if len(self.pool.urls) == 1 else self._list_other_urls()
+
+    def _extend_timeouts(self, remaining_seconds: float) -> None:
+        timeout_seconds = min(_SLOW_RESPONSE_TIMEOUT_SECONDS, remaining_seconds)
+        self.response_timeout_seconds = max(timeout_seconds, self.response_timeout_seconds)
+        self._upload_seconds = min(self._body_bytes / _MIN_UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)
 
     def _record_refusal(self, status: int) -> bool:
         """Return whether `status` starts or doubles the backoff. An accepted stream adds no load by resuming."""

@@ -34,10 +34,14 @@ class _Read(Generic[ValueT]):
         self.task.add_done_callback(_has_succeeded)
 
     @property
+    def error_status(self) -> int | None:
+        error = self.task.exception() if self.task.done() and not self.task.cancelled() else None
+        return error.status if isinstance(error, ApiError) else None
+
+    @property
     def is_refused(self) -> bool:
         """The router works, and has answered what any other would."""
-        error = self.task.exception() if self.task.done() and not self.task.cancelled() else None
-        return isinstance(error, ApiError) and error.status < 500
+        return self.error_status is not None and self.error_status < 500
 
     async def wait_for_refusal(self) -> bool:
         """Wait until the read ends, and return whether it was refused."""
@@ -144,7 +148,9 @@ class HedgedReader(Generic[ValueT]):
                 if await self._race_attempts(interval_seconds, timeout_after_refusal_seconds=interval_seconds):
                     return
                 await self._discard_hedges(self._hedges)
-                if hedge.is_refused and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
+                # A router may answer 429 before it has read the body, so that says nothing about the first attempt.
+                is_final = hedge.is_refused and hedge.error_status != 429
+                if is_final and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
                     self._failover.router_url = url
                     await hedge.task  # Raises the refusal.
             # An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.

@@ -115,6 +115,16 @@ def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingE
     return httpx2.Response(response.status_code, headers=response.headers, stream=body)
 
 
+async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, is_streaming: bool) -> httpx2.Response:
+    try:
+        return await client.send(request, stream=is_streaming)
+    except AttributeError as error:
+        # uvloop has no socket for a connection that was reset just after its handshake, and AnyIO does not expect that.
+        if error.obj is not None or error.name != "getpeername":
+            raise
+        raise httpx2.ConnectError("the connection was reset", request=request) from error
+
+
 class _Attempt:
     def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, router_url: str) -> None:
         self._client = client
@@ -125,7 +135,7 @@ class _Attempt:
 
     async def read(self) -> _ReadResult:
         if self._response is None:
-            self._response = await self._client.send(self._request, stream=True)
+            self._response = await _send_request(self._client, self._request, is_streaming=True)
             if not is_event_stream(self._response):
                 await self._response.aread()
             self._call.check_response(self._request, self._response)
@@ -199,7 +209,7 @@ class _EventStream(httpx2.AsyncByteStream):
         await self._reader.aclose()
         for request in self._call.list_cancellations():
             with contextlib.suppress(httpx2.TransportError):
-                if (await self._client.send(request)).status_code < 500:
+                if (await _send_request(self._client, request, is_streaming=False)).status_code < 500:
                     return
 
 

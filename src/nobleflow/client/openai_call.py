@@ -14,7 +14,7 @@ import httpx2
 import openai
 
 from nobleflow.client.errors import ApiError
-from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
+from nobleflow.client.failover import Failover, RouterPool
 
 _MAX_TIMED_OUT_CALLS = 1024
 _ROUTE_PATTERN = re.compile(r"/(chat/completions|responses|models)(/.*)?$")
@@ -67,7 +67,7 @@ class OpenAiCall:
         """The body of `request` must have been read."""
         self.is_finished = False
         """No further attempt is needed, or will be made."""
-        self.failover = Failover(pool)
+        self.failover = Failover(pool, len(request.content))
         self._pool = pool
         self._request = request
         self._timed_out_calls = timed_out_calls
@@ -94,14 +94,14 @@ class OpenAiCall:
 
     @property
     def hedge_after_seconds(self) -> float | None:
-        return None if self.is_finished else self._pool.hedge_after_seconds
+        return None if self.is_finished else self.failover.hedge_after_seconds
 
     def build_attempt(self, router_url: str) -> httpx2.Request:
         method, path, query, body = self._request.method, self._path, self._request.url.params, self._request.content
         if self._owns_key:
             self._headers["Nobleflow-Attempt"] = str(self._attempt_count)
             self._attempt_count += 1
-        timeout_seconds = math.inf if self.awaits_whole_answer else RESPONSE_TIMEOUT_SECONDS
+        timeout_seconds = math.inf if self.awaits_whole_answer else self.failover.response_timeout_seconds
         if self._sequence_number is not None:
             timeout_seconds = self._pool.idle_timeout_seconds
             query = query.merge({"stream": True, "starting_after": self._sequence_number})

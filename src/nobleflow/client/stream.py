@@ -48,7 +48,7 @@ class AsyncStream:
         """The connection of a move repeats the tokens that the previous one delivered while it was being opened."""
         self._session = session
         self._pool = pool
-        self._failover = Failover(pool)
+        self._failover = Failover(pool, len(request_body or b""))
         # A bound method would make a reference cycle, in which a dropped stream stays connected.
         self._reader = HedgedReader(self._failover, partial(AsyncStream._create_attempt, weakref.proxy(self)))
         self._request_body = request_body
@@ -129,7 +129,7 @@ class AsyncStream:
         while self.done is None and not self._is_closed:
             try:
                 if not self._events:
-                    self._events.extend(await self._reader.read(self._pool.hedge_after_seconds))
+                    self._events.extend(await self._reader.read(self._failover.hedge_after_seconds))
                 elif tokens := self._handle_event(*self._events.popleft()):
                     return tokens
             except Exception as error:
@@ -148,7 +148,8 @@ class AsyncStream:
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
             if self._attempt_indexes:
                 headers["Nobleflow-Attempt"] = str(next(self._attempt_indexes))
-            request = Request("POST", "/v1/streams", self._request_body, headers, read_timeout_seconds=idle_seconds)
+            timeout_seconds = self._failover.response_timeout_seconds
+            request = Request("POST", "/v1/streams", self._request_body, headers, timeout_seconds, idle_seconds)
         else:
             query = f"?after={self.next_offset - 1}" if self.next_offset else ""
             path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"

@@ -2,6 +2,11 @@
 
 // A router answers or refuses within about 4 s, and sends no keepalive before that.
 export const RESPONSE_TIMEOUT_MS = 6000;
+const UPLOAD_BYTES_PER_MS = 64;
+const MIN_UPLOAD_BYTES_PER_MS = 8;
+const MAX_UPLOAD_MS = 10000;
+// Also covers the upload, and the 10 s for which a router may have workers check a long prompt.
+const SLOW_RESPONSE_TIMEOUT_MS = 26000;
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
 // After this many answers of 503, their cause is probably common to all routers. See journal/ledger-overload.md.
@@ -127,7 +132,7 @@ class Stream {
   constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
     this.nextOffset = nextOffset;
-    this.#failover = new Failover(pool, signal);
+    this.#failover = new Failover(pool, signal, body);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#body = body;
     this.#idempotencyKey = idempotencyKey ?? generateKey();
@@ -167,7 +172,7 @@ class Stream {
     const abortReader = () => this.#reader.abort(signal.reason);
     try {
       while (!this.done) {
-        for (const event of await this.#reader.read(this.#failover.pool.hedgeAfterMs)) {
+        for (const event of await this.#reader.read(this.#failover.hedgeAfterMs)) {
           const tokens = this.#handleEvent(event);
           if (!tokens) continue;
           signal?.addEventListener("abort", abortReader);
@@ -190,7 +195,7 @@ class Stream {
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
       if (this.#attemptCount !== null) headers["Nobleflow-Attempt"] = this.#attemptCount++;
       const options = { method: "POST", headers, body: this.#body };
-      return new EventAttempt(failover, routerUrl, "/v1/streams", options, RESPONSE_TIMEOUT_MS);
+      return new EventAttempt(failover, routerUrl, "/v1/streams", options, failover.responseTimeoutMs);
     }
     const path = `/v1/streams/${encodeURIComponent(this.receipt)}?after=${this.nextOffset - 1}`;
     return new EventAttempt(failover, routerUrl, path, {}, failover.pool.idleTimeoutMs);
@@ -272,12 +277,23 @@ export class Failover {
   #hasProgressed = false;
   #unavailableCount = 0;
   #refusalBackoffMs = 0;
+  #bodyBytes;
+  #uploadMs;
 
-  constructor(pool, signal) {
+  constructor(pool, signal, body = "") {
     this.pool = pool;
+    this.#bodyBytes = new TextEncoder().encode(body).length;
+    this.#uploadMs = Math.min(this.#bodyBytes / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
+    // It grows once a request's body has timed out at every router, because the request itself may be slow.
+    this.responseTimeoutMs = RESPONSE_TIMEOUT_MS + this.#uploadMs;
     this.signal = signal;
     this.routerUrl = pool.preferredUrl;
     pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
+  }
+
+  /** A hedge would compete with the upload for the same link, so it waits for that. */
+  get hedgeAfterMs() {
+    return this.pool.hedgeAfterMs === null ? null : this.pool.hedgeAfterMs + this.#uploadMs;
   }
 
   get mayHedge() {
@@ -293,6 +309,7 @@ export class Failover {
     this.forgetFailures();
     this.#hasProgressed = true;
     this.#refusalBackoffMs = 0;
+    this.#uploadMs = 0;
     this.pool.preferredUrl = this.routerUrl;
   }
 
@@ -323,6 +340,8 @@ export class Failover {
     const isBackingOff = this.#recordRefusal(status);
     const remainingMs = this.#firstFailureTime + retryTimeoutMs - performance.now();
     if (remainingMs <= 0 && (isBackingOff || this.#roundCount > 0)) return false;
+    const hasTimedOut = !status && performance.now() - this.#waitStartTime > RESPONSE_TIMEOUT_MS / 2;
+    if (isRoundComplete && hasTimedOut && this.#bodyBytes && !this.#hasProgressed) this.#extendTimeouts(remainingMs);
     const otherUrls = this.#listOtherUrls();
     // Adjacent routers may share a fault.
     this.routerUrl = otherUrls[isBackingOff ? Math.floor(Math.random() * otherUrls.length) : 0] ?? this.routerUrl;
@@ -337,6 +356,11 @@ export class Failover {
   /** A single URL may be a load balancer's, where another connection reaches another router. */
   listHedgeUrls() {
     return this.pool.urls.length === 1 ? this.pool.urls : this.#listOtherUrls();
+  }
+
+  #extendTimeouts(remainingMs) {
+    this.responseTimeoutMs = Math.max(Math.min(SLOW_RESPONSE_TIMEOUT_MS, remainingMs), this.responseTimeoutMs);
+    this.#uploadMs = Math.min(this.#bodyBytes / MIN_UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
   }
 
   /** Returns whether `status` starts or doubles the backoff. An accepted stream adds no load by resuming. */
@@ -451,7 +475,8 @@ export class HedgedReader {
         // These attempts have no response timeout, so the interval also bounds the wait after a refusal.
         if (await this.#raceAttempts(read, intervalMs, intervalMs)) return hedge;
         this.#discardHedges(this.#hedges);
-        if (hedge.isRefused && !(await waitForAnyRead([read], intervalMs))) {
+        // A router may answer 429 before it has read the body, so that says nothing about the first attempt.
+        if (hedge.isRefused && hedge.error.status !== 429 && !(await waitForAnyRead([read], intervalMs))) {
           this.#failover.routerUrl = routerUrl;
           throw hedge.error;
         }

@@ -1,0 +1,79 @@
+"""Requests that are slow by themselves, and faults that only some event loops or routers show."""
+
+import asyncio
+from unittest.mock import Mock
+
+import httpx2
+import pytest
+
+from nobleflow.client import openai as transport
+from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
+from nobleflow.protocol.errors import RequestError
+from tests.support import wait_until
+from tests.transport_calls import LANGUAGES, Call, run_calls
+from tests.unit.api.fakes import API_KEY, MODEL, serve_api
+from tests.unit.client.test_hedging import read_in_node, read_in_python, read_with_async_sdk
+
+
+def delay_acceptance(stream_service, delay_seconds):
+    create_stream = stream_service.create_stream
+
+    def create_delayed_stream(request, sink):
+        timer = asyncio.get_running_loop().call_later(delay_seconds, create_stream, request, sink)
+        return Mock(is_started=False, close=lambda **_: timer.cancel())
+
+    stream_service.create_stream = create_delayed_stream
+
+
+async def test_request_whose_every_attempt_needs_longer_than_the_response_timeout_succeeds(stream_service, routers):
+    async def read_text(texts):
+        return "".join([text async for text in texts])
+
+    stream_service.set_answer("a")
+    delay_acceptance(stream_service, RESPONSE_TIMEOUT_SECONDS + 1)
+    urls = [router.url for router in routers]
+    readers = [read(urls, 1.2, cancels=False) for read in (read_in_python, read_with_async_sdk, read_in_node)]
+    readers.append(read_in_node(urls, 1.2, cancels=False, reader="transport"))
+    assert await asyncio.gather(*map(read_text, readers)) == ["a"] * 4
+
+
+@pytest.mark.parametrize(
+    ("body_bytes", "expected_seconds"), [(0, [1.2, 1.2]), (64_000, [2.2, 9.2]), (448_000, [8.2, 11.2])]
+)
+def test_hedge_waits_for_the_upload_and_longer_after_a_timeout(monkeypatch, body_bytes, expected_seconds):
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr("nobleflow.client.failover.time", clock)
+    failover = Failover(RouterPool("http://router.test", 1.2, 3, 60), body_bytes)
+    first_seconds = failover.hedge_after_seconds
+    clock.monotonic.return_value = failover.response_timeout_seconds
+    failover.select_next_router()
+    assert [first_seconds, failover.hedge_after_seconds] == pytest.approx(expected_seconds)
+    failover.record_progress()
+    assert failover.hedge_after_seconds == 1.2
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+async def test_hedge_that_gets_429_does_not_end_a_running_whole_answer(stream_service, routers, language):
+    async with serve_api() as full_router:
+        refusal = RequestError("overloaded", "too many bodies are in flight")
+        full_router.stream_service.create_stream = lambda _, sink: sink.fail(refusal) or Mock()
+        urls = [routers[0].url, full_router.url]
+        results = asyncio.create_task(run_calls(language, urls, API_KEY, MODEL.name, Call(max_retries=0)))
+        [stream] = await wait_until(lambda: stream_service.streams)
+        await asyncio.sleep(2 * transport.WHOLE_ANSWER_HEDGE_SECONDS + 1)
+        stream.append_tokens("a")
+        stream.finish()
+        assert await results == ["a"]
+
+
+async def test_connection_without_a_socket_is_a_failure_of_its_router(stream_service, routers, monkeypatch):
+    async def send_request(client, request, **options):
+        if request.url.port == routers[0].port:
+            None.getpeername()  # As AnyIO does for a transport that uvloop has closed.
+        return await send(client, request, **options)
+
+    send = httpx2.AsyncClient.send
+    monkeypatch.setattr(httpx2.AsyncClient, "send", send_request)
+    stream_service.set_answer("a")
+    urls = [router.url for router in routers]
+    assert await run_calls("python", urls, API_KEY, MODEL.name, Call(stream=True, max_retries=0)) == ["a"]
