@@ -15,12 +15,12 @@ All new figures below are from a 32-vCPU AMD EPYC guest that other work loaded h
 | Each process binds the public ports with `SO_REUSEPORT`. | The supervisor binds them, or passes accepted sockets. | A dead process's listener leaves the group at once, so no connection waits in its queue. |
 | The supervisor first binds each port without `SO_REUSEPORT`. | Nothing | A second router on the same port would start without an error and take half the connections. |
 | Fork after the imports. | Start a new interpreter. | From SIGKILL to a serving replacement takes 0.11-0.14 s (9 runs, empty journal). An idle process has 11-14 MB of private memory. |
-| The supervisor has no thread or event loop, and waits with `sigtimedwait`. | asyncio | A fork with a running log thread can inherit a held lock. |
+| The supervisor has no event loop, and waits with `sigtimedwait`. Its log thread holds no lock. | asyncio | A fork can inherit a lock that another thread holds. |
 | `PR_SET_PDEATHSIG` | A pipe | An orphan would keep the ports and the directory lock. |
 | Any process answers `/readyz` and `/metrics` by calling its siblings over the peer links. | prometheus-client's shared files; one port per process | It adds nothing to the token path, shows a hung process, and the same call serves the cluster's status. |
 
-The supervisor does not kill a process that hangs. It cannot tell a hang from a pause of the whole machine, and the
-followers take the streams over either way.
+The supervisor kills a process that [hangs](bugs/known-12-frozen-process.md). To tell a hang from a pause of the whole
+machine, it counts only time in which it ran itself.
 
 ## Which exceptions stop a process
 

@@ -175,3 +175,41 @@ async def test_router_starts_with_an_unreadable_and_an_empty_file_in_its_kernel_
     assert "compiled code is not cached" in router.read_log()
     assert any(path.stat().st_size for path in cache_directory.glob("_append_runs-*"))
     assert "XDG_CACHE_HOME" in (await run_program(*environment, *NOBLEFLOW, "compile", expected_code=2)).stderr
+
+
+async def test_supervisor_restarts_a_process_and_stops_while_stderr_is_blocked(
+    start_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    cluster = await start_cluster(processes_per_router=1)
+    router, pipe_path = cluster.routers[0], tmp_path / "stderr"
+    os.mkfifo(pipe_path)
+    with open(os.open(pipe_path, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        while pipe.write(bytes(4096)):
+            pass
+        router.command = ["sh", "-c", f'exec "$@" 2> {pipe_path}', "sh", *router.command]
+        await cluster.restart(router)
+        await cluster.wait_until_ready([router])
+        [child] = list_children(router)
+        child.kill()
+        await wait_until(lambda: set(list_children(router)) - {child})
+        await cluster.wait_until_ready([router])
+        router.send_signal(signal.SIGTERM)
+        assert await router.wait_for_exit() == 0
+    router.pop_unplanned_exits()
+
+
+async def test_restarted_routers_report_the_lost_workers_and_export_zero_counters(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1)
+    cluster = probe.cluster
+    await wait_until(lambda: any((router.data_directory / "has-had-workers").exists() for router in cluster.routers))
+    await cluster.kill([*cluster.workers, *cluster.routers])
+    for router in cluster.routers:
+        await cluster.restart(router)
+    await cluster.wait_until_ready(cluster.routers)
+    assert (await probe.get_document("/admin/status", token=cluster.admin_token))["totals"]["has_lost_all_workers"]
+
+    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+    async with probe.session.get(f"{cluster.router_urls[0]}/metrics", headers=headers) as response:
+        lines = (await response.text()).splitlines()
+    assert 'nobleflow_stream_ended_total{process="0",reason="no_replacement"} 0.0' in lines
+    assert 'nobleflow_stream_refused_total{code="overloaded",process="0"} 0.0' in lines

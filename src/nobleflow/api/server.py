@@ -33,6 +33,7 @@ class ApiServer:
     def __init__(self, context: ApiContext, extra_routes: Iterable[Route] = ()) -> None:
         self._context = context
         self._routes = RouteTable(chain(ROUTES, extra_routes))
+        self._is_draining = False
         self.connections: dict[ClientConnection, None] = {}
         self.request_timeout_seconds = context.request_timeout_seconds
         self.idle_timeout_seconds = context.idle_timeout_seconds
@@ -53,6 +54,7 @@ class ApiServer:
 
     def stop_accepting(self) -> None:
         """Close the listener and the idle connections. The others close after their current response."""
+        self._is_draining = True
         self._table.stop_accepting()
         for connection in self.connections:
             connection.start_drain()
@@ -92,6 +94,8 @@ class ApiServer:
         now = loop.time()
         for connection in [connection for connection in self.connections if connection.next_check_at <= now]:
             connection.check_timeout(now)
+        for connection in list(self.connections) if self._is_draining else ():
+            connection.abort_if_half_open()
 
 
 def _answer_without_handler(request: Request, handlers: dict[str, Handler]) -> Response:

@@ -25,7 +25,7 @@ from nobleflow.cli.common import (
     resolve_router_urls,
 )
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.tls import create_client_context
+from nobleflow.network.tls import create_operator_context
 
 REQUEST_TIMEOUT_SECONDS = 8.0
 
@@ -52,7 +52,7 @@ class AdminClient:
         self._allow_plaintext = access.allow_plaintext
         admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
         self._authorization = f"Bearer {admin_token}"
-        tls_context = create_client_context(access.tls_ca_file)
+        tls_context = create_operator_context(access.tls_ca_file)
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
         )

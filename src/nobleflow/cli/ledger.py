@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -36,6 +37,7 @@ from nobleflow.network.event_loop import configure_server_process, run_event_loo
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
+from nobleflow.network.tasks import run_background_tasks
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import Audit, ReleaseSegment
@@ -68,6 +70,7 @@ def run_service(
     tls_cert_file: TlsCertFileOption = None,
     tls_key_file: TlsKeyFileOption = None,
     allow_plaintext: AllowPlaintextOption = False,
+    activity_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
     storage: LedgerStorage
@@ -84,20 +87,19 @@ def run_service(
     options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
     address = format_address(host, port)
 
-    async def reload_certificate() -> None:
-        if tls_context and tls_cert_file and tls_key_file:
-            files = tls_cert_file, tls_key_file
-            await watch_certificates(files, CertificateInstaller(tls_context, *files).load_files)
+    reloaders = [partial(watch_secrets, secrets_file, options.secrets)]
+    if tls_context and tls_cert_file and tls_key_file:
+        files = tls_cert_file, tls_key_file
+        reloaders.append(partial(watch_certificates, files, CertificateInstaller(tls_context, *files).load_files))
 
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
-        service_task = asyncio.create_task(serve_ledger(storage, address, options, retention, writers))
-        secrets_task = asyncio.create_task(watch_secrets(secrets_file, options.secrets))
-        certificate_task = asyncio.create_task(reload_certificate())
+        service_task = asyncio.create_task(
+            serve_ledger(storage, address, options, retention, writers, activity_descriptor)
+        )
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)
-        await asyncio.wait([service_task])
-        secrets_task.cancel()
-        certificate_task.cancel()
+        with run_background_tasks(reloaders):
+            await asyncio.wait([service_task])
         if not service_task.cancelled():
             service_task.result()
 

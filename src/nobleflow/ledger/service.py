@@ -9,10 +9,12 @@ import logging
 import time
 from collections import deque
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
+from nobleflow.ledger.activity import ServiceActivity, report_activity
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention
@@ -22,6 +24,7 @@ from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavail
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
+from nobleflow.network.tasks import run_background_tasks
 from nobleflow.protocol.ledger import (
     LedgerRequest,
     LedgerResponse,
@@ -43,6 +46,8 @@ PROMOTION_POLL_SECONDS = 0.05
 IDLE_PROMOTION_POLL_SECONDS = 1.0
 """Until a client asks this standby, which it does only while it searches for the active service."""
 RECONNECT_INTERVAL_SECONDS = 0.25
+MAX_CONNECT_SECONDS = 2.5
+"""A storage that takes longer to open is applying migrations, because all its other steps time out earlier."""
 
 logger = logging.getLogger(__name__)
 
@@ -59,13 +64,16 @@ async def serve_ledger(
     link_options: LinkOptions,
     retention: RetentionPolicy | None = None,
     writer_processes: Sequence[WriterProcess] = (),
+    activity_descriptor: int | None = None,
 ) -> None:
     """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
     service = LedgerService(storage, BatchWriter(storage, writer_processes), retention)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
     try:
-        await service.run()
+        reporters = [partial(report_activity, activity_descriptor, service.get_activity)] if activity_descriptor else []
+        with run_background_tasks(reporters):
+            await service.run()
     finally:
         server.close()
         service.close_links()
@@ -90,8 +98,14 @@ class LedgerService:
         self._has_work = asyncio.Event()
         self._is_active = False
         self._refused_at = 0.0
+        self._opening_since: float | None = None
+        self._commit_count = self._refused_request_count = 0
         self._writer = writer
         self._write_lock = asyncio.Lock()
+
+    def get_activity(self) -> ServiceActivity:
+        is_migrating = self._opening_since is not None and time.monotonic() - self._opening_since > MAX_CONNECT_SECONDS
+        return ServiceActivity(self._is_active, is_migrating, self._commit_count, self._refused_request_count)
 
     def accept_link(self, link: Link) -> "_Session":
         session = _Session(self, link)
@@ -108,6 +122,7 @@ class LedgerService:
     def receive_request(self, session: "_Session", request: LedgerRequest, byte_count: int) -> None:
         if not self._is_active:
             self._refused_at = time.monotonic()
+            self._refused_request_count += 1
             self._has_work.set()
             session.send_response(request.request_id, None)
             return
@@ -135,7 +150,7 @@ class LedgerService:
         logged_reason = None
         while True:
             try:
-                await self._writer.open()
+                await self._open_writer()
                 logged_reason = None
                 logger.info("ledger service active")
                 await self._run_while_active()
@@ -148,6 +163,13 @@ class LedgerService:
                 else:
                     await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
 
+    async def _open_writer(self) -> None:
+        self._opening_since = time.monotonic()
+        try:
+            await self._writer.open()
+        finally:
+            self._opening_since = None
+
     async def _wait_for_promotion_poll(self) -> None:
         self._has_work.clear()
         if time.monotonic() < self._refused_at + IDLE_PROMOTION_POLL_SECONDS:
@@ -158,24 +180,23 @@ class LedgerService:
 
     async def _run_while_active(self) -> None:
         self._is_active = True
-        tasks = [asyncio.create_task(count_running_time(self._storage, self._write_lock))]
+        functions = [partial(count_running_time, self._storage, self._write_lock)]
         if self._retention:
-            tasks.append(asyncio.create_task(enforce_retention(self._storage, self._retention, self._write_lock)))
+            functions.append(partial(enforce_retention, self._storage, self._retention, self._write_lock))
         try:
-            while True:
-                await self._has_work.wait()
-                start_time = time.monotonic()
-                operation_count = await self._commit_requests()
-                if not self._requests:
-                    self._has_work.clear()
-                if operation_count >= MIN_BUSY_BATCH_SIZE:
-                    await self._pause_links(start_time + BUSY_BATCH_INTERVAL_SECONDS)
-                else:
-                    await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
+            with run_background_tasks(functions):
+                while True:
+                    await self._has_work.wait()
+                    start_time = time.monotonic()
+                    operation_count = await self._commit_requests()
+                    if not self._requests:
+                        self._has_work.clear()
+                    if operation_count >= MIN_BUSY_BATCH_SIZE:
+                        await self._pause_links(start_time + BUSY_BATCH_INTERVAL_SECONDS)
+                    else:
+                        await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
             self._is_active = False
-            for task in tasks:
-                task.cancel()
             while self._requests:
                 request = self._requests.popleft()
                 request.session.send_response(request.request_id, None)
@@ -204,6 +225,7 @@ class LedgerService:
         operations = [item for request in requests for item in request.items if not isinstance(item, OperationError)]
         async with self._write_lock:
             results = iter(await self._writer.commit_batch(operations))
+        self._commit_count += bool(requests)
         for request in requests:
             self._requests.popleft()
             request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]

@@ -5,16 +5,19 @@ import contextlib
 import logging
 import ssl
 from collections.abc import Callable, Sequence
-from functools import partial
+from datetime import UTC, datetime
+from fnmatch import fnmatchcase
 from pathlib import Path
 from tempfile import TemporaryFile
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
 from nobleflow.network.secrets_file import RELOAD_INTERVAL_SECONDS
+from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +35,13 @@ async def watch_certificates(files: Sequence[str | Path | None], load_files: Cal
         # The first round loads them again, because they may have changed since the start.
         if (contents := await asyncio.to_thread(_read_files, paths)) != known_contents:
             try:
-                (await asyncio.to_thread(load_files))()
-            except ConfigError as error:
+                apply_files = await asyncio.to_thread(load_files)
+                # `load_files` reads a file more than once, so it may have checked one version and loaded another.
+                if await asyncio.to_thread(_read_files, paths) != contents:
+                    known_contents = []
+                    continue
+                apply_files()
+            except (ConfigError, OSError) as error:
                 # The attempt is repeated, because a new certificate may not be valid yet by this machine's clock.
                 known_contents = []
                 if str(error) != reported_error:
@@ -44,11 +52,65 @@ async def watch_certificates(files: Sequence[str | Path | None], load_files: Cal
                 logger.info("certificates loaded")
 
 
+class RenewalValidator:
+    """Refuses a certificate that clients would reject although they accept the one in use."""
+
+    def __init__(self, cert_file: str | Path, key_file: str | Path, ca_file: str | Path | None = None) -> None:
+        self._cert_file = cert_file
+        self._key_file = key_file
+        self._ca_file = ca_file
+        self._certificate = _read_certificate(cert_file)
+        self._context = self._load_context()
+        self._contents = _read_files([Path(cert_file)])
+
+    def validate_files(self) -> Callable[[], None]:
+        """Raise ConfigError, or return the function to call once the files' present content is in use."""
+        certificate, context = _read_certificate(self._cert_file), self._load_context()
+        contents = _read_files([Path(self._cert_file)])
+        if contents != self._contents and (reason := self._find_defect(certificate, context)):
+            raise ConfigError(f"tls_cert_file={self._cert_file} {reason}")
+
+        def record_renewal() -> None:
+            self._certificate, self._context, self._contents = certificate, context, contents
+
+        return record_renewal
+
+    def _find_defect(self, certificate: x509.Certificate, context: ssl.SSLContext) -> str | None:
+        start_time, end_time = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+        if not start_time <= datetime.now(UTC) <= end_time:
+            return f"is valid only from {start_time} to {end_time}"
+        names, previous_names = _list_names(certificate), _list_names(self._certificate)
+        if previous_names and not any(_do_names_match(name, other) for name in names for other in previous_names):
+            return f"has {names=}, but none of {previous_names=}; changing all names needs a restart"
+        client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        client_context.check_hostname = False
+        # Trusting the certificate itself leaves the checks of its key and its purpose.
+        client_context.load_verify_locations(cadata=certificate.public_bytes(Encoding.DER))
+        client_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        if reason := find_handshake_error(context, client_context, None):
+            return f"fails a handshake: {reason}"
+        # Clients may trust an authority that this node does not know, so only a loss of trust is a defect.
+        client_context = create_operator_context(self._ca_file)
+        client_context.check_hostname = False
+        reason = find_handshake_error(context, client_context, None)
+        if reason and not find_handshake_error(self._context, client_context, None):
+            return f"is not trusted, unlike the certificate in use: {reason}"
+        return None
+
+    def _load_context(self) -> ssl.SSLContext:
+        context = create_server_context(self._cert_file, self._key_file)
+        assert context is not None
+        return context
+
+
 class CertificateInstaller:
     """Puts a renewed certificate into a listener's context. An SNI callback that swaps contexts crashes aiofastnet."""
 
-    def __init__(self, context: ssl.SSLContext, cert_file: str | Path, key_file: str | Path) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, cert_file: str | Path, key_file: str | Path, ca_file: str | Path | None = None
+    ) -> None:
         self._context = context
+        self._validator = RenewalValidator(cert_file, key_file, ca_file)
         self._cert_file = cert_file
         self._key_file = key_file
         self._key_algorithm = _read_certificate(cert_file).public_key_algorithm_oid
@@ -60,7 +122,13 @@ class CertificateInstaller:
         if _read_certificate(self._cert_file).public_key_algorithm_oid != self._key_algorithm:
             raise ConfigError(f"tls_cert_file={self._cert_file} has another key algorithm, which needs a restart")
         self._load_contents(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), contents)  # A failure leaves a context unusable.
-        return partial(self._load_contents, self._context, contents)
+        record_renewal = self._validator.validate_files()
+
+        def install_certificate() -> None:
+            self._load_contents(self._context, contents)
+            record_renewal()
+
+        return install_certificate
 
     def _load_contents(self, context: ssl.SSLContext, contents: list[bytes]) -> None:
         """The `ssl` module accepts only paths, so it gets those of two unlinked files in memory."""
@@ -92,6 +160,18 @@ async def fetch_expiry_time(address: str, context: ssl.SSLContext) -> float | No
         return None
     with contextlib.closing(writer):
         return float(ssl.cert_time_to_seconds(writer.get_extra_info("peercert")["notAfter"]))
+
+
+def _list_names(certificate: x509.Certificate) -> list[str]:
+    with contextlib.suppress(x509.ExtensionNotFound, ValueError):
+        extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        return [str(name.value).lower() for name in extension.value]
+    return []
+
+
+def _do_names_match(first_name: str, second_name: str) -> bool:
+    """Either name may have a wildcard."""
+    return fnmatchcase(first_name, second_name) or fnmatchcase(second_name, first_name)
 
 
 def _read_certificate(cert_file: str | Path) -> x509.Certificate:

@@ -28,8 +28,13 @@ def replace_file(path: Path, content: bytes) -> None:
         os.unlink(temporary_name)
         raise
     if sys.platform != "win32":  # Windows cannot open a directory.
-        directory = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        sync_path(path.parent)
+
+
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -11,7 +11,7 @@ _PR_SET_PDEATHSIG = 1
 
 
 def fork_child(run_child: Callable[[], None]) -> BaseProcess:
-    """Call `run_child` in a new process. The caller must have no other thread and no event loop."""
+    """Call `run_child` in a new process. The caller must have no event loop, and no thread but the log writer."""
     parent_pid = os.getpid()
 
     def run_until_parent_exits() -> None:

@@ -1,10 +1,15 @@
 """One JSON object per line on stderr. Log with a constant message: `logger.info("link closed", extra={...})`."""
 
+import contextlib
 import json
 import logging
 import os
 import queue
+import select
+import signal
+import sys
 import threading
+from collections.abc import Iterator
 from datetime import UTC, datetime
 
 MAX_QUEUED_RECORDS = 10_000
@@ -36,14 +41,17 @@ class JsonFormatter(logging.Formatter):
 
 
 class BoundedQueueHandler(logging.Handler):
-    """Writes from a thread, and drops and counts records while stderr is blocked, so the event loop never waits."""
+    """Writes from a thread, and drops and counts records while stderr is blocked or fails. No caller waits."""
 
     def __init__(self) -> None:
         super().__init__()
         self.dropped_record_count = 0
         self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._writer = threading.Thread(target=self._write_lines, name="log-writer", daemon=True)
-        self._writer.start()
+        self._has_partial_line = False
+        # The thread inherits the mask. It must not receive a signal that the main thread awaits with sigtimedwait.
+        with _block_signals():
+            self._writer.start()
 
     def emit(self, record: logging.LogRecord) -> None:
         if self._lines.qsize() < MAX_QUEUED_RECORDS:
@@ -59,18 +67,38 @@ class BoundedQueueHandler(logging.Handler):
 
     def _write_lines(self) -> None:
         while (line := self._lines.get()) is not None:
-            # One system call per line keeps the lines of processes that share stderr apart.
-            os.write(2, line.encode() + b"\n")
+            try:
+                self._write_line(line)
+            except OSError:
+                self.dropped_record_count += 1
+
+    def _write_line(self, line: str) -> None:
+        """One system call per line, if possible, keeps the lines of processes that share stderr apart."""
+        data = b"\n" * self._has_partial_line + line.encode() + b"\n"
+        while data:
+            try:
+                data = data[os.write(2, data) :]
+                self._has_partial_line = bool(data)
+            except BlockingIOError:
+                select.select([], [2], [])
+
+
+@contextlib.contextmanager
+def _block_signals() -> Iterator[None]:
+    if sys.platform == "win32":
+        yield
+        return
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
 
 
 def configure_logging(level: str = "info", **static_fields: object) -> BoundedQueueHandler:
     """Route all loggers to stderr. Every line carries `static_fields`, such as `router_id`."""
     handler = BoundedQueueHandler()
-    install_handler(handler, level, static_fields)
-    return handler
-
-
-def install_handler(handler: logging.Handler, level: str, static_fields: dict[str, object]) -> None:
     handler.setFormatter(JsonFormatter(static_fields))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
+    return handler

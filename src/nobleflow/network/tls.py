@@ -32,8 +32,24 @@ def create_client_context(ca_file: str | Path | None) -> ssl.SSLContext:
         raise ConfigError(f"cannot load tls_ca_file={ca_file}: {error}") from error
 
 
+def create_operator_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    """Trust `ca_file` and the system's authorities: a router's client port has its node or its public certificate."""
+    context = create_client_context(ca_file)
+    if ca_file:
+        context.load_default_certs()
+    return context
+
+
 def verify_own_certificate(server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str) -> None:
     """Run a handshake in memory, so that a node whose peers would refuse its certificate does not start."""
+    if reason := find_handshake_error(server_context, client_context, host):
+        raise ConfigError(f"tls_cert_file is not valid for {host=} under tls_ca_file: {reason}")
+
+
+def find_handshake_error(
+    server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str | None
+) -> str | None:
+    """Return why a handshake in memory fails, or None if it succeeds."""
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
     try:
@@ -41,8 +57,9 @@ def verify_own_certificate(server_context: ssl.SSLContext, client_context: ssl.S
         for side in (client, server, client):
             with contextlib.suppress(ssl.SSLWantReadError):
                 side.do_handshake()
-    except ValueError as error:  # Includes ssl.SSLCertVerificationError.
-        raise ConfigError(f"tls_cert_file is not valid for {host=} under tls_ca_file: {error}") from error
+    except (ValueError, ssl.SSLError) as error:
+        return str(error)
+    return None
 
 
 def require_tls_outside_loopback(host: str, *, has_tls: bool, allow_plaintext: bool) -> None:

@@ -15,7 +15,7 @@ import msgspec
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.files import replace_file
+from nobleflow.network.files import replace_file, sync_path
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, build_process_id, is_same_router
 
@@ -32,6 +32,7 @@ class DataDirectory:
         self._path = Path(path)
         self._router_id = router_id
         self._owner_file = self._path / "router-id"
+        self._workers_file = self._path / "has-had-workers"
         self._stored_indexes: set[int] = set()
 
     def lock(self) -> BinaryIO:
@@ -66,6 +67,15 @@ class DataDirectory:
                 file.write(f"{self._router_id}\n".encode())
                 file.truncate()
                 os.fsync(file)
+
+    def has_had_workers(self) -> bool:
+        """Return whether a worker has ever connected to this router, so that `status` can report the loss of all."""
+        return self._workers_file.exists()
+
+    def record_workers(self) -> None:
+        if not self.has_had_workers():
+            self._workers_file.touch(0o600)
+            sync_path(self._path)
 
     def get_process_directory(self, process_index: int) -> Path:
         return self._path / f"process-{process_index}"

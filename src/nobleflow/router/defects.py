@@ -4,8 +4,10 @@ Followers take the streams over, and the supervisor starts a new process.
 """
 
 import asyncio
+import contextlib
 import logging
 import os
+import threading
 from collections.abc import Callable
 from functools import partial
 from typing import Any, NoReturn, TypeVar, cast
@@ -17,7 +19,7 @@ Target = TypeVar("Target")
 logger = logging.getLogger(__name__)
 
 
-def stop_process(error: Exception, reason: str) -> NoReturn:
+def stop_process(error: BaseException | None, reason: str) -> NoReturn:
     logger.critical("router process failed", exc_info=error, extra={"reason": reason})
     logging.shutdown()
     os._exit(os.EX_SOFTWARE)
@@ -45,6 +47,17 @@ class _GuardedObject:
         if callable(value):
             value = self.__dict__[name] = partial(call_core, value)
         return value
+
+
+def install_exception_handlers(loop: asyncio.AbstractEventLoop) -> None:
+    """A thread that has ended, such as a journal writer, would otherwise leave its work undone without a sign."""
+
+    def handle_thread_exception(arguments: threading.ExceptHookArgs) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop is closed, so the process is exiting.
+            loop.call_soon_threadsafe(stop_process, arguments.exc_value, "a thread failed")
+
+    loop.set_exception_handler(handle_loop_exception)
+    threading.excepthook = handle_thread_exception
 
 
 def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

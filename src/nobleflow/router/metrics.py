@@ -3,13 +3,15 @@
 import itertools
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from nobleflow.journal.statistics import COMMIT_DURATION_BOUNDS_SECONDS
+from nobleflow.protocol.errors import ErrorCode
+from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.router.process_status import ProcessStatus
 from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
 
@@ -26,6 +28,8 @@ class Definition:
     """Returns a mapping from label value to number if `label` is set."""
     label: str = ""
     bounds: Sequence[float] = ()
+    label_values: Sequence[str] = ()
+    """Exported from the start, as 0. Prometheus does not count the first value of a series as an increase."""
 
 
 def _map_pools(field_name: str) -> Callable[[ProcessStatus], Mapping[str, int]]:
@@ -51,7 +55,7 @@ METRIC_DEFINITIONS = (
     ),
     Definition(
         "log_records_dropped_total",
-        "Records dropped while stderr was blocked.",
+        "Records dropped while stderr was blocked or failed.",
         lambda status: status.runtime.dropped_log_record_count,
     ),
     Definition(
@@ -84,8 +88,15 @@ METRIC_DEFINITIONS = (
         "Refused requests for a stream.",
         lambda status: status.streams.refusal_counts,
         label="code",
+        label_values=get_args(ErrorCode),
     ),
-    Definition("stream_ended_total", "Ended streams.", lambda status: status.streams.end_counts, label="reason"),
+    Definition(
+        "stream_ended_total",
+        "Ended streams.",
+        lambda status: status.streams.end_counts,
+        label="reason",
+        label_values=(*get_args(DoneReason), *get_args(InterruptionReason)),
+    ),
     Definition("stream_tokens_total", "Delivered tokens.", lambda status: status.streams.delivered_token_count),
     Definition(
         "stream_handoffs_total", "Replaced workers.", lambda status: status.streams.handoff_counts, label="cause"
@@ -235,7 +246,7 @@ def _build_family(definition: Definition, values_by_process: dict[str, Any]) -> 
     family = family_type(name, definition.description, labels=["process", *filter(None, [definition.label])])
     for process, value in values_by_process.items():
         if definition.label:
-            for label_value, number in value.items():
+            for label_value, number in (dict.fromkeys(definition.label_values, 0) | value).items():
                 family.add_metric([process, label_value], number)
         else:
             family.add_metric([process], value)

@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -21,10 +22,12 @@ from nobleflow.journal.startup import ForeignDataError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.heartbeat import Heartbeat
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.secrets_file import watch_secrets
+from nobleflow.network.tasks import run_background_tasks
 from nobleflow.protocol.credentials import is_credential_old
 from nobleflow.protocol.identifiers import SegmentId, build_process_id
 from nobleflow.protocol.ledger import Revocations
@@ -32,7 +35,7 @@ from nobleflow.router.admin import AdminApi
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import TIMER_INTERVAL_SECONDS
 from nobleflow.router.data_directory import DataDirectory
-from nobleflow.router.defects import guard_methods, handle_loop_exception
+from nobleflow.router.defects import guard_methods, install_exception_handlers, stop_process
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import run_collections
 from nobleflow.router.huge_pages import maintain_huge_pages
@@ -70,13 +73,16 @@ FINAL_SEND_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
-async def serve_process(config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> int:
+async def serve_process(
+    config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler, heartbeat: Heartbeat
+) -> int:
     """Serve until SIGTERM, drain, and return the exit code."""
-    asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
+    install_exception_handlers(asyncio.get_running_loop())
     try:
         process = RouterProcess(config, process_index, log_handler)
     except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
+    heartbeat.start_beating()
     with process.loop_monitor.watch_loop():
         return await process.serve()
 
@@ -138,7 +144,7 @@ class RouterProcess:
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
         )
-        self._has_had_workers = False
+        self._has_had_workers = self._data_directory.has_had_workers()
         admin_api = AdminApi(
             self._api_context,
             self._driver.membership,
@@ -153,26 +159,24 @@ class RouterProcess:
         loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         self._storage.start(loop, self._core.handle_storage_completion)
-        background_tasks = [
-            asyncio.create_task(watch_secrets(Path(config.secrets_file), self._security.secrets)),
-            asyncio.create_task(run_collections()),
-            asyncio.create_task(reload_certificates(config, self._security, self._use_public_certificate)),
-            asyncio.create_task(self._repeat_revocations()),
-            asyncio.create_task(self._watch_process_directories()),
-            asyncio.create_task(
-                publish_earnings(self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets)
-            ),
-            asyncio.create_task(maintain_huge_pages()),
+        functions: list[Callable[[], Awaitable[None]]] = [
+            partial(watch_secrets, Path(config.secrets_file), self._security.secrets),
+            run_collections,
+            partial(reload_certificates, config, self._security, self._use_public_certificate),
+            self._repeat_revocations,
+            self._watch_process_directories,
+            self._record_first_worker,
+            partial(publish_earnings, self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets),
+            maintain_huge_pages,
         ]
         if self._process_index == 0:
-            background_tasks.append(asyncio.create_task(restore_lost_processes(config, self._driver.membership)))
-            background_tasks.append(asyncio.create_task(monitor_ledger_certificates(config, self._security)))
-        async with self._ledger:
-            await self._driver.network.start_server(config.host, self._peer_port)
-            self._driver.check_timeouts()
-            exit_code = await (self._serve_segments() if self._info.is_retiring else self._serve_clients())
-        for task in background_tasks:
-            task.cancel()
+            functions.append(partial(restore_lost_processes, config, self._driver.membership))
+            functions.append(partial(monitor_ledger_certificates, config, self._security))
+        with run_background_tasks(functions, partial(stop_process, reason="a background task failed")):
+            async with self._ledger:
+                await self._driver.network.start_server(config.host, self._peer_port)
+                self._driver.check_timeouts()
+                exit_code = await (self._serve_segments() if self._info.is_retiring else self._serve_clients())
         self._storage.stop_writers()
         if exit_code == EXIT_RETIRED:
             await asyncio.to_thread(self._data_directory.remove_process_directory, self._process_index)
@@ -254,6 +258,12 @@ class RouterProcess:
             return False
         return True
 
+    async def _record_first_worker(self) -> None:
+        while not (self._has_had_workers or self._core.get_worker_sessions()):
+            await asyncio.sleep(DIRECTORY_INTERVAL_SECONDS)
+        self._has_had_workers = True
+        await asyncio.to_thread(self._data_directory.record_workers)
+
     async def _watch_process_directories(self) -> None:
         list_indexes = partial(self._data_directory.list_process_indexes, self._config.processes)
         while True:
@@ -271,7 +281,6 @@ class RouterProcess:
             self._enforce_revocations()
 
     def _enforce_revocations(self) -> None:
-        self._has_had_workers |= bool(self._core.get_worker_sessions())
         self._worker_endpoint.close_revoked_connections()
         self._core.cancel_streams(self._api_context.revocations.is_stream_revoked)
 

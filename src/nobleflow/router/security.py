@@ -3,12 +3,18 @@
 import asyncio
 import ssl
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from nobleflow.connections.tls_context import TlsContext
-from nobleflow.network.certificates import CertificateInstaller, fetch_expiry_time, read_expiry_time, watch_certificates
+from nobleflow.network.certificates import (
+    CertificateInstaller,
+    RenewalValidator,
+    fetch_expiry_time,
+    read_expiry_time,
+    watch_certificates,
+)
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.network.tls import create_client_context, create_server_context, verify_own_certificate
 from nobleflow.protocol.credentials import Secrets
@@ -27,24 +33,32 @@ class Security:
     link_client_context: ssl.SSLContext | None
     expiry_times: dict[str, float]
     """Of the certificates: by file, or by the address of a ledger service."""
+    renewal_checks: list[Callable[[], Callable[[], None]]] = field(default_factory=list)
+    """Each raises ConfigError for invalid files, or returns the function that makes them the current ones."""
 
 
 def load_security(config: RouterConfig) -> Security:
-    return _load_certificates(config, read_secrets(Path(config.secrets_file)))
+    security = _load_certificates(config, read_secrets(Path(config.secrets_file)))
+    ca_file = config.tls_ca_file or None
+    if context := security.peer_server_context:
+        installer = CertificateInstaller(context, config.tls_cert_file, config.tls_key_file, ca_file)
+        security.renewal_checks.append(installer.load_files)
+    if config.public_tls_cert_file:
+        key_file = config.public_tls_key_file or config.tls_key_file
+        security.renewal_checks.append(RenewalValidator(config.public_tls_cert_file, key_file, ca_file).validate_files)
+    return security
 
 
 async def reload_certificates(config: RouterConfig, security: Security, handle_reload: Callable[[], None]) -> None:
     """Update `security` in place, until cancelled. An authority stays trusted until the process restarts."""
 
-    context = security.peer_server_context
-    installer = CertificateInstaller(context, config.tls_cert_file, config.tls_key_file) if context else None
-
     def load_files() -> Callable[[], None]:
-        install_certificate = installer.load_files() if installer else lambda: None
-        return partial(apply_certificates, install_certificate, _load_certificates(config, security.secrets))
+        installations = [check_renewal() for check_renewal in security.renewal_checks]
+        return partial(apply_certificates, installations, _load_certificates(config, security.secrets))
 
-    def apply_certificates(install_certificate: Callable[[], None], loaded: Security) -> None:
-        install_certificate()
+    def apply_certificates(installations: list[Callable[[], None]], loaded: Security) -> None:
+        for install_certificate in installations:
+            install_certificate()
         security.public_server_context = loaded.public_server_context
         security.expiry_times |= loaded.expiry_times
         if security.link_client_context and loaded.link_client_context:

@@ -8,8 +8,9 @@ from functools import partial
 from nobleflow.dataplane.kernels.cache import write_errors
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.forking import pin_process
+from nobleflow.network.heartbeat import Heartbeat
 from nobleflow.network.listener import create_listener
-from nobleflow.network.logs import configure_logging, install_handler
+from nobleflow.network.logs import configure_logging
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
 from nobleflow.router.data_directory import DataDirectory
@@ -25,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 def run_router(config: RouterConfig) -> int:
     """Run until a stop signal, and return the exit code."""
-    install_handler(logging.StreamHandler(), config.log_level, {"router_id": config.router_id})
+    configure_logging(config.log_level, router_id=config.router_id)
     for variable in list_unknown_variables(os.environ):
         logger.warning("environment variable is not a router setting", extra={"variable": variable})
     if write_errors:
@@ -45,7 +46,7 @@ def run_router(config: RouterConfig) -> int:
         return Supervisor(list_indexes, partial(_run_process, config), stop_timeout_seconds).run()
 
 
-def _run_process(config: RouterConfig, process_index: int) -> int:
+def _run_process(config: RouterConfig, process_index: int, heartbeat: Heartbeat) -> int:
     pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
-    return run_event_loop(serve_process(config, process_index, log_handler))
+    return run_event_loop(serve_process(config, process_index, log_handler, heartbeat))

@@ -1,6 +1,7 @@
-"""Forks one router process per core, restarts those that die, and relays the drain. See journal/process-model.md.
+"""Forks one router process per core, restarts those that die or hang, and relays the drain.
 
-The supervisor has no thread and no event loop, so a fork is safe and a restart needs no imports.
+The supervisor has no event loop, and its only other thread writes the log and holds no lock. So a fork is safe, and a
+restart needs no imports. See journal/process-model.md.
 """
 
 import logging
@@ -13,6 +14,7 @@ from multiprocessing.process import BaseProcess
 
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.forking import fork_child
+from nobleflow.network.heartbeat import HANG_TIMEOUT_SECONDS, Heartbeat
 from nobleflow.router.defects import stop_process
 
 EXIT_INCOMPLETE_DRAIN = 1
@@ -33,32 +35,34 @@ class Supervisor:
     def __init__(
         self,
         list_process_indexes: Callable[[], Iterable[int]],
-        run_process: Callable[[int], int],
+        run_process: Callable[[int, Heartbeat], int],
         stop_timeout_seconds: float,
     ) -> None:
-        """`run_process` runs in a child with the process index. It unblocks SIGTERM and returns the exit code."""
+        """`run_process` runs in a child. It starts the heartbeat, unblocks SIGTERM and returns the exit code."""
         self._list_process_indexes = list_process_indexes
         self._run_process = run_process
         self._stop_timeout_seconds = stop_timeout_seconds
         self._children: dict[int, BaseProcess] = {}
-        self._restarted_indexes: set[int] = set()
+        self._heartbeats: dict[int, Heartbeat] = {}
         self._next_start_times: dict[int, float] = {}
         self._stop_signal_count = 0
 
     def run(self) -> int:
-        """Return the exit code after a stop signal, or after a configuration error at a child's first start."""
+        """Return the exit code after a stop signal, or after a configuration error at the router's start."""
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
         try:
+            self._start_missing_children()
+            initial_indexes = set(self._children)
             while True:
-                self._start_missing_children()
                 if self._wait_for_signal() == DRAIN_SIGNAL or self._stop_signal_count:
                     return self._drain_children()
                 for process_index, exit_code in self._reap_children():
                     _log_exit(process_index, exit_code)
-                    # After a restart the cause may be transient, and the other processes are serving.
-                    if exit_code == EXIT_CONFIG_ERROR and process_index not in self._restarted_indexes:
+                    # At a later start the cause may be transient, and the other processes are serving.
+                    if exit_code == EXIT_CONFIG_ERROR and process_index in initial_indexes:
                         return EXIT_CONFIG_ERROR
-                    self._restarted_indexes.add(process_index)
+                    initial_indexes.discard(process_index)
+                self._start_missing_children()
         finally:
             for child in self._children.values():
                 child.kill()
@@ -69,11 +73,12 @@ class Supervisor:
         for process_index in self._list_process_indexes():
             if process_index not in self._children and now >= self._next_start_times.get(process_index, 0):
                 self._next_start_times[process_index] = now + MIN_RESTART_INTERVAL_SECONDS
+                self._heartbeats[process_index] = Heartbeat()
                 self._children[process_index] = fork_child(partial(self._run_child, process_index))
 
     def _run_child(self, process_index: int) -> None:
         try:
-            sys.exit(self._run_process(process_index))
+            sys.exit(self._run_process(process_index, self._heartbeats[process_index]))
         except ConfigError as error:
             logger.critical("router process cannot start", extra={"reason": str(error)})
             sys.exit(EXIT_CONFIG_ERROR)
@@ -82,8 +87,16 @@ class Supervisor:
         finally:
             logging.shutdown()
 
+    def _kill_hung_children(self) -> None:
+        for process_index, child in self._children.items():
+            if (seconds := self._heartbeats[process_index].measure_silence()) > HANG_TIMEOUT_SECONDS:
+                logger.error("router process hangs", extra={"process_index": process_index, "seconds": round(seconds)})
+                self._heartbeats[process_index] = Heartbeat()
+                child.kill()
+
     def _reap_children(self) -> list[tuple[int, int]]:
         """Return the index and exit code of each child that has exited without retiring."""
+        self._kill_hung_children()
         exits = [(index, child.exitcode) for index, child in self._children.items() if child.exitcode is not None]
         for process_index, _ in exits:
             self._children.pop(process_index).close()

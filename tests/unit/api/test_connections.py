@@ -296,6 +296,20 @@ async def test_unread_end_of_an_answer_delays_the_exit_only_if_it_cannot_be_resu
         assert api.server.has_unfinished_response() != is_resumable
 
 
+async def test_vanished_client_of_a_complete_answer_does_not_delay_the_exit(api: Api) -> None:
+    with await connect_socket(api, build_request("/v1/chat/completions", stream=True)) as vanished_socket:
+        stream = await wait_for_reader(api)
+        [reader] = stream.readers
+        drop_incoming_packets(vanished_socket)
+        stream.append_tokens(*[f" token-{index}" for index in range(40_000)])
+        await wait_until(lambda: reader.is_paused)
+        stream.finish()
+        reader.sink.end(stream.end)
+        api.server.stop_accepting()
+        assert api.server.has_unfinished_response()
+        await wait_until(lambda: not api.server.has_unfinished_response())
+
+
 async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -> None:
     with await connect_socket(api, build_request("/v1/streams"), receive_buffer_bytes=4096):
         stream = await wait_for_reader(api)

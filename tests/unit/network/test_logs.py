@@ -30,3 +30,24 @@ def test_blocked_stderr_drops_records_and_never_blocks_the_caller() -> None:
     with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         assert process.wait(timeout=60) == 0
         assert process.stdout is not None and int(process.stdout.read()) > 0
+
+
+def test_logging_continues_after_a_failed_and_a_partial_write() -> None:
+    program = """
+import errno, os
+write, limits = os.write, [None, 10, None]
+
+def write_to_full_disk(descriptor, data):
+    if (limit := limits.pop(0) if limits else len(data)) is None:
+        raise OSError(errno.ENOSPC, "full")
+    return write(descriptor, data[:limit])
+
+os.write = write_to_full_disk
+for message in ("dropped", "cut", "written"):
+    logger.info(message)
+handler.close()
+print(handler.dropped_record_count)
+"""
+    result = subprocess.run([sys.executable, "-c", PREAMBLE + program], capture_output=True, check=True)
+    assert int(result.stdout) == 2
+    assert json.loads(result.stderr.splitlines()[1])["message"] == "written"

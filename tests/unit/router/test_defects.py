@@ -34,3 +34,20 @@ def test_caller_cannot_survive_an_exception_in_the_core(call):
     result = subprocess.run([sys.executable, "-c", SCRIPT.format(call=call)], capture_output=True, text=True)
     assert (result.returncode, result.stdout) == (os.EX_SOFTWARE, "")
     assert "router process failed" in result.stderr and "defect" in result.stderr
+
+
+def test_exception_in_a_thread_stops_the_process():
+    script = """
+import asyncio, threading
+from nobleflow.router.defects import install_exception_handlers
+
+async def run_thread():
+    install_exception_handlers(asyncio.get_running_loop())
+    thread = threading.Thread(target={}.pop, args=["defect"])
+    thread.start()
+    await asyncio.to_thread(thread.join)
+
+asyncio.run(run_thread())
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert result.returncode == os.EX_SOFTWARE and "defect" in result.stderr

@@ -220,6 +220,12 @@ class ClientConnection:
         elif self._head is None and not self._is_first_request:
             self.transport.close()
 
+    def abort_if_half_open(self) -> None:
+        """Unsent bytes of a complete response would otherwise wait for the kernel's timeout of several minutes."""
+        if self.transport.get_write_buffer_size() and compute_recheck_delay(self.transport.socket) is None:
+            self.reset()
+            self.transport.abort()  # A transport that is closing still waits for its bytes to leave.
+
     def check_timeout(self, now: float) -> None:
         if self.transport.is_closing():
             return

@@ -1,0 +1,64 @@
+"""An invalid certificate never replaces a valid one."""
+
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.x509.oid import ExtendedKeyUsageOID
+
+from nobleflow.localcluster.certificates import CertificateAuthority, Certificates
+from nobleflow.network.certificates import CertificateInstaller
+from nobleflow.network.errors import ConfigError
+from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
+from tests.certificates import create_certificates
+
+
+def renew_certificate(
+    files: Certificates,
+    days: tuple[int, int] = (-1, 30),
+    name: str = "router.example.com",
+    purpose: x509.ObjectIdentifier = ExtendedKeyUsageOID.SERVER_AUTH,
+    authority_name: str = "current",
+) -> None:
+    directory = files.ca_file.parent.with_name(authority_name)
+    template, now = x509.load_pem_x509_certificate(files.cert_file.read_bytes()), datetime.now(UTC)
+    times = (now + timedelta(day_count) for day_count in days)
+    builder = x509.CertificateBuilder(template.issuer, template.subject, template.public_key(), 7, *times)
+    builder = builder.add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)
+    builder = builder.add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
+    key = serialization.load_pem_private_key((directory / "ca.key").read_bytes(), None)
+    files.cert_file.write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"days": (-30, -1)}, "valid only from"),
+        ({"days": (1, 30)}, "valid only from"),
+        ({"name": "other.example.com"}, "but none of"),
+        ({"purpose": ExtendedKeyUsageOID.CLIENT_AUTH}, "fails a handshake"),
+        ({"authority_name": "unknown"}, "is not trusted"),
+    ],
+)
+def test_invalid_renewal_is_refused_and_a_valid_one_follows(tmp_path: Path, fields, expected_message) -> None:
+    files = create_certificates(tmp_path / "current", "DNS:router.example.com")
+    CertificateAuthority(tmp_path / "unknown")
+    context = create_server_context(files.cert_file, files.key_file)
+    installer = CertificateInstaller(context, files.cert_file, files.key_file, files.ca_file)
+    renew_certificate(files, **fields)
+    with pytest.raises(ConfigError, match=expected_message):
+        installer.load_files()
+
+    renew_certificate(files, name="*.example.com")
+    installer.load_files()()
+    assert find_handshake_error(context, create_operator_context(files.ca_file), "other.example.com") is None
+
+
+def test_operator_trusts_the_node_authority_and_the_system_authorities(tmp_path: Path, monkeypatch) -> None:
+    node, public, unknown = (create_certificates(tmp_path / name) for name in ("node", "public", "unknown"))
+    monkeypatch.setenv("SSL_CERT_FILE", str(public.ca_file))
+    context = create_operator_context(node.ca_file)
+    servers = (create_server_context(files.cert_file, files.key_file) for files in (node, public, unknown))
+    assert [find_handshake_error(server, context, "127.0.0.1") is None for server in servers] == [True, True, False]
