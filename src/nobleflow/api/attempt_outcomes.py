@@ -7,6 +7,7 @@ processes, which that id selects. See journal/bugs/known-1-retry-of-a-refused-re
 import asyncio
 import heapq
 import itertools
+import math
 import zlib
 from collections import OrderedDict
 from collections.abc import Callable
@@ -27,11 +28,13 @@ _READ_TIMEOUT_SECONDS = 0.3
 
 class AttemptOutcomes(Struct, array_like=True, gc=False):
     refusal_count: int = 0
-    """The refused attempts of calls that have no stream, and whose retry has not arrived."""
+    """The refused attempts of calls that were shown no stream, and whose retry has not arrived."""
     completed_receipt: str | None = None
     """The last whole answer that was charged. Its response may have been lost."""
     completed_at: float = 0.0
     """By the ledger's clock, which also dates the streams."""
+    unconfirmed_since: float = math.inf
+    """When the first of those calls' attempts arrived that got 503. Its stream may have been accepted all the same."""
 
 
 class ChangeOutcomes(Struct, array_like=True, tag=True):
@@ -101,8 +104,11 @@ class OutcomeDirectory:
             outcomes.refusal_count = 0
         completion = change if change.completed_receipt else outcomes
         refusal_count = max(outcomes.refusal_count + change.refusal_count, 0)
+        unconfirmed_since = min(
+            change.unconfirmed_since, outcomes.unconfirmed_since if outcomes.refusal_count else math.inf
+        )
         self._entries[attempt_id] = (
-            AttemptOutcomes(refusal_count, completion.completed_receipt, completion.completed_at),
+            AttemptOutcomes(refusal_count, completion.completed_receipt, completion.completed_at, unconfirmed_since),
             now + REFUSAL_LIFETIME_SECONDS if change.refusal_count > 0 else expires_at,
         )
         if len(self._entries) > _MAX_ATTEMPT_COUNT:

@@ -1,8 +1,12 @@
 """A request's identity is what its client sent, and a known key is resolved before anything that may have changed."""
 
+import json
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
+from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import CreateWallets, Reserve
 from nobleflow.protocol.reasoning import ReasoningFormat
 from tests.unit.api.fakes import MODEL, REQUEST
@@ -83,3 +87,60 @@ async def test_key_is_bound_to_the_previous_response(api):
         reference = {"previous_response_id": api.stream_service.streams[-1].info.receipt}
         statuses.append((await send_request(api, "/v1/responses", body | reference))[0])
     assert statuses == [200, 409]
+
+
+async def send_sdk_attempt(api, retry_count, **fields):
+    """Return the status and the response's id. Each attempt arrives 1 ms after the last."""
+    now = api.context.ledger.get_receipt_time() + 0.001
+    api.context.ledger.get_receipt_time = lambda: now
+    body = {"model": MODEL.name, "input": "Hello", **fields}
+    status, text = await send_request(api, "/v1/responses", body, {"X-Stainless-Retry-Count": str(retry_count)})
+    return status, json.loads(text).get("id")
+
+
+def settle_all_streams(stream_service):
+    query_stream = stream_service.query_stream
+
+    def query_settled_stream(receipt, wallet_id, callback, **options):
+        def receive_summary(summary, process_id):
+            callback(msgspec.structs.replace(summary, is_settled=True), process_id)
+
+        query_stream(receipt, wallet_id, receive_summary, **options)
+
+    stream_service.query_stream = query_settled_stream
+
+
+@pytest.mark.parametrize("was_accepted", [False, True])
+@pytest.mark.parametrize("is_refused_again", [False, True])
+async def test_retry_after_503_gets_its_own_stream_exactly_once(api, was_accepted, is_refused_again):
+    def create_unconfirmed_stream(request, sink):
+        if was_accepted:
+            create_stream(request, Mock()).close()
+        sink.fail(RequestError("unavailable", "this router lost the journal's quorum"))
+        return Mock()
+
+    service = api.stream_service
+    service.set_answer("a")
+    settle_all_streams(service)
+    await send_sdk_attempt(api, 0, background=True)
+    create_stream, service.create_stream = service.create_stream, create_unconfirmed_stream
+    assert await send_sdk_attempt(api, 0, background=True) == (503, None)
+    service.create_stream = create_stream
+    if is_refused_again:
+        service.refusal = RequestError("overloaded", "too many bodies are in flight")
+        assert await send_sdk_attempt(api, 1, background=True) == (429, None)
+        service.refusal = None
+
+    result = await send_sdk_attempt(api, 1 + is_refused_again, background=True)
+    assert [result] == [(200, stream.info.receipt) for stream in service.streams[1:]]
+
+
+async def test_retry_of_a_cancelled_stream_does_not_get_the_answer_that_ended_just_before_it(api):
+    service = api.stream_service
+    service.set_answer("a")
+    await send_sdk_attempt(api, 0)
+    service.set_answer(end_reason="cancelled")
+    await send_sdk_attempt(api, 0)
+    service.set_answer("b")
+
+    assert await send_sdk_attempt(api, 1) == (200, service.streams[2].info.receipt)

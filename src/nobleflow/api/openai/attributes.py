@@ -17,9 +17,15 @@ class StreamAttributes(msgspec.Struct, omit_defaults=True):
     reasoning: ReasoningFormat | None = None
     has_instructions: bool = False
     """The prompt's first message holds `instructions`, which a later response does not inherit."""
+    received_at: float | None = None
+    """When a request with a derived key arrived, by the ledger's clock. It tells identical calls apart."""
 
 
 _decode = msgspec.msgpack.Decoder(StreamAttributes).decode
+
+
+def encode_attributes(attributes: StreamAttributes) -> bytes:
+    return b"" if attributes == StreamAttributes() else msgspec.msgpack.encode(attributes)
 
 
 def decode_attributes(info: StreamInfo) -> StreamAttributes:

@@ -14,7 +14,8 @@ from functools import partial
 
 import msgspec
 
-from nobleflow.api.attempt_outcomes import AttemptOutcomes
+from nobleflow.api.attempt_outcomes import AttemptOutcomes, OutcomeDirectory
+from nobleflow.api.openai.attributes import StreamAttributes, decode_attributes, encode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
@@ -34,6 +35,7 @@ class CallAttempt:
     def __init__(self, request: Request, api_key: ApiKey, body: msgspec.Struct) -> None:
         self._request = request
         self._wallet_id = api_key.wallet_id
+        self._received_at = request.context.ledger.get_receipt_time()
         self._previous_outcomes = AttemptOutcomes()
         self._retry_count: int | None = None
         """Set only if the key is derived."""
@@ -53,16 +55,22 @@ class CallAttempt:
         if self._retry_count:
             self._previous_outcomes = await directory.take_outcomes(self._format_attempt_id(self._retry_count - 1))
         if not self._retry_count or self._previous_outcomes.refusal_count:
-            attempt_id = self._format_attempt_id(self._retry_count)
-            self._request.record_refusal = partial(directory.add_outcomes, attempt_id, AttemptOutcomes(refusal_count=1))
+            # A bound method would make a reference cycle with the request.
+            self._request.record_refusal = partial(
+                _record_refusal,
+                directory,
+                self._format_attempt_id(self._retry_count),
+                self._received_at,
+                self._previous_outcomes.unconfirmed_since,
+            )
 
     async def choose_reader_opener(
-        self, new_stream: NewStream, complete_request: Callable[[], Awaitable[None]], *, is_streaming: bool
+        self, new_stream: NewStream, complete_request: Callable[[], Awaitable[StreamAttributes]], *, is_streaming: bool
     ) -> ReaderOpener:
         """Return the call that reads this attempt's stream from its start, be it a new one or an earlier attempt's.
 
-        `complete_request` adds to `new_stream` what depends on the configuration or on other streams. Its refusal
-        does not apply to a request that was accepted before.
+        `complete_request` adds to `new_stream` what depends on the configuration or on other streams, and returns
+        the attributes. Its refusal does not apply to a request that was accepted before.
         """
         request = self._request
         stream_service, headers = request.context.stream_service, request.head.headers
@@ -72,7 +80,7 @@ class CallAttempt:
             new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
         record_transport_attempt(request, new_stream)
         try:
-            await complete_request()
+            attributes = await complete_request()
         except (RequestError, OpenAiError):
             receipt = None if attempt_index == "0" else await find_accepted_stream(request.context, new_stream)
             if receipt and attempt_index is not None:
@@ -80,6 +88,9 @@ class CallAttempt:
             if receipt is None:
                 raise
             return self._rejoin_stream(receipt, new_stream)
+        if self._retry_count is not None:
+            attributes.received_at = self._received_at
+        new_stream.attributes = encode_attributes(attributes)
         create_stream = partial(stream_service.create_stream, new_stream)
         if attempt_index is None:
             return create_stream
@@ -110,13 +121,14 @@ class CallAttempt:
         try:
             await sink.run_reader(open_reader)
             summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
+            received_at = decode_attributes(sink.info).received_at or sink.info.created_at
             # An open stream is still joined: the refusal may be another call's, and this one would then pay twice.
-            if outcomes.refusal_count and summary.is_settled:
+            if outcomes.refusal_count and summary.is_settled and received_at < outcomes.unconfirmed_since:
                 return None
             if summary.end is None or not _is_cut_short(summary.end):
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
-            if outcomes.completed_receipt and sink.info.created_at <= outcomes.completed_at:
+            if outcomes.completed_receipt and received_at < outcomes.completed_at:
                 await query_stream(request, outcomes.completed_receipt, self._wallet_id)
                 return outcomes.completed_receipt
         except RequestError as error:
@@ -137,6 +149,15 @@ class _AcceptanceObserver:
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._request.record_refusal = None
         self._sink.start(info, output)
+
+
+def _record_refusal(
+    directory: OutcomeDirectory, attempt_id: str, received_at: float, unconfirmed_since: float, status: int
+) -> None:
+    """Only a 429 proves that the attempt started no stream."""
+    if status != 429:
+        unconfirmed_since = min(unconfirmed_since, received_at)
+    directory.add_outcomes(attempt_id, AttemptOutcomes(refusal_count=1, unconfirmed_since=unconfirmed_since))
 
 
 def _is_cut_short(end: StreamEnd) -> bool:

@@ -50,12 +50,11 @@ async def create_chat_completion(request: Request) -> Response | None:
     )
     new_stream = parsed_request.new_stream
 
-    async def complete_request() -> None:
+    async def complete_request() -> StreamAttributes:
         model = get_model(request.context, body.model)
         body.validate_features(model)
-        if reasoning := choose_reasoning_format(model, messages):
-            new_stream.attributes = msgspec.msgpack.encode(StreamAttributes(reasoning=reasoning))
         parsed_request.apply_model(model)
+        return StreamAttributes(reasoning=choose_reasoning_format(model, messages))
 
     open_reader = await attempt.choose_reader_opener(new_stream, complete_request, is_streaming=bool(body.stream))
     if body.stream:
@@ -107,14 +106,14 @@ async def create_response(request: Request) -> Response | None:
     new_stream = parsed_request.new_stream
     new_stream.keeps_prompt = keeps_prompt
 
-    async def complete_request() -> None:
+    async def complete_request() -> StreamAttributes:
         model = get_model(request.context, body.model)
         body.validate_features(model)
         messages = await build_messages(request, api_key.wallet_id, body)
-        attributes.metadata, attributes.reasoning = body.metadata, choose_reasoning_format(model, messages)
-        new_stream.attributes = msgspec.msgpack.encode(attributes)
         parsed_request.replace_messages(messages)
         parsed_request.apply_model(model)
+        attributes.metadata, attributes.reasoning = body.metadata, choose_reasoning_format(model, messages)
+        return attributes
 
     open_reader = await attempt.choose_reader_opener(new_stream, complete_request, is_streaming=bool(body.stream))
     if body.stream:
