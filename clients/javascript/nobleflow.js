@@ -275,6 +275,7 @@ export class Failover {
   #firstFailureTime = null;
   #lastFailureTime = performance.now();
   #hasProgressed = false;
+  #hasGivenUp = false;
   #unavailableCount = 0;
   #refusalBackoffMs = 0;
   #bodyBytes;
@@ -301,6 +302,9 @@ export class Failover {
   }
 
   startWait() {
+    // The application reads again.
+    if (this.#hasGivenUp) this.forgetFailures();
+    this.#hasGivenUp = false;
     this.#waitStartTime = performance.now();
     this.hedgedUrls.clear();
   }
@@ -339,7 +343,10 @@ export class Failover {
     }
     const isBackingOff = this.#recordRefusal(status);
     const remainingMs = this.#firstFailureTime + retryTimeoutMs - performance.now();
-    if (remainingMs <= 0 && (isBackingOff || this.#roundCount > 0)) return false;
+    if (remainingMs <= 0 && (isBackingOff || this.#roundCount > 0)) {
+      this.#hasGivenUp = true;
+      return false;
+    }
     const hasTimedOut = !status && performance.now() - this.#waitStartTime > RESPONSE_TIMEOUT_MS / 2;
     if (isRoundComplete && hasTimedOut && this.#bodyBytes && !this.#hasProgressed) this.#extendTimeouts(remainingMs);
     const otherUrls = this.#listOtherUrls();

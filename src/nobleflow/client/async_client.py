@@ -21,6 +21,7 @@ from nobleflow.client.failover import (
     RouterPool,
 )
 from nobleflow.client.hedging import HedgedReader
+from nobleflow.client.inherited_sockets import create_socket
 from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import (
     Assignment,
@@ -62,7 +63,7 @@ class AsyncClient:
         if not (api_key.isascii() and api_key.isprintable()):
             raise ValueError("api_key must consist of printable ASCII characters")
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True),
+            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, socket_factory=create_socket),
             headers={"Authorization": f"Bearer {api_key}"},
             timeout=aiohttp.ClientTimeout(total=None),
         )

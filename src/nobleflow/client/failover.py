@@ -65,10 +65,12 @@ class Failover:
         """The routers whose hedges got no answer during the current wait. If that wait fails, so have they."""
         self._wait_started_at = time.monotonic()
         self._failed_urls: set[str] = set()
+        self._cancelled_wait_seconds = 0.0
         self._round_count = 0
         self._first_failure_time: float | None = None
         self._last_failure_time = self._wait_started_at
         self._has_progressed = False
+        self._has_given_up = False
         self._unavailable_count = 0
         self._refusal_backoff_seconds = 0.0
         pool.hedge_budget = min(pool.hedge_budget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET)
@@ -80,6 +82,9 @@ class Failover:
         return None if seconds is None else seconds + self._upload_seconds
 
     def start_wait(self) -> None:
+        if self._has_given_up:  # The application reads again.
+            self._has_given_up = False
+            self.forget_failures()
         self._wait_started_at = time.monotonic()
         self.hedged_urls.clear()
 
@@ -91,8 +96,17 @@ class Failover:
 
     def record_data(self) -> None:
         """Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses."""
+        self._cancelled_wait_seconds = 0.0
         if time.monotonic() - self._last_failure_time > RESPONSE_TIMEOUT_SECONDS:
             self.forget_failures()
+
+    def record_cancelled_wait(self) -> None:
+        """Reads that the application cancels before any hedge or timeout must not stay on a silent router."""
+        self._cancelled_wait_seconds += time.monotonic() - self._wait_started_at
+        if self._cancelled_wait_seconds >= (self.hedge_after_seconds or self.response_timeout_seconds):
+            self._cancelled_wait_seconds = 0.0
+            urls = self.pool.urls
+            self.router_url = urls[(urls.index(self.router_url) + 1) % len(urls)]
 
     def forget_failures(self) -> None:
         self._failed_urls.clear()
@@ -112,6 +126,7 @@ class Failover:
         is_backing_off = self._record_refusal(status)
         remaining_seconds = self._first_failure_time + self.pool.retry_timeout_seconds - now
         if remaining_seconds <= 0 and (is_backing_off or self._round_count):
+            self._has_given_up = True
             return None
         has_timed_out = not status and now - self._wait_started_at > RESPONSE_TIMEOUT_SECONDS / 2
         if is_round_complete and has_timed_out and self._body_bytes and not self._has_progressed:

@@ -115,7 +115,9 @@ class HedgedReader(Generic[ValueT]):
                 self._current = _Read(self._create_attempt(url), url)
                 await send_hedges_of_repeat(self._current)
             value = await self._current.task
-        except BaseException:
+        except BaseException as error:
+            if isinstance(error, asyncio.CancelledError):
+                self._failover.record_cancelled_wait()
             await self.aclose()
             raise
         self._failover.record_data()

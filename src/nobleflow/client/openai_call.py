@@ -15,6 +15,7 @@ import openai
 
 from nobleflow.client.errors import ApiError
 from nobleflow.client.failover import Failover, RouterPool
+from nobleflow.client.inherited_sockets import trace_request
 
 _MAX_TIMED_OUT_CALLS = 1024
 _ROUTE_PATTERN = re.compile(r"/(chat/completions|responses|models)(/.*)?$")
@@ -187,9 +188,8 @@ class OpenAiCall:
         body: bytes = b"",
     ) -> httpx2.Request:
         timeout = httpx2.Timeout(timeout_seconds, connect=self._pool.idle_timeout_seconds).as_dict()
-        return httpx2.Request(
-            method, url, params=query, headers=self._headers, content=body, extensions={"timeout": timeout}
-        )
+        extensions = {"timeout": timeout, "trace": trace_request}
+        return httpx2.Request(method, url, params=query, headers=self._headers, content=body, extensions=extensions)
 
 
 def is_event_stream(response: httpx2.Response) -> bool:

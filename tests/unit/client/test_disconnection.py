@@ -1,18 +1,20 @@
 """Every way of leaving a stream disconnects it, and only the end marker ends an iteration normally."""
 
 import asyncio
+import contextlib
 import gc
 import pickle
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import anyio
 import pytest
 
 from nobleflow.client import ApiError, AsyncClient, Client, NobleflowError, StreamInterruptedError, failover
-from tests.javascript import run_script
+from tests.javascript import SCRIPT_DIRECTORY, run_script
 from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, REQUEST
+from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, serve_api
 from tests.unit.client.test_openai_transport import create_sdk, serve_truncating_proxy
 
 FORKING_PROGRAM = """
@@ -25,6 +27,37 @@ with Client(*sys.argv[1:]) as client:
     else:
         os.wait()
     print(len(client.list_models()))
+"""
+
+
+CLOSING_PARENT_PROGRAM = """
+import os, sys, openai
+from nobleflow.client import Client
+from nobleflow.client.openai import create_http_client
+url, api_key, model, kind = sys.argv[1:]
+request = {"model": model, "messages": [{"role": "user", "content": "Hello"}]}
+if kind == "native":
+    client = Client(url, api_key)
+    stream = client.create_stream(**request)
+else:
+    client = openai.OpenAI(api_key=api_key, http_client=create_http_client([url]))
+    stream = client.chat.completions.create(**request, stream=True, extra_headers={"Idempotency-Key": "key"})
+next(stream)
+if os.fork():
+    stream.close()
+    print("closed", flush=True)
+sys.stdin.read()
+"""
+RETRYING_JAVASCRIPT_PROGRAM = """
+import { createRouterPool, Failover } from "../nobleflow.js";
+const routerUrls = ["http://first.test", "http://second.test"];
+const failover = new Failover(createRouterPool({ routerUrls, retryTimeoutMs: 0 }));
+for (const _ of [0, 1]) {
+  failover.startWait();
+  const triedUrls = new Set([failover.routerUrl]);
+  while (await failover.selectNextRouter()) triedUrls.add(failover.routerUrl);
+  console.log(String(triedUrls.size));
+}
 """
 
 
@@ -125,6 +158,43 @@ async def test_close_from_another_thread_ends_the_read(stream_service, blocking_
 async def test_blocking_client_works_in_both_processes_after_a_fork(routers):
     command = [sys.executable, "-c", FORKING_PROGRAM, routers[0].url, API_KEY]
     assert await asyncio.to_thread(subprocess.check_output, command) == b"1\n1\n"
+
+
+@pytest.mark.parametrize("kind", ["native", "transport"])
+async def test_forked_process_does_not_keep_a_closed_stream_connected(stream_service, routers, kind):
+    command = [sys.executable, "-c", CLOSING_PARENT_PROGRAM, routers[0].url, API_KEY, MODEL.name, kind]
+    process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    try:
+        assert await process.stdout.readline() == b"closed\n"
+        await wait_for_reader_count(stream_service, 0)
+    finally:
+        await process.communicate(b"")
+
+
+async def test_reads_that_are_cancelled_before_any_hedge_leave_a_silent_router(stream_service, routers):
+    async def read_briefly():
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(anext(stream), 1)
+
+    async with serve_api() as silent_router, AsyncClient([silent_router.url, routers[0].url], API_KEY) as client:
+        silent_router.stream_service.create_stream = Mock()
+        stream = client.create_stream(**REQUEST)
+        assert (await wait_until(read_briefly)).text == "a"
+
+
+def test_read_after_the_retry_timeout_tries_every_router_again():
+    operation = failover.Failover(failover.RouterPool(["http://first.test", "http://second.test"], None, 3, 0))
+    for _ in range(2):
+        operation.start_wait()
+        tried_urls = {operation.router_url}
+        while operation.select_next_router() is not None:
+            tried_urls.add(operation.router_url)
+        assert tried_urls == set(operation.pool.urls)
+
+
+async def test_javascript_read_after_the_retry_timeout_tries_every_router_again():
+    command = ["node", "--input-type=module", "--eval", RETRYING_JAVASCRIPT_PROGRAM]
+    assert await asyncio.to_thread(subprocess.check_output, command, cwd=SCRIPT_DIRECTORY) == b"2\n2\n"
 
 
 def test_errors_survive_pickling():
