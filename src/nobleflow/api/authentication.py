@@ -1,8 +1,15 @@
 """Who may do what: API keys, resume tokens and the operators' tokens."""
 
+import asyncio
+import time
+from collections.abc import Collection
+
+from nobleflow.api.context import ApiContext
+from nobleflow.api.http.connection import ClientConnection
 from nobleflow.api.routing import Request
 from nobleflow.protocol.credentials import (
     ApiKey,
+    ResumeGrant,
     verify_admin_token,
     verify_api_key,
     verify_management_token,
@@ -11,6 +18,37 @@ from nobleflow.protocol.credentials import (
 )
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
+from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE
+
+CONFIRMATION_TIMEOUT_SECONDS = 1.5
+_CONFIRMATION_POLL_SECONDS = 0.02
+_SWEEP_INTERVAL_SECONDS = 0.25
+CANCELLATION_TIMEOUT_SECONDS = 1.5
+"""The time for the readers of a revoked key's own streams to receive their `cancelled` end."""
+
+
+async def wait_for_revocations(context: ApiContext) -> None:
+    """After a start or a pause, the list is usually confirmed sooner than a client could repeat its request."""
+    deadline = time.monotonic() + CONFIRMATION_TIMEOUT_SECONDS
+    while not context.revocations.is_current(time.monotonic()) and time.monotonic() < deadline:
+        await asyncio.sleep(_CONFIRMATION_POLL_SECONDS)
+
+
+async def close_revoked_requests(context: ApiContext, connections: Collection[ClientConnection]) -> None:
+    """Run until cancelled. `connections` changes in place."""
+
+    def reset_connection(connection: ClientConnection, credential: object) -> None:
+        if connection in connections and connection.credential is credential and connection.has_unfinished_response:
+            connection.reset()
+
+    loop, swept_version = asyncio.get_running_loop(), None
+    while True:
+        await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
+        if (version := (context.revocations.digest, *context.secrets.signing_secrets)) != swept_version:
+            swept_version = version
+            for connection in connections:
+                if (credential := connection.credential) and context.revocations.is_grant_revoked(credential):
+                    loop.call_later(CANCELLATION_TIMEOUT_SECONDS, reset_connection, connection, credential)
 
 
 def authorize_api_key(request: Request) -> ApiKey:
@@ -20,6 +58,7 @@ def authorize_api_key(request: Request) -> ApiKey:
         raise RequestError("unauthorized", "the API key is not valid")
     if context.revocations.is_key_revoked(api_key.wallet_id, api_key.key_id):
         raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
+    _admit_credential(request, api_key)
     request.connection.set_credential(f"wallet {api_key.wallet_id}")
     return api_key
 
@@ -65,6 +104,7 @@ def authorize_stream(request: Request) -> tuple[str, str | None]:
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
     if context.revocations.is_grant_revoked(grant):
         raise RequestError("unauthorized", "the API key that resume_token came from is revoked")
+    _admit_credential(request, grant)
     request.connection.set_credential(f"key {grant.key_digest}")
     return receipt, None
 
@@ -80,6 +120,12 @@ def get_receipt_parameter(request: Request) -> str:
 
 def build_not_found_error(receipt: str) -> RequestError:
     return RequestError("not_found", f"{receipt=} does not exist")
+
+
+def _admit_credential(request: Request, credential: ApiKey | ResumeGrant) -> None:
+    if not request.context.revocations.is_current(time.monotonic()):
+        raise RequestError("unavailable", UNCONFIRMED_LIST_MESSAGE)
+    request.connection.credential = credential
 
 
 def _get_bearer_token(request: Request) -> str:

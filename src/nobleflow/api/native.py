@@ -136,13 +136,22 @@ async def create_stream(request: Request) -> None:
 
 @routes.add("GET", "/v1/streams/{receipt}", allows_head=False)
 async def resume_stream(request: Request) -> Response | None:
-    receipt, wallet_id = authorize_stream(request)
+    refusal = None
+    try:
+        receipt, wallet_id = authorize_stream(request)
+    except RequestError as error:
+        if error.code != "unavailable" or "resume_token" not in request.head.query:
+            raise
+        refusal = error
     if last_event_id := request.head.headers.get("last-event-id"):
         if last_event_id == _END_EVENT_ID:
             return Response(204)
         last_offset = parse_offset("Last-Event-ID", last_event_id)
     else:
         last_offset = parse_offset("after", request.head.query.get("after", "-1"))
+    if refusal:
+        EventSourceSink(request, EventSourceEncoder(last_offset)).fail(refusal)
+        return None
     if wallet_id is None:
         sink: EventStreamSink = EventSourceSink(request, EventSourceEncoder(last_offset))
     else:

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain
 
 from nobleflow.api import accounts, native, openapi, service_status, web_page
+from nobleflow.api.authentication import wait_for_revocations
 from nobleflow.api.context import ApiContext
 from nobleflow.api.cors import build_preflight_response, is_preflight
 from nobleflow.api.http.connection import ClientConnection
@@ -75,6 +76,8 @@ class ApiServer:
         request = Request(self._context, connection, head, path_parameters)
         try:
             if handler := handlers.get(head.method):
+                if head.path.startswith("/v1/"):
+                    await wait_for_revocations(self._context)
                 response = await handler(request)
             else:
                 response = _answer_without_handler(request, handlers)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+import time
 from collections.abc import Callable
 
 from nobleflow.api.http.head_parser import HeadParser
@@ -21,7 +22,7 @@ from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.websocket_frames import BINARY, CLOSE, PING, PONG, encode_websocket_frame
 from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE
 from nobleflow.protocol.credentials import Secrets, WorkerCredential, verify_worker_credential
-from nobleflow.protocol.revocations import RevocationList
+from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE, RevocationList
 from nobleflow.protocol.worker import (
     MAX_ROUTER_FRAME_BYTES,
     PROTOCOL_VERSION,
@@ -109,6 +110,8 @@ class _WorkerSocket:
     def reject_if_revoked(self) -> None:
         if reason := self._endpoint.revocations.find_worker_refusal(self._credential):
             self._reject(reason, is_permanent=True)
+        elif self._endpoint.revocations.is_credential_unknown(self._credential):
+            self._reject(f"credential_id={self._credential.credential_id!r} is not among this worker's known reissues")
 
     # The connection's calls.
 
@@ -167,7 +170,8 @@ class _WorkerSocket:
             self._refuse_upgrade(error, has_body=head is None or head.method != "HEAD")
             return b""
         self._head_parser = None
-        self._connection.set_cause(f"worker {self._credential.worker_id}")
+        # The holder of a replaced credential must not spend the CPU share of the current one.
+        self._connection.set_cause(f"worker {self._credential.worker_id} {self._credential.credential_id}".rstrip())
         self._connection.write(encode_response_head(101, headers, is_http_1_1=True, keeps_connection=True))
         reason = f"no Hello within {HANDSHAKE_TIMEOUT_SECONDS} s"
         self._set_timer(HANDSHAKE_TIMEOUT_SECONDS, lambda: self._reject(reason))
@@ -221,6 +225,8 @@ class _WorkerSocket:
 
     def _receive_hello(self, frame: ControlFrame) -> None:
         self.reject_if_revoked()
+        if not self._endpoint.revocations.is_current(time.monotonic()):
+            self._reject(UNCONFIRMED_LIST_MESSAGE)
         if self._is_closed:
             return
         self._timer.cancel()

@@ -12,6 +12,7 @@ from nobleflow.cli.account_options import (
     NewIdArgument,
     TransferIdOption,
     compute_start_time,
+    declare_id_option,
 )
 from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
@@ -69,6 +70,7 @@ def enroll_volunteer(
 def reissue_credential(
     ledger: LedgerAccess,
     worker_id: IdArgument,
+    credential_id: Annotated[str | None, declare_id_option("To repeat a reissue. Default: a random one.")] = None,
     max_slots: MaxSlotsOption = DEFAULT_MAX_SLOTS,
     force: ForceOption = False,
     as_json: JsonOption = False,
@@ -76,10 +78,12 @@ def reissue_credential(
     """Create a new credential for a worker, and refuse its earlier ones. It keeps its id and its earnings."""
     if not force:
         typer.confirm(f"Disconnect {worker_id=} and refuse its current credential?", abort=True, err=True)
-    credential_id = generate_id("credential")
+    credential_id = credential_id or generate_id("credential")
     ledger.execute(ReissueCredential(worker_id, credential_id))
     credential = sign_worker_credential(ledger.read_secrets(), worker_id, credential_id, max_slots)
-    print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
+    # A worker reads the text output as its credential file, so that has no further field.
+    record = {"worker_id": worker_id, "credential": credential}
+    print_record(record | {"credential_id": credential_id} if as_json else record, as_json=as_json)
 
 
 @volunteer_app.command("revoke")

@@ -108,6 +108,10 @@ class CallQueue:
             requests.append(LedgerRequest(self._last_request_id, [call.payload for call in calls]))
         return requests
 
+    def get_send_time(self, request_id: int) -> float | None:
+        """Return None unless `request_id` is that of a batch in flight."""
+        return batch.sent_at if (batch := self._batches.get(request_id)) else None
+
     def complete_request(self, request_id: int, now: float) -> list[Call] | None:
         """Return the calls of an answered request, or None if they were queued again in the meantime."""
         if scan := self._scans_in_flight.pop(request_id, None):

@@ -51,6 +51,7 @@ SILENCE_TIMEOUT_SECONDS = 0.4
 LINK_TIMEOUT_SECONDS = 6.0
 """Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
 BULK_TIMEOUT_SECONDS = 60.0
+REFUSAL_RETRY_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +77,7 @@ class LedgerClient:
     """Implements `LedgerPort`. Use it as an async context manager; entering does not wait for a connection.
 
     `on_revocations` first gets all earlier revocations, and then each new one within about half a second.
+    `confirm_revocations` gets each monotonic time as of which `on_revocations` has had all of them.
     """
 
     def __init__(
@@ -83,9 +85,13 @@ class LedgerClient:
         addresses: Sequence[str],
         link_options: LinkOptions,
         on_revocations: Callable[[Revocations], None] | None = None,
+        confirm_revocations: Callable[[float], None] = lambda _: None,
     ) -> None:
         self._endpoints = [_Endpoint(self, address, link_options) for address in addresses]
         self._on_revocations = on_revocations
+        self._confirm_revocations = confirm_revocations
+        self._revocation_target: tuple[int, float] | None = None
+        """The ledger's number of revocations, and a monotonic time before it was read."""
         self._queue = CallQueue()
         self._futures: set[asyncio.Future[Any]] = set()
         self._active_endpoint: _Endpoint | None = None
@@ -109,18 +115,20 @@ class LedgerClient:
             endpoint.close()
 
     def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None:
-        lane = self._queue.settlements if type(operation) is WithdrawReservation else self._queue.admissions
-        self._submit(lane, operation, _replace_error(callback, ReserveResult("invalid")))
+        if type(operation) is WithdrawReservation:
+            self._submit_settlement(operation, _replace_error(callback, ReserveResult("invalid")))
+        else:
+            self._submit(self._queue.admissions, operation, _replace_error(callback, ReserveResult("invalid")))
 
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None:
         unknown_wallets = WalletList([None] * len(operation.wallet_ids))
         self._submit(self._queue.admissions, operation, _replace_error(callback, unknown_wallets))
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
-        self._submit(self._queue.settlements, operation, _replace_error(callback, SettleResult("conflict")))
+        self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
-        self._submit(self._queue.settlements, operation, _replace_error(callback, CountResult(0)))
+        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def get_receipt_time(self) -> float:
         unix_time = time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
@@ -192,6 +200,10 @@ class LedgerClient:
                 future.set_exception(LedgerUnavailableError(message))
 
     def handle_results(self, response: LedgerResponse, results: Sequence[object]) -> None:
+        if (sent_at := self._queue.get_send_time(response.request_id)) is not None:
+            self._revocation_target = response.revocation_sequence, sent_at
+            if response.revocation_sequence <= self._revocation_sequence:
+                self._confirm_revocations(sent_at)
         calls = self._queue.complete_request(response.request_id, time.monotonic())
         if calls is None:
             return
@@ -225,6 +237,18 @@ class LedgerClient:
         self._schedule_flush()
         return call
 
+    def _submit_settlement(self, operation: Operation[object], callback: Callable[[Any], None]) -> None:
+        """Repeat `operation` while the database refuses it for a damaged row. Only the rules' answer is final."""
+
+        def receive_result(result: Result) -> None:
+            if isinstance(result, OperationError) and result.code == "conflict":
+                logger.error("ledger refused an operation", extra={"reason": result.message})
+                self._loop.call_later(REFUSAL_RETRY_SECONDS, self._submit_settlement, operation, callback)
+            else:
+                callback(result)
+
+        self._submit(self._queue.settlements, operation, receive_result)
+
     def _schedule_flush(self) -> None:
         if self._flush_timer is None:
             delay_seconds = self._last_flush_time + FLUSH_INTERVAL_SECONDS - time.monotonic()
@@ -256,10 +280,14 @@ class LedgerClient:
             self._flush_calls(needs_heartbeat=True)
 
     def _list_revocations(self, on_revocations: Callable[[Revocations], None]) -> None:
+        target = self._revocation_target
+
         def receive_revocations(revocations: Revocations) -> None:
             self._is_listing_revocations = False
             self._revocation_sequence = revocations.last_sequence
             on_revocations(revocations)
+            if target and target[0] <= revocations.last_sequence:
+                self._confirm_revocations(target[1])
 
         if not self._is_listing_revocations:
             self._is_listing_revocations = True

@@ -7,10 +7,12 @@ receipt, and it has no open reservation.
 import asyncio
 import contextlib
 import gzip
+import hashlib
 import logging
 import os
 import tempfile
 import time
+import zlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -139,9 +141,24 @@ async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:
             async for page in pages:
                 await asyncio.to_thread(file.write, page)
         await asyncio.to_thread(_sync_path, temporary_path)
-        temporary_path.replace(path)
+        temporary_path.replace(await asyncio.to_thread(_select_export_path, path, temporary_path))
     for directory in (path.parent, path.parent.parent):
         await asyncio.to_thread(_sync_path, directory)
+
+
+def _select_export_path(path: Path, new_export: Path) -> Path:
+    """A restored ledger exports an hour again, with other receipts. That export is named after its content."""
+    if not path.exists() or (digest := _compute_export_digest(new_export)) == _compute_export_digest(path):
+        return path
+    return path.with_name(path.name.replace(".", f"-{digest}.", 1))
+
+
+def _compute_export_digest(path: Path) -> str:
+    with gzip.open(path) as file:
+        try:
+            return hashlib.file_digest(file, "sha256").hexdigest()[:16]
+        except (gzip.BadGzipFile, EOFError, zlib.error):
+            return "damaged"
 
 
 def _sync_path(path: Path) -> None:

@@ -1,6 +1,12 @@
 """Which correctly signed credentials are no longer accepted: revoked, reissued, or signed by a retired secret."""
 
+import hashlib
+from collections.abc import Iterable
+from math import inf
+from typing import Literal
+
 from nobleflow.protocol.credentials import (
+    ApiKey,
     ResumeGrant,
     Secrets,
     WorkerCredential,
@@ -10,52 +16,81 @@ from nobleflow.protocol.credentials import (
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.protocol.streams import NewStream
 
+CONFIRMATION_LIFETIME_SECONDS = 3.0
+"""For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
+UNCONFIRMED_LIST_MESSAGE = "this router can read the revocations neither from the ledger nor from another router"
+
+RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced"], str, str]
+"""A kind, and then a wallet id and a key id, or a worker id and a credential id."""
+
 
 class RevocationList:
+    """A set of entries that only grows, so two lists merge whatever their ages, even across a restore of the ledger."""
+
     def __init__(self, secrets: Secrets) -> None:
         """`secrets` may change in place."""
         self._secrets = secrets
-        self._keys: set[tuple[str, str]] = set()
+        self.entries: list[RevocationEntry] = []
+        self.digest = 0
+        """Equal for equal sets of entries."""
+        self.confirmed_at = -inf
+        """The latest monotonic time at which the list is known to have been complete."""
+        self._entry_set: set[RevocationEntry] = set()
         self._key_digests: set[str] = set()
-        self._worker_ids: set[str] = set()
-        self._credential_ids: dict[str, str] = {}
-        self._replaced_credentials: set[tuple[str, str]] = set()
-        """Only these are refused, so a new credential works before its reissue has reached this process."""
+        self._issued_ids: dict[str, list[str]] = {}
+
+    def is_current(self, now: float) -> bool:
+        """A list that is not current must admit no credential."""
+        return now < self.confirmed_at + CONFIRMATION_LIFETIME_SECONDS
 
     def add_revocations(self, revocations: Revocations) -> None:
-        self._keys.update(revocations.keys)
-        self._key_digests.update(compute_key_digest(*key) for key in revocations.keys)
-        self._worker_ids.update(revocations.worker_ids)
+        """Apply the next page of the ledger's log."""
+        self.add_entries(("key", wallet_id, key_id) for wallet_id, key_id in revocations.keys)
+        self.add_entries(("worker", worker_id, "") for worker_id in revocations.worker_ids)
         for worker_id, credential_id in revocations.reissues:
-            if credential_id != (current_id := self.get_credential_id(worker_id)):
-                self._replaced_credentials.add((worker_id, current_id))
-                self._credential_ids[worker_id] = credential_id
+            if ("replaced", worker_id, credential_id) not in self._entry_set:
+                known_ids = ["", *self._issued_ids.get(worker_id, ())]
+                self.add_entries(("replaced", worker_id, id_) for id_ in known_ids if id_ != credential_id)
+                self.add_entries([("issued", worker_id, credential_id)])
 
-    def get_credential_id(self, worker_id: str) -> str:
-        """Return the id of the worker's newest credential."""
-        return self._credential_ids.get(worker_id, "")
+    def add_entries(self, entries: Iterable[RevocationEntry]) -> None:
+        for entry in entries:
+            if entry in self._entry_set:
+                continue
+            self._entry_set.add(entry)
+            self.entries.append(entry)
+            self.digest ^= int.from_bytes(hashlib.blake2s(" ".join(entry).encode(), digest_size=8).digest())
+            kind, account_id, credential_id = entry
+            if kind == "key":
+                self._key_digests.add(compute_key_digest(account_id, credential_id))
+            elif kind == "issued":
+                self._issued_ids.setdefault(account_id, []).append(credential_id)
 
     def is_key_revoked(self, wallet_id: str, key_id: str) -> bool:
-        return (wallet_id, key_id) in self._keys
-
-    def is_worker_revoked(self, worker_id: str) -> bool:
-        return worker_id in self._worker_ids
+        return ("key", wallet_id, key_id) in self._entry_set
 
     def is_secret_retired(self, secret_id: str) -> bool:
         """An empty id, as in a stream of journal format 1, names no secret."""
         return bool(secret_id) and secret_id not in map(compute_secret_id, self._secrets.signing_secrets)
 
-    def is_stream_revoked(self, request: NewStream) -> bool:
-        return (request.wallet_id, request.key_id) in self._keys or self.is_secret_retired(request.secret_id)
+    def is_stream_revoked(self, request: NewStream | ApiKey) -> bool:
+        return self.is_key_revoked(request.wallet_id, request.key_id) or self.is_secret_retired(request.secret_id)
 
-    def is_grant_revoked(self, grant: ResumeGrant) -> bool:
+    def is_grant_revoked(self, grant: ResumeGrant | ApiKey) -> bool:
+        if isinstance(grant, ApiKey):
+            return self.is_stream_revoked(grant)
         return grant.key_digest in self._key_digests or self.is_secret_retired(grant.secret_id)
+
+    def is_credential_unknown(self, credential: WorkerCredential) -> bool:
+        """Whether only other reissues of the worker are known. This one is still on its way, or a restore lost it."""
+        issued_ids = self._issued_ids.get(credential.worker_id)
+        return issued_ids is not None and credential.credential_id not in issued_ids
 
     def find_worker_refusal(self, credential: WorkerCredential) -> str | None:
         worker_id, credential_id, secret_id, _ = credential
-        if worker_id in self._worker_ids:
+        if ("worker", worker_id, "") in self._entry_set:
             return f"the credential of {worker_id=} was revoked"
-        if (worker_id, credential_id) in self._replaced_credentials:
+        if ("replaced", worker_id, credential_id) in self._entry_set:
             return f"the credential of {worker_id=} was reissued; use the new one"
         if self.is_secret_retired(secret_id):
             return f"the secret that signed the credential of {worker_id=} was retired; ask for a new credential"

@@ -9,6 +9,7 @@ from msgspec import Struct
 from nobleflow.api.operations import WorkerConnectionStatus
 from nobleflow.journal.tombstones import SerialSet
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.revocations import RevocationEntry
 from nobleflow.router.process_status import ProcessStatus
 from nobleflow.router.segment_copies import SegmentCopy
 from nobleflow.router.segment_inventory import Inventory
@@ -54,8 +55,35 @@ class ConnectedWorkers(Struct, tag=True):
     workers: dict[str, WorkerConnectionStatus]
 
 
-Request = ListWorkers | GetStatus | StartDrain | InspectSegment | ForceCloseSegment | GetInventory | StoreTombstones
-Answer = ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
+class PullRevocations(Struct, tag=True):
+    """Ask for the entries from `start_index` on, or from 0 if the receiver has another `boot_id`."""
+
+    boot_id: int
+    start_index: int
+    digest: int
+    """Of the sender's list. A receiver with the same one sends no entries."""
+
+
+class RevocationPage(Struct, tag=True):
+    boot_id: int
+    entries: list[RevocationEntry]
+    end_index: int
+    total_count: int
+    is_loaded: bool
+    """False if the sender has never had a complete list."""
+
+
+Request = (
+    PullRevocations
+    | ListWorkers
+    | GetStatus
+    | StartDrain
+    | InspectSegment
+    | ForceCloseSegment
+    | GetInventory
+    | StoreTombstones
+)
+Answer = RevocationPage | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

@@ -7,8 +7,10 @@ import signal
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from math import inf
 from pathlib import Path
 
+from nobleflow.api.authentication import close_revoked_requests
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
 from nobleflow.api.server import ApiServer
@@ -47,6 +49,7 @@ from nobleflow.router.peer_calls import (
     GetStatus,
     InspectSegment,
     ListWorkers,
+    PullRevocations,
     Request,
     StartDrain,
     StoreTombstones,
@@ -59,6 +62,7 @@ from nobleflow.router.process_status import (
     read_resident_bytes,
 )
 from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
+from nobleflow.router.revocation_sync import RevocationSync
 from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
 from nobleflow.router.segment_copies import describe_copy
 from nobleflow.router.segment_inventory import describe_inventory
@@ -114,6 +118,7 @@ class RouterProcess:
             config.ledger_addresses,
             LinkOptions(LEDGER_SERVICE, security.secrets, security.link_client_context),
             self._apply_revocations,
+            lambda confirmed_at: self._revocation_sync.confirm_by_ledger(confirmed_at),
         )
         self._driver = Driver(
             config=config,
@@ -138,6 +143,13 @@ class RouterProcess:
             max_request_bytes=config.max_request_bytes,
             request_timeout_seconds=config.request_timeout_seconds,
             idle_timeout_seconds=config.idle_timeout_seconds,
+        )
+        self._revocation_sync: RevocationSync = RevocationSync(
+            self._api_context.revocations,
+            directory / "revocations",
+            self._info,
+            self._driver.membership,
+            self._driver.caller,
         )
         self._worker_endpoint = WorkerEndpoint(
             secrets=security.secrets,
@@ -164,6 +176,9 @@ class RouterProcess:
             run_collections,
             partial(reload_certificates, config, self._security, self._use_public_certificate),
             self._repeat_revocations,
+            self._revocation_sync.follow_peers,
+            self._revocation_sync.store_changes,
+            partial(close_revoked_requests, self._api_context, self._api_server.connections),
             self._watch_process_directories,
             self._record_first_worker,
             partial(publish_earnings, self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets),
@@ -275,7 +290,7 @@ class RouterProcess:
         self._enforce_revocations()
 
     async def _repeat_revocations(self) -> None:
-        """Covers a retired signing secret, and the streams that this process takes over after a revocation."""
+        """Covers a retired signing secret, entries from peers, and streams that are taken over after a revocation."""
         while True:
             await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
             self._enforce_revocations()
@@ -291,6 +306,8 @@ class RouterProcess:
         }
 
     def _answer_request(self, request: Request) -> Answer:
+        if isinstance(request, PullRevocations):
+            return self._revocation_sync.answer_pull(request)
         if isinstance(request, ListWorkers):
             sessions, old_credential_ids = self._core.get_worker_sessions(), self._find_old_credential_workers()
             return describe_connected_workers(sessions, old_credential_ids, self._info.router_id, request)
@@ -315,6 +332,8 @@ class RouterProcess:
         failed_checks = self._core.list_failed_checks()
         if self._drain_requested.is_set() and DRAIN_CHECK not in failed_checks:
             failed_checks.append(DRAIN_CHECK)
+        if self._api_context.revocations.confirmed_at == -inf:
+            failed_checks.append("revocations")
         peers = self._driver.membership.list_peers()
         clients, workers = self._driver.client_connections, self._driver.worker_connections
         return ProcessStatus(

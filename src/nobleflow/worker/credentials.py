@@ -42,6 +42,7 @@ class CredentialStore:
             raise ValueError("the router sent a malformed credential")
         self.path.parent.mkdir(parents=True, exist_ok=True)
         replace_file(self.path.resolve(), f"{credential}\n".encode())
+        self._stored_credential = None  # A renewal that a lagging router once refused is used again.
         self.reload_file()
 
     def discard_credential(self, credential: str) -> bool:

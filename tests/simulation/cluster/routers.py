@@ -139,6 +139,7 @@ class RouterProcess:
             secrets=SECRETS,
             models=cluster.config.models,
         )
+        api_context.revocations.confirmed_at = inf
         self.client_table = SimulatedConnectionTable()
         self.loop.run_callback(ApiServer(api_context).start, self.client_table, SimulatedSocket(cluster.events), inf)
         cluster.network.processes[process_id] = self

@@ -292,6 +292,7 @@ async def serve_api(
         models=[MODEL],
         **options,
     )
+    context.revocations.confirmed_at = float("inf")
     server = ApiServer(context)
     listener = socket.create_server(("127.0.0.1", 0))
     table = ConnectionTable(BatchBudget())

@@ -62,6 +62,8 @@ class Endpoint:
     def __init__(self, port: int, session: aiohttp.ClientSession) -> None:
         self.port = port
         self.session = session
+        self.revocations = RevocationList(SECRETS)
+        self.revocations.confirmed_at = float("inf")
         self.listeners: dict[str, RecordingListener] = {}
         self.table = ConnectionTable(BatchBudget(), self)
         self.batched_report_count = self.urgent_input_count = 0
@@ -100,9 +102,7 @@ async def endpoint() -> AsyncIterator[Endpoint]:
     listening_socket = socket.create_server(("127.0.0.1", 0))
     async with aiohttp.ClientSession() as session:
         endpoint = Endpoint(listening_socket.getsockname()[1], session)
-        server = WorkerEndpoint(
-            secrets=SECRETS, revocations=RevocationList(SECRETS), attach_worker=endpoint.attach_worker
-        )
+        server = WorkerEndpoint(secrets=SECRETS, revocations=endpoint.revocations, attach_worker=endpoint.attach_worker)
         server.start(endpoint.table, listening_socket, max_connections=2)
         yield endpoint
         endpoint.table.close()
