@@ -1,13 +1,18 @@
 """A credential that is revoked, reissued or signed by a retired secret stops earning and spending at once."""
 
+import asyncio
+import zlib
+from collections.abc import Callable
+
 import pytest
 
+from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secret, sign_api_key
 from nobleflow.protocol.ledger import RevokeKey, RevokeWorker, WithdrawEarnings
 from nobleflow.protocol.worker import Earnings, Rejected
 from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Probe, build_done
+from tests.integration.probe import ENDLESS, Probe, build_done, build_refusal
 from tests.integration.test_management_api import call_api
 from tests.support import wait_until
 
@@ -140,3 +145,57 @@ async def test_revoked_worker_earns_nothing_for_a_stream_that_ends_without_a_han
     receipt = await probe.wait_for_settlement(stream.receipt)
     assert receipt["charged"] > 0 and (receipt["paid_worker_id"], receipt["paid_amount"]) == (None, 0)
     assert await probe.get_earnings(worker.worker_id) == [0]
+
+
+def has_stored_revocation(router: RouterNode, account_id: str) -> bool:
+    paths = router.data_directory.glob("*/revocations")
+    return any(account_id.encode() in zlib.decompress(path.read_bytes()) for path in paths)
+
+
+async def test_routers_that_all_restart_during_a_ledger_outage_keep_their_revocations(probe: Probe) -> None:
+    cluster, wallet = probe.cluster, probe.wallet
+    worker = await probe.add_scripted_worker()
+    stream = probe.create_stream(5)
+    await probe.verify_streams(stream)
+    path, revoked_key = f"/v1/streams/{stream.receipt}", sign_api_key(cluster.secrets, wallet.wallet_id, "revoked")
+    await cluster.ledger_client.execute(RevokeKey(wallet.wallet_id, "revoked"))
+    await cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
+    await worker.wait_for_frame(Rejected)
+    await wait_until(lambda: all(has_stored_revocation(router, worker.worker_id) for router in cluster.routers))
+
+    await cluster.kill([*cluster.ledger_nodes, *cluster.routers])
+    await asyncio.gather(*map(cluster.restart, cluster.routers))
+    await cluster.wait_until_ready(cluster.routers)
+
+    for router in cluster.routers:
+        assert (await probe.send_request("GET", path, token=revoked_key, router=router)).status == 401
+        assert not await worker._attempt_connection(router)
+    await probe.verify_replay(stream, cluster.routers)
+
+
+async def test_router_that_has_lost_only_the_ledger_learns_of_a_revocation(
+    probe: Probe, allocate_port: Callable[..., int]
+) -> None:
+    cluster, router = probe.cluster, probe.cluster.routers[0]
+    router.command[router.command.index("--ledger-addresses") + 1] = f"127.0.0.1:{allocate_port()}"
+    await cluster.restart(router)
+    await wait_until(lambda: "router process started" in router.read_log())
+    worker = await probe.add_scripted_worker(router)
+
+    await cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
+
+    assert "revoked" in (await worker.wait_for_frame(Rejected)).message
+
+
+async def test_revoked_key_stops_reading_the_stream_of_another_key(probe: Probe) -> None:
+    cluster, wallet = probe.cluster, probe.wallet
+    await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    probe.wallet = wallet._replace(api_key=sign_api_key(cluster.secrets, wallet.wallet_id, "reader"))
+    reader = probe.resume_stream(stream.receipt)
+    await reader.wait_for_new_tokens()
+
+    await cluster.ledger_client.execute(RevokeKey(wallet.wallet_id, "reader"))
+
+    assert await reader.wait_for_end() == build_refusal(401, "unauthorized")
+    await stream.wait_for_new_tokens()

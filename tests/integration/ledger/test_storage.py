@@ -5,6 +5,7 @@ import gzip
 import json
 import time
 from collections import Counter
+from datetime import UTC, datetime
 from random import Random
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ from nobleflow.ledger.retention import RetentionPolicy, delete_expired_partition
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import LedgerState
 from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     Audit,
     CreateWallets,
@@ -212,6 +214,20 @@ async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balanc
     adapter.close()
     assert len(read_exported_receipts(policy.export_directory)) == 1201
     assert await is_deleted()
+
+
+async def test_export_of_a_restored_hour_keeps_the_earlier_file(ledger, database, tmp_path):
+    (reserve,) = await settle_old_receipts(ledger, database, 1)
+    policy = RetentionPolicy(7 * DAY_SECONDS, tmp_path / "exports")
+    hour = datetime.fromtimestamp(get_segment_time(decode_receipt(reserve.receipt)), UTC)
+    policy.export_directory.mkdir()
+    earlier_file = policy.export_directory / f"receipts-{hour:%Y-%m-%dT%H}.jsonl.gz"
+    earlier_file.write_bytes(gzip.compress(b'{"receipt":"after the backup"}\n'))
+    adapter = await open_with_expired_receipts(database, policy)
+    await delete_expired_partitions(adapter, policy.export_directory)
+    adapter.close()
+    receipts = {row["receipt"] for row in read_exported_receipts(policy.export_directory)}
+    assert receipts == {reserve.receipt, "after the backup"}
 
 
 async def test_nothing_is_deleted_if_the_export_fails(ledger, database, tmp_path):

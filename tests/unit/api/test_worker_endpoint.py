@@ -9,9 +9,10 @@ import pytest
 from nobleflow.api import worker_endpoint
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.connections.batch_budget import BatchBudget
+from nobleflow.connections.connection import Connection
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
-from nobleflow.protocol.revocations import RevocationList
+from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE, RevocationList
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
     PROTOCOL_VERSION,
@@ -128,6 +129,24 @@ async def test_frames_pass_in_both_directions_under_the_id_of_the_credential(end
 async def test_invalid_credential_is_refused_at_the_upgrade(endpoint: Endpoint, credential: str) -> None:
     with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
         await endpoint.connect(credential)
+
+
+async def test_replaced_credential_does_not_share_the_cpu_budget_of_the_new_one(
+    endpoint: Endpoint, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cause_names = []
+    monkeypatch.setattr(Connection, "set_cause", lambda _, name: cause_names.append(name))
+    for credential_id in ("", "reissued"):
+        await endpoint.connect(sign_worker_credential(SECRETS, "w1", credential_id))
+    assert len({name for name in cause_names if name.startswith("worker")}) == 2
+
+
+async def test_worker_is_told_to_retry_while_the_revocations_are_unconfirmed(endpoint: Endpoint) -> None:
+    endpoint.revocations.confirmed_at = float("-inf")
+    websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    await websocket.send_bytes(encode_frame(HELLO))
+    assert decode_router_frame(await websocket.receive_bytes()) == Rejected(UNCONFIRMED_LIST_MESSAGE, False)
+    assert not endpoint.listeners
 
 
 async def test_connection_limit_refuses_until_a_worker_leaves(endpoint: Endpoint) -> None:

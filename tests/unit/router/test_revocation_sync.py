@@ -1,0 +1,73 @@
+"""A router's revocation list survives a restart and a restore of the ledger, and passes between routers."""
+
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from nobleflow.protocol.credentials import WorkerCredential, generate_secrets
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS, Revocations
+from nobleflow.protocol.revocations import RevocationList
+from nobleflow.router.revocation_sync import RevocationSync
+
+SECRETS = generate_secrets()
+
+
+class Router:
+    """One process that can call `peer`."""
+
+    def __init__(self, path: Path, peer: "Router | None" = None) -> None:
+        self.info = SimpleNamespace(router_id=path.name, process_id=path.name, boot_id=time.monotonic_ns())
+        self.peer = peer
+        self.revocations = RevocationList(SECRETS)
+        self.sync = RevocationSync(self.revocations, path, self.info, self, self)
+
+    def list_peers(self) -> list[SimpleNamespace]:
+        return [SimpleNamespace(info=self.peer.info, is_alive=True, is_retired=False)]
+
+    async def call_processes(self, process_ids, request):
+        return [self.peer.sync.answer_pull(request)]
+
+    def receive_from_ledger(self, revocations: Revocations) -> None:
+        self.revocations.add_revocations(revocations)
+        self.sync.confirm_by_ledger(time.monotonic())
+
+
+async def test_router_without_the_ledger_pulls_every_page_from_a_peer(tmp_path: Path) -> None:
+    peer = Router(tmp_path / "peer")
+    router = Router(tmp_path / "router", peer)
+    keys = [("alice", f"key-{index}") for index in range(MAX_BULK_ITEMS + 1)]
+    for page in (keys, [("bob", "key")]):
+        peer.receive_from_ledger(Revocations(0, page, []))
+        await router.sync.pull_from_routers()
+        assert all(router.revocations.is_key_revoked(*key) for key in page)
+    assert router.revocations.confirmed_at > 0
+
+
+async def test_only_an_intact_file_lets_restarted_routers_confirm_each_other(tmp_path: Path) -> None:
+    path = tmp_path / "peer"
+    earlier_boot = Router(path)
+    earlier_boot.receive_from_ledger(Revocations(1, [("alice", "key")], []))
+    await earlier_boot.sync.store_entries()
+
+    router = Router(tmp_path / "router", Router(path))
+    assert router.peer.revocations.confirmed_at < 0
+    await router.sync.pull_from_routers()
+    assert router.revocations.confirmed_at > 0 and router.revocations.is_key_revoked("alice", "key")
+
+    path.write_bytes(path.read_bytes()[:-1])
+    router = Router(tmp_path / "router", Router(path))
+    await router.sync.pull_from_routers()
+    assert router.revocations.confirmed_at < 0
+
+
+def test_reissue_after_a_restore_refuses_the_credential_that_the_ledger_lost() -> None:
+    informed_list, new_list = RevocationList(SECRETS), RevocationList(SECRETS)
+    informed_list.add_revocations(Revocations(2, [], [], [("w", "before"), ("w", "lost")]))
+    for revocations in (informed_list, new_list):
+        revocations.add_revocations(Revocations(2, [], [], [("w", "before"), ("w", "after")]))
+        accepted_ids = [
+            credential.credential_id
+            for credential in (WorkerCredential("w", name, "") for name in ("", "before", "lost", "after"))
+            if not (revocations.find_worker_refusal(credential) or revocations.is_credential_unknown(credential))
+        ]
+        assert accepted_ids == ["after"]
