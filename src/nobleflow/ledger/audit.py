@@ -19,7 +19,7 @@ _WALLET_DIFFERENCES = f"""
         UNION ALL SELECT wallet_id, 0, sum(charged),
                          -sum(CASE WHEN state = 'reserved' THEN reserved ELSE 0 END),
                          -count(*) FILTER (WHERE state = 'reserved')
-                  FROM receipts GROUP BY wallet_id
+                  FROM all_receipts GROUP BY wallet_id
     ) AS entries GROUP BY wallet_id
     HAVING sum(deposited) <> 0 OR sum(balance) <> 0 OR sum(reserved) <> 0 OR sum(open_count) <> 0
     ORDER BY wallet_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
@@ -28,7 +28,7 @@ _WORKER_DIFFERENCES = f"""
         SELECT worker_id, earned, 0 AS paid_out, 0 AS clawed_back FROM earnings
         UNION ALL SELECT worker_id, 0, paid_out, clawed_back FROM withdrawals
         UNION ALL SELECT worker_id, -paid, 0, 0 FROM archived_earnings
-        UNION ALL SELECT worker_id, -sum(paid), 0, 0 FROM receipts WHERE paid > 0 GROUP BY worker_id
+        UNION ALL SELECT worker_id, -sum(paid), 0, 0 FROM all_receipts WHERE paid > 0 GROUP BY worker_id
         UNION ALL SELECT account_id, 0, -amount, 0 FROM transfers WHERE kind = 'payout'
         UNION ALL SELECT account_id, 0, 0, -amount FROM transfers WHERE kind = 'clawback'
     ) AS entries GROUP BY worker_id
@@ -46,8 +46,8 @@ _SUMS = """
         (SELECT count(*), sum(balance), sum(reserved) FROM wallets) AS balances,
         (SELECT sum(earned) FROM earnings) AS earned,
         (SELECT sum(paid_out + clawed_back) FROM withdrawals) AS withdrawn,
-        (SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled') FROM receipts)
-            AS counts"""
+        (SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled')
+         FROM all_receipts) AS counts"""
 
 
 async def audit_ledger(storage: LedgerStorage) -> AuditReport:

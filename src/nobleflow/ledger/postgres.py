@@ -8,11 +8,17 @@ only when the standbys have everything that it saw.
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
-from datetime import UTC, datetime
 
 import asyncpg
 
 from nobleflow.ledger.expiry_rules import get_key_range
+from nobleflow.ledger.postgres_partitions import (
+    LOCK_TABLE_LAYOUT,
+    build_create_statement,
+    build_drop_statement,
+    has_merge_backlog,
+    merge_oldest_tables,
+)
 from nobleflow.ledger.postgres_statements import Snapshot, build_load_query, build_store_query, parse_snapshot
 from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range
 from nobleflow.ledger.storage import (
@@ -66,6 +72,7 @@ class PostgresStorage:
         self._scan_pool: asyncpg.Pool | None = None
         self._key_range = get_key_range(())
         """As of the last load. Only a parameter lets the executor skip the other partitions before it starts."""
+        self._has_merge_backlog = False
 
     async def open(self) -> None:
         """On a standby this fails but keeps the connection, so that a promotion is noticed quickly and cheaply."""
@@ -81,6 +88,7 @@ class PostgresStorage:
         async with _translate_errors(None, self.close):
             if has_migrations:
                 await _apply_migrations(connection)
+            await self._select_plan_mode(connection)
             self._scan_pool = await asyncpg.create_pool(
                 self._dsn,
                 min_size=0,
@@ -96,6 +104,8 @@ class PostgresStorage:
         if connection is None:
             raise StorageUnavailableError("the database is closed")
         async with _translate_errors(TRANSACTION_TIMEOUT_SECONDS, self.close):
+            if self._has_merge_backlog:
+                await self._select_plan_mode(connection)
             while True:
                 load_query = build_load_query(keys, self._key_range)
                 snapshot = parse_snapshot(await connection.fetchrow(load_query.sql, *load_query.parameters))
@@ -116,19 +126,35 @@ class PostgresStorage:
 
     async def delete_partition(self, partition_time: int) -> None:
         async with self._acquire_scan_connection() as connection, _open_transaction(connection):
+            await connection.execute(LOCK_TABLE_LAYOUT)
             if await connection.fetch("DELETE FROM partitions WHERE partition_time = $1 RETURNING 1", partition_time):
-                for sql in ARCHIVE_STATEMENTS:
+                for sql in (*ARCHIVE_STATEMENTS, "DELETE FROM merged_receipts WHERE receipt >= $1 AND receipt < $2"):
                     await connection.execute(sql, *get_partition_range(partition_time))
-                # While the DROP waits for an audit or a backup, the writer waits for the DROP. So it gives up early.
-                await connection.execute(
-                    f"SET LOCAL lock_timeout = '100ms'; DROP TABLE {_format_partition_name(partition_time)}"
-                )
+                await connection.execute(build_drop_statement(partition_time))
+
+    async def merge_partitions(self) -> None:
+        """It has its own connection, so that it also advances while the writer fails for too many tables."""
+        async with _translate_errors(None, lambda: None):
+            connection = await asyncpg.connect(
+                self._dsn, timeout=CONNECT_TIMEOUT_SECONDS, server_settings=_SCAN_SETTINGS
+            )
+            try:
+                await merge_oldest_tables(connection)
+            finally:
+                connection.terminate()
 
     def close(self) -> None:
         for resource in (self._writer, self._scan_pool):
             if resource:
                 resource.terminate()
         self._writer = self._scan_pool = None
+
+    async def _select_plan_mode(self, connection: asyncpg.Connection) -> None:
+        """A custom plan is slower, but locks only the tables that its parameters select."""
+        self._has_merge_backlog = await has_merge_backlog(connection)
+        await connection.execute(
+            "SET plan_cache_mode = force_custom_plan" if self._has_merge_backlog else "RESET plan_cache_mode"
+        )
 
     @asynccontextmanager
     async def _acquire_scan_connection(self) -> AsyncIterator[asyncpg.Connection]:
@@ -225,21 +251,10 @@ async def _store_changes(
 
 async def _store_partition(connection: asyncpg.Connection, partition_time: int, written_at: int) -> None:
     """Commit before the receipts, so that parallel writers hold no lock on the partition's row."""
-    name = _format_partition_name(partition_time)
-    start, end = get_partition_range(partition_time)
     async with _open_transaction(connection):
         if await connection.fetch(
             "INSERT INTO partitions VALUES ($1) ON CONFLICT DO NOTHING RETURNING 1", partition_time
         ):
-            # Unlike CREATE TABLE ... PARTITION OF, attaching does not wait for an audit or a backup.
-            await connection.execute(
-                rf"""CREATE TABLE {name} (LIKE receipts INCLUDING CONSTRAINTS) WITH (fillfactor = 80);
-                     ALTER TABLE receipts ATTACH PARTITION {name}
-                     FOR VALUES FROM ('\x{start.hex()}') TO ('\x{end.hex()}')"""
-            )
+            await connection.execute(build_create_statement(partition_time))
         sql = "UPDATE partitions SET written_at = $2 WHERE partition_time = $1 AND written_at < $2"
         await connection.execute(sql, partition_time, written_at)
-
-
-def _format_partition_name(partition_time: int) -> str:
-    return f"receipts_{datetime.fromtimestamp(partition_time, UTC):%Y%m%d_%H}"

@@ -1,7 +1,7 @@
 """A transaction on PostgreSQL is two statements: one loads the rows, and one stores the changes and commits.
 
-The second fails if another transaction committed in one of its shards since the first. No lock is held between
-them, so a paused service blocks nobody.
+The second fails if another transaction committed in one of its shards since the first, or if a receipt that it
+writes has moved to `merged_receipts`. No lock is held between them, so a paused service blocks nobody.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -18,6 +18,7 @@ from nobleflow.ledger.state import (
     Wallet,
     Withdrawals,
     get_segment_range,
+    get_time_bound,
 )
 from nobleflow.ledger.storage import (
     ADD_EARNINGS,
@@ -34,6 +35,8 @@ from nobleflow.ledger.storage import (
     Row,
 )
 
+_MAX_BOUND = get_time_bound(2**32)
+
 
 class Snapshot(NamedTuple):
     state: LedgerState
@@ -41,6 +44,8 @@ class Snapshot(NamedTuple):
     """A copy that the rules do not change."""
     versions: list[int]
     """By shard."""
+    merged_before: bytes
+    """See postgres_partitions.py."""
 
 
 class _Parameters(list[object]):
@@ -55,29 +60,36 @@ class _Parameters(list[object]):
         return f"unnest({', '.join(self.add_value(column, f'{name}[]') for column, name in columns)})"
 
 
+def _select_receipts(parameters: _Parameters, start: bytes, end: bytes) -> str:
+    """Return a table expression and a WHERE clause. The bounds let the executor skip all other tables."""
+    low, high = parameters.add_value(start, "bytea"), parameters.add_value(end, "bytea")
+    return f"""(
+        SELECT * FROM receipts
+        UNION ALL SELECT * FROM merged_receipts WHERE {low} < (SELECT merged_before FROM totals WHERE shard = 0)
+    ) AS stored WHERE receipt >= {low} AND receipt < {high}"""
+
+
 def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     """Return a query for one row of arrays. It names only the tables that `keys` needs, since each has a fixed cost."""
     parameters = _Parameters()
     selections = {
-        "totals": f"SELECT ROW(version, {TOTALS_COLUMNS}) FROM totals ORDER BY shard",
+        "totals": f"SELECT ROW(version, merged_before, {TOTALS_COLUMNS}) FROM totals ORDER BY shard",
         "partitions": f"SELECT ROW(partition_time, written_at) FROM {RECENT_PARTITIONS}",
     }
     receipt_selections = []
     if keys.receipts:
-        first, last = min(keys.receipts), max(keys.receipts)
-        # The bounds let the executor skip all other partitions before it starts.
+        receipts = _select_receipts(parameters, min(keys.receipts), max(keys.receipts) + b"\0")
         receipt_selections.append(
             f"""SELECT found.* FROM unnest({parameters.add_value(list(keys.receipts), "bytea[]")}) AS key, LATERAL (
-                    SELECT * FROM receipts WHERE receipt = key
-                    AND receipt BETWEEN {parameters.add_value(first, "bytea")} AND {parameters.add_value(last, "bytea")}
-                    LIMIT 1
+                    SELECT * FROM {receipts} AND receipt = key LIMIT 1
                 ) AS found"""
         )
     if keys.segment_ids:
         ranges = parameters.add_rows(map(get_segment_range, keys.segment_ids), ("bytea", "bytea"))
+        receipts = _select_receipts(parameters, min(keys.segment_ids), get_segment_range(max(keys.segment_ids))[1])
         receipt_selections.append(
             f"""SELECT found.* FROM {ranges} AS key (low, high), LATERAL (
-                    SELECT * FROM receipts WHERE receipt >= low AND receipt < high AND state = 'reserved' OFFSET 0
+                    SELECT * FROM {receipts} AND receipt >= low AND receipt < high AND state = 'reserved' OFFSET 0
                 ) AS found"""
         )
     prefix, wallet_ids = "", parameters.add_value(list(keys.wallet_ids), "text[]")
@@ -90,10 +102,8 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
         selections["key_bindings"] = f"""
             SELECT ROW(key.wallet_id, key.key_digest, receipt, request_hash)
             FROM {parameters.add_rows(keys.key_bindings, ("text", "bytea"))} AS key (wallet_id, key_digest), LATERAL (
-                SELECT receipt, request_hash FROM receipts WHERE wallet_id = key.wallet_id
-                AND key_digest = key.key_digest
-                AND receipt >= {parameters.add_value(key_range[0], "bytea")}
-                AND receipt < {parameters.add_value(key_range[1], "bytea")}
+                SELECT receipt, request_hash FROM {_select_receipts(parameters, *key_range)}
+                AND wallet_id = key.wallet_id AND key_digest = key.key_digest
                 ORDER BY wallet_sequence DESC LIMIT 1
             ) AS found"""
     if keys.worker_ids:
@@ -126,7 +136,8 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
 
 
 def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
-    versions, deposits, revenues, revocation_counts, expiry_times, running_times = zip(*arrays["totals"], strict=True)
+    columns = zip(*arrays["totals"], strict=True)
+    versions, merge_bounds, deposits, revenues, revocation_counts, expiry_times, running_times = columns
     totals = Totals(sum(deposits), sum(revenues), revocation_counts[0], expiry_times[0], running_times[0])
     state = LedgerState(
         totals=replace(totals),
@@ -142,7 +153,7 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         fences=dict(arrays.get("fences", ())),
         partitions=dict(arrays["partitions"]),
     )
-    return Snapshot(state, totals, list(versions))
+    return Snapshot(state, totals, list(versions), merge_bounds[0])
 
 
 def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: int) -> Query:
@@ -158,9 +169,14 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
             insertions.append(f"INSERT INTO {table} SELECT * FROM unnest({array}) {conflict_clause}")
 
     add_insertion("wallets", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
-    add_insertion("receipts", list(map(astuple, changes.new_receipts.values())))
     # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
-    add_insertion("receipts", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
+    hourly_receipts: list[bytes] = []
+    for records, clause in ((changes.new_receipts.values(), ""), (changes.settled_receipts, UPDATE_RECEIPT)):
+        hourly_rows = [astuple(record) for record in records if record.receipt >= snapshot.merged_before]
+        hourly_receipts += (row[0] for row in hourly_rows)
+        add_insertion("receipts", hourly_rows, clause)
+        merged_rows = [astuple(record) for record in records if record.receipt < snapshot.merged_before]
+        add_insertion("merged_receipts", merged_rows, clause)
     add_insertion(
         "earnings",
         [(worker_id, writer_index, paid, count) for worker_id, paid, count in changes.list_worker_increments()],
@@ -179,6 +195,7 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     retained = parameters.add_value(totals.operator_revenue - snapshot.totals.operator_revenue, "int8")
     sql = f"""{prefix} UPDATE totals SET
         version = CASE WHEN version = ({parameters.add_value(snapshot.versions, "int8[]")})[shard + 1]
+                  AND merged_before <= {parameters.add_value(min(hourly_receipts, default=_MAX_BOUND), "bytea")}
                   THEN version + 1 END,
         deposits = deposits + {is_first_shard} * {deposited},
         operator_revenue = operator_revenue + {is_first_shard} * {retained},

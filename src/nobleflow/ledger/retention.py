@@ -1,6 +1,6 @@
-"""Counts the ledger's running time, and exports and deletes the partitions that are past the retention period.
+"""Counts the ledger's running time, merges old partitions, and exports and deletes those past the retention period.
 
-A partition is touched only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
+A partition is exported only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
 receipt, and it has no open reservation.
 """
 
@@ -29,10 +29,12 @@ from nobleflow.ledger.state import (
     StateKeys,
     get_partition_range,
 )
-from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query, StorageUnavailableError
+from nobleflow.ledger.storage import RECEIPT_COLUMNS, ConstraintError, LedgerStorage, Query, StorageUnavailableError
 
 DEFAULT_RETENTION_DAYS = 7
 CHECK_INTERVAL_SECONDS = 600
+MIN_MERGE_RETRY_SECONDS = 0.25
+MAX_MERGE_RETRY_SECONDS = 60.0
 EXPORT_PAGE_ROWS = 500
 EXPORT_INTERVAL_SECONDS = 0.005
 """Between pages, so that the export leaves the event loop to the writer most of the time."""
@@ -73,6 +75,21 @@ async def enforce_retention(storage: LedgerStorage, policy: RetentionPolicy, wri
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
 
+async def merge_old_partitions(storage: LedgerStorage) -> None:
+    """Run until cancelled. An audit or a backup makes a pass fail, and each such pass delays the writer briefly."""
+    retry_seconds = MIN_MERGE_RETRY_SECONDS
+    while True:
+        try:
+            await storage.merge_partitions()
+        except (StorageUnavailableError, ConstraintError) as error:
+            logger.warning("partitions not merged", extra={"reason": str(error)})
+            await asyncio.sleep(retry_seconds)
+            retry_seconds = min(2 * retry_seconds, MAX_MERGE_RETRY_SECONDS)
+        else:
+            retry_seconds = MIN_MERGE_RETRY_SECONDS
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
 async def expire_partitions(storage: LedgerStorage, retention_seconds: int, write_lock: asyncio.Lock) -> None:
     (rows,) = await storage.read_snapshot(Query("SELECT partition_time, written_at FROM partitions"))
 
@@ -98,7 +115,7 @@ async def _delete_partition(storage: LedgerStorage, partition_time: int, export_
         Query("SELECT is_exported FROM partitions WHERE partition_time = $1", (partition_time,)),
         Query(
             """SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled')
-               FROM receipts WHERE receipt >= $1 AND receipt < $2""",
+               FROM all_receipts WHERE receipt >= $1 AND receipt < $2""",
             get_partition_range(partition_time),
         ),
     )
@@ -120,7 +137,7 @@ async def _read_settled_receipts(storage: LedgerStorage, partition_time: int, ro
     """Yield pages of JSON lines that hold exactly `row_count` receipts."""
     encoder = msgspec.json.Encoder()
     after, end = get_partition_range(partition_time)
-    sql = f"""SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt > $1 AND receipt < $2 AND state = 'settled'
+    sql = f"""SELECT {RECEIPT_COLUMNS} FROM all_receipts WHERE receipt > $1 AND receipt < $2 AND state = 'settled'
               ORDER BY receipt LIMIT {EXPORT_PAGE_ROWS}"""
     while row_count:
         (rows,) = await storage.read_snapshot(Query(sql, (after, end)))

@@ -1,15 +1,16 @@
 """Reads that run beside the writer."""
 
 import asyncio
+from collections.abc import Sequence
 
 from nobleflow.ledger.audit import audit_ledger
 from nobleflow.ledger.revocation_rules import describe_revocations
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.self_dealing import list_self_dealing
 from nobleflow.ledger.state import ReceiptRecord, get_time_bound
-from nobleflow.ledger.storage import RECEIPT_COLUMNS, LedgerStorage, Query
+from nobleflow.ledger.storage import MAX_LIST_DELAY_SECONDS, RECEIPT_COLUMNS, LedgerStorage, Query, Row
 from nobleflow.ledger.transfer_rules import build_worker_account
-from nobleflow.protocol.identifiers import decode_receipt
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     Audit,
@@ -60,22 +61,36 @@ class Scanner:
 
 def _build_page_query(selection: str, filters: dict[str, object], order: str, limit: int) -> Query:
     """`selection` ends in a condition. Each of `filters` adds one, such as `id =`, unless its value is None."""
-    values = {condition: value for condition, value in filters.items() if value is not None}
-    conditions = "".join(f" AND {condition} ${number}" for number, condition in enumerate(values, 1))
-    return Query(f"{selection}{conditions} ORDER BY {order} LIMIT {limit:d}", tuple(values.values()))
+    parameters: list[object] = []
+    for condition, value in filters.items():
+        if value is not None:
+            values = value if isinstance(value, tuple) else (value,)
+            numbers = range(len(parameters) + 1, len(parameters) + len(values) + 1)
+            selection += f" AND {condition} ({', '.join(f'${number}' for number in numbers)})"
+            parameters += values
+    return Query(f"{selection} ORDER BY {order} LIMIT {limit:d}", tuple(parameters))
 
 
 async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:
+    """Only the primary key has an index, and its order is that of the segments. So its page gives a range to sort."""
     states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
-    filters: dict[str, object] = {
-        "receipt <": operation.before and decode_receipt(operation.before),
-        "receipt >=": get_time_bound(operation.since),
-        "wallet_id =": operation.wallet_id,
-        "worker_id =": operation.worker_id,
-    }
-    selection = f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE state IN ({states})"
-    (rows,) = await storage.read_snapshot(_build_page_query(selection, filters, "receipt DESC", operation.limit))
-    return ReceiptPage([describe_receipt(ReceiptRecord(*row)) for row in rows])
+    selection = f"SELECT list_time, {RECEIPT_COLUMNS} FROM all_receipts WHERE state IN ({states})"
+    filters: dict[str, object] = {"wallet_id =": operation.wallet_id, "worker_id =": operation.worker_id}
+    if operation.before:
+        before = decode_receipt(operation.before)
+        (rows,) = await storage.read_snapshot(Query("SELECT list_time FROM all_receipts WHERE receipt = $1", (before,)))
+        before_time = rows[0][0] if rows else get_segment_time(before)
+        filters |= {"receipt <": get_time_bound(before_time + 1), "(list_time, receipt) <": (before_time, before)}
+
+    async def read_page(since: int, order: str) -> Sequence[Row]:
+        period = {"receipt >=": get_time_bound(since - MAX_LIST_DELAY_SECONDS), "list_time >=": since}
+        return (await storage.read_snapshot(_build_page_query(selection, filters | period, order, operation.limit)))[0]
+
+    rows = await read_page(operation.since, "receipt DESC")
+    if len(rows) == operation.limit:
+        rows = await read_page(min(row[0] for row in rows), "list_time DESC, receipt DESC")
+    rows = sorted(map(tuple, rows), reverse=True)
+    return ReceiptPage([describe_receipt(ReceiptRecord(*row[1:])) for row in rows])
 
 
 async def _list_transfers(storage: LedgerStorage, operation: ListTransfers) -> TransferPage:

@@ -6,7 +6,7 @@ everything on one worker: placement prefers a router's own workers, so with few 
 """
 
 from nobleflow.ledger.state import get_time_bound
-from nobleflow.ledger.storage import LedgerStorage, Query
+from nobleflow.ledger.storage import MAX_LIST_DELAY_SECONDS, LedgerStorage, Query
 from nobleflow.protocol.ledger import ListSelfDealing, SelfDealingPair, SelfDealingReport
 
 MIN_RATIO = 5
@@ -21,7 +21,8 @@ _PAIRS = f"""
         FROM (
             SELECT wallet_id, worker_id, sum(paid) AS paid, sum(charged) AS charged, count(*) AS receipt_count,
                    count(*) FILTER (WHERE end_reason IN ('cancelled', 'abandoned')) AS cancelled_count
-            FROM receipts WHERE receipt >= $1 AND state = 'settled' GROUP BY wallet_id, worker_id
+            FROM all_receipts WHERE receipt >= $1 AND list_time >= $4 AND state = 'settled'
+            GROUP BY wallet_id, worker_id
         ) AS pairs WINDOW wallet AS (PARTITION BY wallet_id)
     ) AS comparisons
     WHERE paid >= $2 AND (paid * other_receipt_count > {MIN_RATIO} * other_charged * receipt_count
@@ -30,6 +31,7 @@ _PAIRS = f"""
 
 
 async def list_self_dealing(storage: LedgerStorage, operation: ListSelfDealing) -> SelfDealingReport:
-    parameters = get_time_bound(operation.since), operation.min_paid, operation.limit
+    first_receipt = get_time_bound(operation.since - MAX_LIST_DELAY_SECONDS)
+    parameters = first_receipt, operation.min_paid, operation.limit, operation.since
     (rows,) = await storage.read_snapshot(Query(_PAIRS, parameters))
     return SelfDealingReport([SelfDealingPair(row[0], row[1], *map(int, row[2:])) for row in rows])

@@ -17,7 +17,7 @@ import msgspec
 from nobleflow.ledger.activity import ServiceActivity, report_activity
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.expiry_rules import compute_receipt_time
-from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention
+from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention, merge_old_partitions
 from nobleflow.ledger.scans import Scanner
 from nobleflow.ledger.state import Totals
 from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
@@ -97,6 +97,7 @@ class LedgerService:
         self._requests: deque[_QueuedRequest] = deque()
         self._has_work = asyncio.Event()
         self._is_active = False
+        self._has_been_active = asyncio.Event()
         self._refused_at = 0.0
         self._opening_since: float | None = None
         self._commit_count = self._refused_request_count = 0
@@ -147,6 +148,14 @@ class LedgerService:
 
     async def run(self) -> None:
         """Commit requests while the database accepts writes, and answer "not active" otherwise."""
+        with run_background_tasks([self._merge_partitions]):
+            await self._serve_requests()
+
+    async def _merge_partitions(self) -> None:
+        await self._has_been_active.wait()
+        await merge_old_partitions(self._storage)
+
+    async def _serve_requests(self) -> None:
         logged_reason = None
         while True:
             try:
@@ -180,6 +189,7 @@ class LedgerService:
 
     async def _run_while_active(self) -> None:
         self._is_active = True
+        self._has_been_active.set()
         functions = [partial(count_running_time, self._storage, self._write_lock)]
         if self._retention:
             functions.append(partial(enforce_retention, self._storage, self._retention, self._write_lock))

@@ -102,6 +102,9 @@ class SqliteStorage:
         while not self._delete_chunk(partition_time):
             await asyncio.sleep(DELETE_INTERVAL_SECONDS)
 
+    async def merge_partitions(self) -> None:
+        """All receipts are in one table."""
+
     def close(self) -> None:
         if self._connection:
             self._connection.close()

@@ -33,12 +33,14 @@ ADD_EARNINGS = (
 )
 UPDATE_FENCE = "ON CONFLICT (subject) DO UPDATE SET next_attempt = excluded.next_attempt"
 RECENT_PARTITIONS = f"partitions WHERE written_at > (SELECT max(running_seconds) FROM totals) - {KEY_RETENTION_SECONDS}"
+MAX_LIST_DELAY_SECONDS = 120
+"""From a segment's time to the `list_time` of its receipts in `all_receipts`. A segment accepts streams for 60 s."""
 TRANSFERS_TARGET = "transfers (account_id, kind, transfer_id, amount)"
 ARCHIVE_STATEMENTS = (
-    """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM receipts
+    """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM all_receipts
        WHERE receipt >= $1 AND receipt < $2 AND charged > 0 GROUP BY wallet_id
        ON CONFLICT (wallet_id) DO UPDATE SET charged = archived_charges.charged + excluded.charged""",
-    """INSERT INTO archived_earnings SELECT worker_id, sum(paid) FROM receipts
+    """INSERT INTO archived_earnings SELECT worker_id, sum(paid) FROM all_receipts
        WHERE receipt >= $1 AND receipt < $2 AND paid > 0 GROUP BY worker_id
        ON CONFLICT (worker_id) DO UPDATE SET paid = archived_earnings.paid + excluded.paid""",
 )
@@ -83,6 +85,9 @@ class LedgerStorage(Protocol):
 
     async def delete_partition(self, partition_time: int) -> None:
         """Replace the exported receipts of a partition by their sums. A partial deletion sets `is_exported`."""
+
+    async def merge_partitions(self) -> None:
+        """Bound the number of tables, without changing any answer. It needs a migrated database, but no open one."""
 
     def close(self) -> None: ...
 

@@ -224,7 +224,7 @@ class ReceiptPage(LedgerMessage, tag="receipt_page"):
 
 
 class ListReceipts(Operation[ReceiptPage], tag="list_receipts"):
-    """List accepted receipts in descending order, so the newest segment comes first."""
+    """List accepted receipts by `created_at`, the newest first."""
 
     wallet_id: Identifier | None = None
     only_open: bool = False
@@ -234,7 +234,7 @@ class ListReceipts(Operation[ReceiptPage], tag="list_receipts"):
     worker_id: Identifier | None = None
     """The payee. It has no index, which every settlement would have to update (journal/ledger-schema-2.md)."""
     since: UnixSeconds = 0
-    """Only segments that were opened at this time or later are read."""
+    """Only receipts that were created at this time or later."""
     timeout_seconds: Annotated[float, Meta(gt=0)] | None = None
     """The service gives up after this time, and answers `invalid`."""
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from nobleflow.ledger.client import LedgerError
+from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_CREDITS,
@@ -14,6 +15,7 @@ from nobleflow.protocol.ledger import (
     FindIdempotencyKey,
     GetWallets,
     ListReceipts,
+    ListSelfDealing,
     ReceiptInfo,
     ReleaseSegment,
     ReserveResult,
@@ -281,3 +283,21 @@ async def test_constraint_stops_only_the_operation_on_a_damaged_wallet(ledger, d
     _, error, _ = await asyncio.gather(*map(ledger.execute, operations), return_exceptions=True)
     assert error.code == "conflict"
     assert (await get_amounts(ledger), await get_amounts(ledger, "bob")) == ((1, 0), (101, 10))
+
+
+async def test_lists_filter_and_order_by_the_creation_of_the_receipt_and_not_of_its_segment(ledger):
+    segment_ids = [create_segment_id(age_seconds) for age_seconds in (50, 30, 40)]
+    start_time = get_segment_time(segment_ids[1])
+    reserves = [
+        build_reserve(segment_id=segment_ids[index % 3], created_at=start_time + index) for index in range(1, 8)
+    ]
+    for reserve in reserves:
+        await ledger.execute(reserve)
+        await ledger.execute(Settle(reserve.receipt, 1, "worker", 1))
+
+    receipts = [None]
+    while page := (await ledger.execute(ListReceipts(before=receipts[-1], limit=2, since=start_time + 3))).receipts:
+        receipts += [info.receipt for info in page]
+    assert receipts[1:] == [reserve.receipt for reserve in reversed(reserves[2:])]
+    (pair,) = (await ledger.execute(ListSelfDealing(start_time + 3, 1))).pairs
+    assert pair.paid == 5

@@ -1,0 +1,90 @@
+"""The tables of PostgreSQL's receipts: one for each of the newest hours, and `merged_receipts` for all older ones.
+
+A statement locks every table that it plans for, and PostgreSQL's lock table has a fixed size. So the number of tables
+must not grow with the ledger's age.
+"""
+
+import asyncio
+import time
+from datetime import UTC, datetime
+
+import asyncpg
+
+from nobleflow.ledger.state import get_partition_range
+
+MAX_HOURLY_TABLES = 8 * 24
+"""More than the default retention period has, so that its receipts are dropped without having been moved."""
+MERGE_CHUNK_ROWS = 1000
+MERGE_BATCH_TABLES = 16
+LOCK_TABLE_LAYOUT = f"SELECT pg_advisory_xact_lock({int.from_bytes(b'receipts')})"
+"""Held while receipts are moved or deleted."""
+
+_NAME_FORMAT = "receipts_%Y%m%d_%H"
+_HOURLY_TABLES = """pg_inherits JOIN pg_class ON pg_class.oid = inhrelid
+                    WHERE inhparent = 'receipts'::regclass AND relname ~ '^receipts_[0-9]{8}_[0-9]{2}$'"""
+# A lost step leaves the receipts where they were. Waiting for the standbys would only hold the writer's rows longer.
+_BEGIN_MERGE_STEP = f"SET LOCAL synchronous_commit = off; {LOCK_TABLE_LAYOUT}"
+
+
+def build_create_statement(partition_time: int) -> str:
+    """Unlike CREATE TABLE ... PARTITION OF, attaching does not wait for an audit or a backup."""
+    name, (start, end) = _format_table_name(partition_time), get_partition_range(partition_time)
+    return f"""CREATE TABLE {name} (LIKE receipts INCLUDING CONSTRAINTS) WITH (fillfactor = 80);
+               ALTER TABLE receipts ATTACH PARTITION {name}
+               FOR VALUES FROM ({_quote_bytes(start)}) TO ({_quote_bytes(end)})"""
+
+
+def build_drop_statement(*partition_times: int) -> str:
+    """While the DROP waits for an audit or a backup, the writer waits for the DROP. So it gives up early."""
+    names = ", ".join(map(_format_table_name, partition_times))
+    return f"SET LOCAL lock_timeout = '100ms'; DROP TABLE IF EXISTS {names}"
+
+
+async def has_merge_backlog(connection: asyncpg.Connection) -> bool:
+    """Return whether a plan for all tables would take too many locks, as in an old ledger of schema 3."""
+    return bool(await connection.fetchval(f"SELECT count(*) > {MAX_HOURLY_TABLES * 5 // 4} FROM {_HOURLY_TABLES}"))
+
+
+async def merge_oldest_tables(connection: asyncpg.Connection) -> None:
+    """Return when at most MAX_HOURLY_TABLES are left. Each step is atomic, and several services may run this."""
+    names = await connection.fetch(f"SELECT relname FROM {_HOURLY_TABLES} ORDER BY relname")
+    surplus_times = [_parse_table_name(name) for (name,) in names[:-MAX_HOURLY_TABLES]]
+    for index in range(0, len(surplus_times), MERGE_BATCH_TABLES):
+        partition_times = surplus_times[index : index + MERGE_BATCH_TABLES]
+        _, end = get_partition_range(partition_times[-1])
+        while (start := await connection.fetchval("SELECT max(merged_before) FROM totals")) < end:
+            await _move_chunk(connection, start, end)
+        await _execute_merge_step(connection, build_drop_statement(*partition_times))
+
+
+async def _move_chunk(connection: asyncpg.Connection, start: bytes, end: bytes) -> None:
+    sql = "SELECT receipt FROM receipts WHERE receipt >= $1 AND receipt < $2 ORDER BY receipt OFFSET $3 LIMIT 1"
+    bound = _quote_bytes(await connection.fetchval(sql, start, end, MERGE_CHUNK_ROWS) or end)
+    # Every writer updates `totals` first. So it has committed before the DELETE starts, or it sees the new bound.
+    await _execute_merge_step(
+        connection,
+        f"""SELECT FROM totals ORDER BY shard FOR NO KEY UPDATE;
+            UPDATE totals SET merged_before = greatest(merged_before, {bound});
+            WITH moved AS (
+                DELETE FROM receipts WHERE receipt >= {_quote_bytes(start)} AND receipt < {bound} RETURNING *
+            ) INSERT INTO merged_receipts SELECT * FROM moved""",
+    )
+
+
+async def _execute_merge_step(connection: asyncpg.Connection, statements: str) -> None:
+    """One message is one transaction, so a paused service holds no lock. The writer gets at least half of the time."""
+    started_at = time.monotonic()
+    await connection.execute(f"{_BEGIN_MERGE_STEP}; {statements}")
+    await asyncio.sleep(time.monotonic() - started_at)
+
+
+def _format_table_name(partition_time: int) -> str:
+    return datetime.fromtimestamp(partition_time, UTC).strftime(_NAME_FORMAT)
+
+
+def _parse_table_name(name: str) -> int:
+    return int(datetime.strptime(name, _NAME_FORMAT).replace(tzinfo=UTC).timestamp())
+
+
+def _quote_bytes(value: bytes) -> str:
+    return rf"'\x{value.hex()}'"
