@@ -14,7 +14,7 @@ epochs. An epoch of release 0.3.0 has no credential id, so a reissue does not vo
 reservation from before the reissue would also leave the new credential's work unpaid.
 
 **Tests.** `tests/integration/ledger/test_revoked_payees.py`, and
-`test_revoked_worker_earns_nothing_for_a_stream_that_ends_without_a_handoff`. The random operations of `test_storage.py`
-no longer revoke the worker whose payouts they exercise: with one seed, no payout succeeded any more.
+`test_revoked_worker_earns_nothing_for_a_stream_that_ends_without_a_handoff`. A revoked worker has nothing to withdraw,
+so `test_storage.py` now also runs its random operations with that worker spared, and requires a payout there.
 
 **Cost.** Two more index lookups for each payee in a batch; not measured.

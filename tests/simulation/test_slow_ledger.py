@@ -12,7 +12,7 @@ REQUESTS_PER_SECOND = 60
 
 
 @pytest.mark.parametrize(
-    ("caller_kind", "capacity_share", "max_attempt_count"), [("benchmark", 0.7, 2), ("native", 0.5, 8), ("sdk", 0.3, 3)]
+    ("caller_kind", "capacity_share", "max_attempt_count"), [("benchmark", 0.7, 2), ("native", 0.5, 5), ("sdk", 0.3, 3)]
 )
 def test_overloaded_ledger_accepts_near_its_capacity_and_recovers(caller_kind, capacity_share, max_attempt_count):
     with run_load(REQUESTS_PER_SECOND, caller_kind) as load:

@@ -51,8 +51,10 @@ def create_wallet(
 ) -> None:
     """Create a wallet. If it exists, it is shown unchanged."""
     wallet_id = wallet_id or generate_id("wallet")
-    if not ledger.execute(CreateWallets([wallet_id], balance)).count:
-        typer.echo(f"{wallet_id=} already exists; add credits with `nobleflow wallet deposit`", err=True)
+    # The count of `CreateWallets` cannot tell: it is also 0 if the first response was lost.
+    if wallet := ledger.execute(GetWallets([wallet_id])).wallets[0]:
+        typer.echo(f"{wallet_id=} already exists and is unchanged, with deposited={wallet.deposited}", err=True)
+    ledger.execute(CreateWallets([wallet_id], balance))
     print_record(_get_wallet(ledger, wallet_id), as_json=as_json)
 
 
@@ -79,7 +81,7 @@ def refund_credits(
     as_json: JsonOption = False,
 ) -> None:
     """Take unspent credits out of a wallet whose payment was returned, once for each refund id."""
-    print_record(ledger.execute(Refund(wallet_id, refund_id, amount)), as_json=as_json)
+    print_record(ledger.execute(Refund(wallet_id, refund_id, amount, attempt=0)), as_json=as_json)
 
 
 @wallet_app.command("limit")

@@ -40,7 +40,7 @@ from nobleflow.network.secrets_file import read_secrets, watch_secrets
 from nobleflow.network.tasks import run_background_tasks
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
 from nobleflow.protocol.identifiers import parse_receipt
-from nobleflow.protocol.ledger import Audit, ReleaseSegment
+from nobleflow.protocol.ledger import Audit, GetReceipts, ReleaseReceipt
 
 app = typer.Typer()
 ledger_app = typer.Typer(no_args_is_help=True, help="Run and audit the ledger.")
@@ -134,20 +134,24 @@ def run_audit(
 
 @ledger_app.command("release")
 @expand_option_groups
-def release_segment(
+def release_receipt(
     ledger: LedgerAccess,
-    receipt: Annotated[str, typer.Argument(help="Any receipt of the segment.")],
+    receipt: Annotated[str, typer.Argument(help="An open receipt whose stream no longer runs.")],
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """After a restore from a backup: release the open reservations of a segment that the routers have closed."""
+    """After a restore from a backup: release the reservation of a stream that had already ended."""
     try:
         segment_id = parse_receipt(receipt).segment_id
     except ValueError as error:
         raise ConfigError(str(error)) from error
     if not force:
-        typer.confirm(
-            "The segment's unsettled streams will be neither charged nor paid. Continue?", abort=True, err=True
-        )
-    result = ledger.execute(ReleaseSegment(segment_id))
-    print_record({"segment_id": segment_id.hex(), "released_count": result.count}, as_json=as_json)
+        typer.confirm("The stream will be neither charged nor paid. Continue?", abort=True, err=True)
+    (info,) = ledger.execute(GetReceipts([receipt])).receipts
+    is_released = False
+    if info and info.state == "reserved":
+        ledger.execute(ReleaseReceipt(receipt, info.wallet_id))
+        # The operation's own count is 0 if its first response was lost.
+        (info,) = ledger.execute(GetReceipts([receipt])).receipts
+        is_released = info is not None and info.end_reason == "released"
+    print_record({"segment_id": segment_id.hex(), "released_count": int(is_released)}, as_json=as_json)

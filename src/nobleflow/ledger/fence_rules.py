@@ -20,6 +20,10 @@ from nobleflow.protocol.ledger import (
     WithdrawEarnings,
 )
 
+_UNKNOWN_WALLET_SUFFIX = " not_found"
+
+_Apply = Callable[[LedgerState, FencedOperation], Result]
+
 
 def format_fence_subject(operation: FencedOperation) -> str:
     match operation:
@@ -33,22 +37,65 @@ def format_fence_subject(operation: FencedOperation) -> str:
             return " ".join(get_transfer_key(operation))
 
 
-def apply_unless_fenced(
-    state: LedgerState, operation: FencedOperation, apply: Callable[[LedgerState, FencedOperation], Result]
-) -> Result:
+def format_release_subject(wallet_id: str) -> str:
+    """Its fence counts the wallet's released receipts."""
+    return f"release:{wallet_id}"
+
+
+def list_fence_subjects(operation: FencedOperation) -> list[str]:
     subject = format_fence_subject(operation)
-    next_attempt = state.fences.get(subject, 0)
+    if isinstance(operation, Refund):
+        return [subject, subject + _UNKNOWN_WALLET_SUFFIX, format_release_subject(operation.wallet_id)]
+    return [subject]
+
+
+def raise_fence(state: LedgerState, subject: str) -> None:
+    _set_fence(state, subject, state.fences.get(subject, 0) + 1)
+
+
+def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _Apply) -> Result:
     if isinstance(operation, Refund | WithdrawEarnings):
-        if get_transfer_key(operation) in state.transfers:
-            return apply(state, operation)
-        # A copy can also wait in a paused router, where it looks like a new request. So a debit has one attempt only.
-        if next_attempt:
-            _, kind, transfer_id = get_transfer_key(operation)
-            message = f"{kind}_id={transfer_id!r} was refused for amount={operation.amount}; repeat it with a new id"
-            return OperationError("insufficient_balance", message)
-    elif operation.attempt < next_attempt:
-        return OperationError("conflict", f"attempt={operation.attempt} is less than {next_attempt=}", next_attempt)
+        return _apply_debit(state, operation, apply)
+    subject = format_fence_subject(operation)
+    if operation.attempt < (next_attempt := state.fences.get(subject, 0)):
+        return _build_attempt_error(operation.attempt, next_attempt)
     result = apply(state, operation)
     if isinstance(result, OperationError) or isinstance(operation, SetConcurrencyLimit):
-        state.fences[subject] = state.changes.fences[subject] = next_attempt + 1
+        raise_fence(state, subject)
     return result
+
+
+def _apply_debit(state: LedgerState, operation: Refund | WithdrawEarnings, apply: _Apply) -> Result:
+    """A copy can also wait in a paused router, where it looks like a new request. So a debit has one attempt only.
+
+    An operator's refund gets another after each release, since the stale reservation may have caused its refusal.
+    """
+    account_id, kind, transfer_id = key = get_transfer_key(operation)
+    if key in state.transfers:
+        return apply(state, operation)
+    subject, attempt, current_attempt = format_fence_subject(operation), None, 1
+    if isinstance(operation, Refund):
+        attempt = operation.attempt
+        current_attempt += state.fences.get(format_release_subject(account_id), 0)
+    if refused_attempt := state.fences.get(subject):
+        refusal = f"{kind}_id={transfer_id!r} was refused for amount={operation.amount}; repeat it with a new id"
+        if subject + _UNKNOWN_WALLET_SUFFIX in state.fences:
+            return OperationError("not_found", f"wallet_id={account_id!r} did not exist when {refusal}")
+        if attempt is None or refused_attempt == current_attempt:
+            return OperationError("insufficient_balance", refusal)
+        if attempt < current_attempt:
+            return _build_attempt_error(attempt, current_attempt)
+    result = apply(state, operation)
+    if isinstance(result, OperationError):
+        _set_fence(state, subject, current_attempt)
+        if result.code == "not_found":
+            raise_fence(state, subject + _UNKNOWN_WALLET_SUFFIX)
+    return result
+
+
+def _set_fence(state: LedgerState, subject: str, next_attempt: int) -> None:
+    state.fences[subject] = state.changes.fences[subject] = next_attempt
+
+
+def _build_attempt_error(attempt: int, next_attempt: int) -> OperationError:
+    return OperationError("conflict", f"{attempt=} is less than {next_attempt=}", next_attempt)

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import assert_never
 
 from nobleflow.ledger.expiry_rules import record_partition_write
-from nobleflow.ledger.fence_rules import apply_unless_fenced, format_fence_subject
+from nobleflow.ledger.fence_rules import apply_unless_fenced, format_release_subject, list_fence_subjects, raise_fence
 from nobleflow.ledger.revocation_rules import (
     collect_credential_keys,
     find_revocations,
@@ -48,6 +48,7 @@ from nobleflow.protocol.ledger import (
     Refund,
     RefundReceipt,
     ReissueCredential,
+    ReleaseReceipt,
     ReleaseSegment,
     Reserve,
     ReserveResult,
@@ -106,6 +107,9 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
             case ReleaseSegment():
                 keys.segment_ids.add(operation.segment_id)
                 keys.revocation_subjects.add(format_segment_subject(operation.segment_id))
+            case ReleaseReceipt():
+                keys.receipts.add(decode_receipt(operation.receipt))
+                keys.fence_subjects.add(format_release_subject(operation.wallet_id))
             case _:
                 assert_never(operation)
     return keys
@@ -143,6 +147,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return reissue_credential(state, operation)
         case ReleaseSegment():
             return _release_segment(state, operation.segment_id)
+        case ReleaseReceipt():
+            return _release_receipt(state, operation)
         case _:
             assert_never(operation)
 
@@ -164,7 +170,7 @@ def describe_receipt(record: ReceiptRecord) -> ReceiptInfo:
 
 
 def _collect_fenced_keys(keys: StateKeys, operation: FencedOperation) -> None:
-    keys.fence_subjects.add(format_fence_subject(operation))
+    keys.fence_subjects.update(list_fence_subjects(operation))
     if isinstance(operation, WithdrawEarnings):
         keys.worker_ids.add(operation.worker_id)
     else:
@@ -326,9 +332,22 @@ def _release_segment(state: LedgerState, segment_id: bytes) -> CountResult:
     revoke_subject(state, format_segment_subject(segment_id))
     records = [row for row in state.receipts.values() if row.state == "reserved" and row.receipt.startswith(segment_id)]
     for record in records:
-        _close_reservation(state, record, 0, None, 0)
-        record.end_reason = "released"
+        _release_reservation(state, record)
     return CountResult(len(records))
+
+
+def _release_receipt(state: LedgerState, operation: ReleaseReceipt) -> CountResult:
+    record = state.receipts.get(decode_receipt(operation.receipt))
+    if record is None or (record.state, record.wallet_id) != ("reserved", operation.wallet_id):
+        return CountResult(0)
+    _release_reservation(state, record)
+    raise_fence(state, format_release_subject(record.wallet_id))
+    return CountResult(1)
+
+
+def _release_reservation(state: LedgerState, record: ReceiptRecord) -> None:
+    _close_reservation(state, record, 0, None, 0)
+    record.end_reason = "released"
 
 
 def _compute_key_digest(idempotency_key: str) -> bytes:

@@ -177,6 +177,8 @@ class Refund(Operation[WalletInfo], tag="refund"):
     wallet_id: Identifier
     refund_id: TransferId
     amount: Amount
+    attempt: Sequence | None = None
+    """If set, a refusal holds only until the next `ReleaseReceipt` of the wallet. A router must not set it."""
 
 
 class RefundReceipt(Operation[WalletInfo], tag="refund_receipt"):
@@ -374,6 +376,13 @@ class ReleaseSegment(Operation[CountResult], tag="release_segment"):
     segment_id: Annotated[bytes, Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
 
 
+class ReleaseReceipt(Operation[CountResult], tag="release_receipt"):
+    """Settle one open reservation with no charge. After a restore, no router may be left to settle it."""
+
+    receipt: Receipt
+    wallet_id: Identifier
+
+
 class AuditReport(LedgerMessage, tag="audit_report"):
     deposits: int
     balances: int
@@ -412,6 +421,7 @@ TransactionOperation = (
     | ReissueCredential
     | RevokeWorker
     | ReleaseSegment
+    | ReleaseReceipt
 )
 ScanOperation = ListReceipts | ListTransfers | ListWorkerAccounts | ListSelfDealing | ListRevocations | Audit
 """Reads of unbounded duration. Each travels alone in its request and runs beside the writer."""

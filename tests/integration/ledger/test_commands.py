@@ -12,13 +12,21 @@ from nobleflow.ledger.client import LEDGER_SERVICE
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.service import serve_ledger
 from nobleflow.ledger.sqlite import DATABASE_FILE_NAME
+from nobleflow.ledger.transfer_rules import create_wallets
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import verify_api_key, verify_worker_credential
 from nobleflow.protocol.ledger import Audit, ListRevocations, Settle
 from tests.certificates import create_certificates
-from tests.integration.ledger.support import LINK_OPTIONS, Client, Database, build_reserve, run_ledger
+from tests.integration.ledger.support import (
+    LINK_OPTIONS,
+    Client,
+    Database,
+    build_reserve,
+    create_segment_id,
+    run_ledger,
+)
 
 
 @pytest.fixture
@@ -90,6 +98,32 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
     assert (revocations.keys, revocations.worker_ids) == ([("alice", key["key_id"])], ["laptop"])
     report = await run_command("ledger audit --json")
     assert (report["is_balanced"], report["operator_revenue"]) == (True, 10 + 5 - 30)
+
+
+async def test_release_frees_one_receipt_of_a_segment_and_the_refund_that_it_blocked(tls_ledger):
+    client, run_command = tls_ledger
+    await client.create_wallets(["alice"], 100)
+    segment_id = create_segment_id()
+    ended, running = build_reserve(60, segment_id=segment_id), build_reserve(10, segment_id=segment_id)
+    await asyncio.gather(client.execute(ended), client.execute(running))
+    await run_command("wallet refund alice 80 --refund-id re_1", 1)
+
+    await run_command(f"ledger release {ended.receipt} --force")
+
+    assert (await run_command("wallet refund alice 80 --refund-id re_1 --json"))["balance"] == 20
+    assert (await client.execute(Settle(running.receipt, 10, "worker", 10))).status == "settled"
+
+
+async def test_new_wallet_is_not_reported_as_existing_after_a_lost_response(tls_ledger, monkeypatch):
+    _, run_command = tls_ledger
+
+    def create_wallets_twice(state, operation):
+        create_wallets(state, operation)
+        return create_wallets(state, operation)
+
+    monkeypatch.setattr("nobleflow.ledger.rules.create_wallets", create_wallets_twice)
+    assert "already exists" not in await run_command("wallet create alice --balance 500")
+    assert "already exists" in await run_command("wallet create alice --balance 500")
 
 
 async def test_commands_report_errors_with_their_exit_codes(tls_ledger, tmp_path, allocate_port):

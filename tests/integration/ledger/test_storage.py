@@ -42,7 +42,7 @@ from tests.support import wait_until
 DAY_SECONDS = 86400
 
 
-def generate_operations(random, operation_count):
+def generate_operations(random, operation_count, revoked_worker_ids=("x", "y")):
     wallet_ids, worker_ids = ["a", "b", "c", "d"], ["x", "y"]
     segment_ids = [create_segment_id(age_seconds=random.randrange(3600)) for _ in range(40)]
     reserves, operations = [build_reserve()], [CreateWallets(wallet_ids[:3], 500)]
@@ -80,7 +80,7 @@ def generate_operations(random, operation_count):
             (5, GetWorkerAccounts([*worker_ids, "z"])),
             (2, SetConcurrencyLimit(wallet_id, random.choice([None, 5]))),
             (1, RevokeKey(wallet_id, reserve.key_id)),
-            (1, RevokeWorker(random.choice(["y", "z"]))),  # "x" must keep earning, or no payout would succeed.
+            (1, RevokeWorker(random.choice(revoked_worker_ids))),
             (1, ReleaseSegment(random.choice(segment_ids))),
         ]
         weights, choices = zip(*weighted_operations, strict=True)
@@ -91,9 +91,12 @@ def generate_operations(random, operation_count):
 
 
 @pytest.mark.parametrize("seed", range(3))
-async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(database, allocate_port, seed):
+@pytest.mark.parametrize("revoked_worker_ids", [("x", "y"), ("y", "z")], ids="".join)
+async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(
+    database, allocate_port, seed, revoked_worker_ids
+):
     random, complete_state = Random(seed), LedgerState()
-    operations = generate_operations(random, 2000)
+    operations = generate_operations(random, 2000, revoked_worker_ids)
     adapter = database.create_storage()
     await adapter.open()
     while operations:
@@ -110,7 +113,9 @@ async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(dat
     transferred = Counter()
     for (_, kind, _), amount in complete_state.transfers.items():
         transferred[kind] += amount
-    assert len(transferred) == 5
+    # Only "x" withdraws, and it earns nothing once it is revoked. So only the workload that spares it has every kind.
+    assert len(transferred) == 5 or "x" in revoked_worker_ids
+    assert transferred.keys() >= {"deposit", "refund", "receipt_refund"}
     revenue = complete_state.totals.operator_revenue + transferred["clawback"] - transferred["receipt_refund"]
     assert (report.operator_revenue, report.refunds, report.payouts) == (
         revenue,

@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from contextlib import closing
 from random import Random
 
 import pytest
 
 from nobleflow.ledger import scans
 from nobleflow.ledger.client import LedgerError
+from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.storage import Query
 from nobleflow.protocol.ledger import (
     Audit,
@@ -20,6 +22,7 @@ from nobleflow.protocol.ledger import (
     Refund,
     RefundReceipt,
     ReissueCredential,
+    ReleaseReceipt,
     RevokeWorker,
     SelfDealingPair,
     Settle,
@@ -192,3 +195,36 @@ async def test_endless_searches_do_not_delay_revocations_and_end_at_their_timeou
         assert not any(search.done() for search in searches)
         assert await asyncio.gather(*searches) == ["invalid"] * 8
     assert (await ledger.execute(ListReceipts())).receipts == []
+
+
+async def get_error_code(ledger, operation):
+    with pytest.raises(LedgerError) as error:
+        await ledger.execute(operation)
+    return error.value.code
+
+
+async def test_refund_for_an_unknown_wallet_keeps_its_first_answer(ledger):
+    refund = Refund("bob", "refund", 5)
+    assert [await get_error_code(ledger, refund) for _ in range(2)] == ["not_found"] * 2
+    await ledger.create_wallets(["bob"], 100)
+    assert await get_error_code(ledger, refund) == "not_found"
+
+
+async def test_release_lets_only_a_waiting_operator_repeat_a_refused_refund(ledger, database):
+    refund, stale, other = Refund("alice", "refund", 90, attempt=0), build_reserve(30), build_reserve(30)
+    await asyncio.gather(ledger.execute(stale), ledger.execute(other))
+    assert await get_error_code(ledger, refund) == "insufficient_balance"
+    await ledger.execute(Settle(other.receipt, 0, None, 0))
+    await ledger.execute(Deposit("alice", "deposit", 50))
+    assert await get_error_code(ledger, refund) == "insufficient_balance"
+
+    await ledger.execute(ReleaseReceipt(stale.receipt, "alice"))
+
+    assert await get_error_code(ledger, Refund("alice", "refund", 90)) == "insufficient_balance"
+    with closing(database.create_storage()) as storage:
+        await storage.open()
+        delayed_copy = await storage.run_transaction(
+            collect_keys([refund]), lambda state: apply_operation(state, refund)
+        )
+    assert delayed_copy.code == "conflict"
+    assert (await ledger.execute(refund)).balance == 60
