@@ -97,6 +97,10 @@ async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(
 ):
     random, complete_state = Random(seed), LedgerState()
     operations = generate_operations(random, 2000, revoked_worker_ids)
+    if "x" in revoked_worker_ids:  # It earns nothing once it is revoked, and no other worker withdraws.
+        reserve = build_reserve(wallet_id="e")
+        operations += [CreateWallets(["e"], 10), reserve, Settle(reserve.receipt, 10, "z", 10)]
+        operations += [WithdrawEarnings(kind, "z", "last", 5) for kind in ("payout", "clawback")]
     adapter = database.create_storage()
     await adapter.open()
     while operations:
@@ -113,9 +117,7 @@ async def test_any_batching_gives_the_answers_of_a_complete_in_memory_ledger(
     transferred = Counter()
     for (_, kind, _), amount in complete_state.transfers.items():
         transferred[kind] += amount
-    # Only "x" withdraws, and it earns nothing once it is revoked. So only the workload that spares it has every kind.
-    assert len(transferred) == 5 or "x" in revoked_worker_ids
-    assert transferred.keys() >= {"deposit", "refund", "receipt_refund"}
+    assert len(transferred) == 5
     revenue = complete_state.totals.operator_revenue + transferred["clawback"] - transferred["receipt_refund"]
     assert (report.operator_revenue, report.refunds, report.payouts) == (
         revenue,

@@ -197,12 +197,6 @@ async def test_endless_searches_do_not_delay_revocations_and_end_at_their_timeou
     assert (await ledger.execute(ListReceipts())).receipts == []
 
 
-async def get_error_code(ledger, operation):
-    with pytest.raises(LedgerError) as error:
-        await ledger.execute(operation)
-    return error.value.code
-
-
 async def test_refund_for_an_unknown_wallet_keeps_its_first_answer(ledger):
     refund = Refund("bob", "refund", 5)
     assert [await get_error_code(ledger, refund) for _ in range(2)] == ["not_found"] * 2
