@@ -8,17 +8,38 @@ hold exactly what it acknowledged.
 
 import argparse
 import asyncio
+import contextlib
+import signal
 import sys
 import time
 from pathlib import Path
 from random import Random
 
+import psutil
+
 from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.disk import DiskState
+from nobleflow.localcluster.network import Isolation
+from nobleflow.localcluster.node import LedgerNode
+from nobleflow.localcluster.process_tree import signal_processes
 from nobleflow.network.event_loop import run_event_loop
 
-ACTIONS = ("kill", "kill", "power_loss", "pause", "partition")
+ACTIONS = ("kill", "kill", "power_loss", "pause", "pause_child", "partition", "partition_outbound")
+DURATIONS_SECONDS = (0.1, 1.2, 2, 5, 12, 25)
+"""The longest exceeds the lease of the leader lock."""
+ISOLATIONS: dict[str, Isolation] = {"partition": "peers", "partition_outbound": "peers_outbound"}
+
+
+async def pause_child(node: LedgerNode, random: Random, duration_seconds: float) -> None:
+    """Pause only the ledger service, etcd, or Patroni. PostgreSQL keeps running."""
+    with contextlib.suppress(psutil.Error):
+        children = psutil.Process(node.pid).children()
+        for child in random.sample(children, min(len(children), 1)):
+            processes = [process for process in (child, *child.children()) if process.name() != "postgres"]
+            signal_processes(processes, signal.SIGSTOP)
+            await asyncio.sleep(duration_seconds)
+            signal_processes(processes, signal.SIGCONT)
 
 
 async def run_round(cluster: LocalCluster, random: Random) -> None:
@@ -29,7 +50,7 @@ async def run_round(cluster: LocalCluster, random: Random) -> None:
         node = cluster.ledger_nodes[node_index]
         for _ in range(random.randint(0, 3)):
             await asyncio.sleep(random.uniform(0, 7))
-            action, duration_seconds = random.choice(ACTIONS), random.choice([0.1, 1.2, 2, 5])
+            action, duration_seconds = random.choice(ACTIONS), random.choice(DURATIONS_SECONDS)
             disks: list[DiskState] = ["snapshot", "empty"] if node is unreliable_node else ["intact"]
             disk = random.choice(disks)
             print(f"{time.strftime('%X')} {node.node_id} {action} {duration_seconds=} {disk=}", flush=True)
@@ -37,8 +58,10 @@ async def run_round(cluster: LocalCluster, random: Random) -> None:
                 node.pause()
                 await asyncio.sleep(duration_seconds)
                 node.resume()
-            elif action == "partition":
-                partition = await cluster.partition([node], "peers")
+            elif action == "pause_child":
+                await pause_child(node, random, duration_seconds)
+            elif action in ISOLATIONS:
+                partition = await cluster.partition([node], ISOLATIONS[action])
                 await asyncio.sleep(duration_seconds)
                 await partition.heal()
             else:
@@ -65,6 +88,9 @@ async def run_soak(directory: Path, seed: int, round_count: int) -> list[str]:
                 await load.wait_for_progress(2)
                 await wait_until_fully_replicated(cluster)
                 print(f"{round_index=} recovered after {time.monotonic() - start_time:.1f} s", flush=True)
+                # A node's snapshot is from one of the earlier rounds, in which it may have been the primary.
+                await cluster.save_snapshot(random.choice(cluster.ledger_nodes))
+                await wait_until_fully_replicated(cluster)
         return await load.find_violations()
 
 

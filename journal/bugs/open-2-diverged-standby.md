@@ -4,4 +4,4 @@
 - **Cause.** PostgreSQL compares only positions, and Patroni accepts any standby (`*`) after a promotion.
 - **Fix.** A standby connects only if its WAL is a prefix of the primary's, which names only standbys that have replayed its timeline.
 - **Test.** `tests/unit/ledger/test_ledger_node_history.py` covers only the prefix rule.
-- **Cost.** More steps in a failover. An upgraded primary accepts no standby of 0.3.0. Not measured.
+- **Cost.** More steps in a failover. It caused [node-1](node-1-upgraded-primary.md). Not measured.

@@ -16,9 +16,11 @@ from tests.conftest import ClusterFactory
 from tests.support import wait_until
 
 
-async def start_ledger(start_cluster: ClusterFactory, *parameters: str) -> tuple[LocalCluster, list[LedgerNode]]:
+async def start_ledger(
+    start_cluster: ClusterFactory, *parameters: str, disk_faults: bool = False
+) -> tuple[LocalCluster, list[LedgerNode]]:
     options = {"postgres_parameter": list(parameters)}
-    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options)
+    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options, disk_faults=disk_faults)
     await cluster.create_wallet(100, "alice")
     return cluster, await wait_until_fully_replicated(cluster)
 
@@ -152,3 +154,15 @@ async def test_primary_rejoins_after_its_wal_is_recycled_but_not_without_its_ser
         await wait_for_status(cluster, [old_primary], "the ledger service is not listening")
     await assert_balance(cluster, 877)
     assert len({item.process for item in old_primary.pop_unplanned_exits()}) == 1
+
+
+async def test_standby_that_lost_its_wal_is_cloned_and_its_copy_is_kept(start_cluster: ClusterFactory) -> None:
+    cluster, (_, standby, _) = await start_ledger(start_cluster)
+    processes = psutil.Process(standby.pid).children(recursive=True)
+    await cluster.kill([standby])
+    await wait_until(lambda: not any(process.is_running() for process in processes))
+    for path in standby.data_directory.glob("servers/postgres/pg_wal/0*"):
+        path.unlink()
+    await cluster.restart(standby)
+    await assert_balance(cluster, 100)
+    assert len(list(standby.data_directory.glob("servers/postgres.unreadable-*/global/pg_control"))) == 1

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,8 @@ from nobleflow.ledger.node.binaries import build_server_command, find_postgres_d
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
 from tests.conftest import ClusterFactory
+from tests.integration.test_ledger_node_durability import fetch_value
+from tests.support import wait_until
 
 MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
 
@@ -38,6 +41,27 @@ async def run_commands(commands: str, server_directory: Path, directory: Path, *
     await asyncio.to_thread(subprocess.run, command, cwd=directory, env=environment, check=True)
 
 
+async def create_backups(cluster: LocalCluster, work_directory: Path) -> None:
+    nodes = cluster.ledger_nodes
+    commands = read_commands("Back up and restore").replace("/var/lib/nobleflow/ledger", str(nodes[0].data_directory))
+    commands = re.sub(r"ledger-\d.example.com", nodes[0].host, commands)
+    commands = commands.replace("PGPORT=8431", "PGPORT=" + ",".join(str(node.port + 1) for node in nodes))
+    await run_commands(commands, nodes[0].data_directory / "servers", work_directory)
+
+
+async def restore_backup(cluster: LocalCluster, work_directory: Path, heading: str, **variables: str) -> None:
+    """The commands under `heading` write the directory `backup`."""
+    nodes = cluster.ledger_nodes
+    server_directory = nodes[0].data_directory / "servers"
+    await cluster.kill(nodes)
+    await run_commands(read_commands(heading), server_directory, work_directory, **variables)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+    shutil.copytree(work_directory / "backup", server_directory / "postgres")
+    for node in nodes:
+        await cluster.restart(node)
+
+
 async def assert_wallet_is_usable(cluster: LocalCluster, expected_balance: int) -> None:
     await wait_until_fully_replicated(cluster)
     await cluster.ledger_client.execute(Deposit("saved", "afterwards", 1), timeout_seconds=60)
@@ -49,23 +73,33 @@ async def assert_wallet_is_usable(cluster: LocalCluster, expected_balance: int) 
 async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, work_directory: Path) -> None:
     cluster = await start_cluster(ledger="postgres", router_count=0)
     await cluster.create_wallet(123, "saved")
-    nodes = cluster.ledger_nodes
-    server_directory = nodes[0].data_directory / "servers"
-    commands = read_commands("Back up and restore").replace("/var/lib/nobleflow/ledger", str(nodes[0].data_directory))
-    commands = re.sub(r"ledger-\d.example.com", nodes[0].host, commands)
-    commands = commands.replace("PGPORT=8431", "PGPORT=" + ",".join(str(node.port + 1) for node in nodes))
-    await run_commands(commands, server_directory, work_directory)
+    await create_backups(cluster, work_directory)
     assert (work_directory / "backup/backup_label").exists()
     shutil.rmtree(work_directory / "backup")
-
-    await cluster.kill(nodes)
-    await run_commands(read_commands("Restore a dump"), server_directory, work_directory)
-    for node in nodes:
-        shutil.rmtree(node.data_directory)
-    shutil.copytree(work_directory / "backup", server_directory / "postgres")
-    for node in nodes:
-        await cluster.restart(node)
+    await restore_backup(cluster, work_directory, "Restore a dump")
     await assert_wallet_is_usable(cluster, 123)
+
+
+async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    archive_directory = work_directory / "archive"
+    prepare_server_directory(archive_directory)
+    parameters = [
+        "archive_mode=on",
+        f"archive_command=cp %p {archive_directory}/new && mv {archive_directory}/new {archive_directory}/%f",
+    ]
+    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options={"postgres_parameter": parameters})
+    await cluster.create_wallet(123, "saved")
+    await create_backups(cluster, work_directory)
+    await cluster.ledger_client.execute(Deposit("saved", "before-target", 700), timeout_seconds=60)
+    target_time = str(datetime.now(UTC))
+    await cluster.ledger_client.execute(Deposit("saved", "after-target", 5), timeout_seconds=60)
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    segment_name = await fetch_value(primary, "SELECT pg_walfile_name(pg_switch_wal())")
+    await wait_until((archive_directory / str(segment_name)).exists, 60)
+
+    variables = {"ARCHIVE": str(archive_directory), "TARGET_TIME": target_time}
+    await restore_backup(cluster, work_directory, "Restore from a WAL archive", **variables)
+    await assert_wallet_is_usable(cluster, 823)
 
 
 async def test_pg_upgrade_keeps_the_ledger(start_cluster: ClusterFactory, work_directory: Path) -> None:

@@ -127,12 +127,11 @@ def show_status(
 
 
 def _describe_node(member: Member, status: NodeStatus | None) -> dict[str, object]:
-    link_fault = "no response from a peer" if status and status.has_silent_peer else None
     return {
         "address": member.service_address,
         "role": status.role if status else "unreachable",
         "pending_rotations": status and status.pending_rotation_count,
-        "waiting_reason": status and (status.waiting_reason or link_fault),
+        "waiting_reason": status and (status.waiting_reason or status.find_fault()),
     }
 
 

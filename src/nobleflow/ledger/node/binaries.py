@@ -57,14 +57,6 @@ def prepare_server_directory(directory: Path) -> None:
             os.chown(path, user.pw_uid, user.pw_gid, follow_symlinks=False)
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def build_server_command(arguments: Command, directory: Path, *, parent_death_signal: str) -> list[str]:
     """Return a command that runs `arguments` as the owner of `directory` (see `prepare_server_directory`).
 

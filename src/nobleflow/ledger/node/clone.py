@@ -1,20 +1,29 @@
 """Replaces the local database with a clone of the primary. No other code removes or overwrites a database.
 
-Usage: python -m nobleflow.ledger.node.clone PG_BASEBACKUP DSN DIRECTORY STAGING_DIRECTORY
+Usage: python -m nobleflow.ledger.node.clone BINARY_DIRECTORY DSN DIRECTORY STAGING_DIRECTORY [--unreadable]
 """
 
+import contextlib
 import ctypes
 import os
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from secrets import token_hex
 
-from nobleflow.ledger.node.binaries import sync_directory
+import psutil
+
 from nobleflow.ledger.node.history import is_directory_empty, is_superseded, read_history, read_system_id
+from nobleflow.network.files import sync_path
 
 CLONE_LABEL = "nobleflow clone"
 """Distinguishes a clone from an operator's backup."""
+UNREADABLE_OPTION = "--unreadable"
+PROBE_INTERVAL_SECONDS = 1.0
+PROBE_TIMEOUT_SECONDS = 6.0
+"""Longer than the DSN's connection timeouts for both peers."""
+MAX_FAILED_PROBE_COUNT = 3
 
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
@@ -24,30 +33,81 @@ class ReplacementError(Exception):
     """The local database may hold acknowledged commits that the clone lacks."""
 
 
-def replace_database(directory: Path, clone_directory: Path) -> None:
-    """Exchange `directory` atomically with `clone_directory`, a later and durable copy of a primary."""
+class SourceLostError(Exception):
+    """No primary responds, or another server has become the primary."""
+
+
+def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: bool = False) -> None:
+    """Exchange `directory` atomically with `clone_directory`, a later and durable copy of a primary.
+
+    An unreadable database may have lost its history files. If the clone does not supersede it, it is renamed and kept.
+    """
     if not is_directory_empty(directory) and not (
         read_system_id(directory) == read_system_id(clone_directory)
         and is_superseded(read_history(directory), read_history(clone_directory))
     ):
-        raise ReplacementError(f"directory={directory} is kept, because the clone does not continue its history")
+        if not is_unreadable:
+            raise ReplacementError(f"directory={directory} is kept, because the clone does not continue its history")
+        # After the exchange the old database has this name, which nothing removes.
+        clone_directory = clone_directory.rename(directory.with_name(f"{directory.name}.unreadable-{token_hex(4)}"))
+        sync_path(directory.parent)
     directory.mkdir(exist_ok=True)
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(_AT_FDCWD, bytes(clone_directory), _AT_FDCWD, bytes(directory), _RENAME_EXCHANGE):
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
-    sync_directory(directory.parent)
+    sync_path(directory.parent)
 
 
-def clone_primary(pg_basebackup: str, dsn: str, directory: Path, staging_directory: Path) -> None:
-    options = [f"--dbname={dsn}", f"--pgdata={staging_directory}", f"--label={CLONE_LABEL}"]
+def clone_primary(
+    binary_directory: Path, dsn: str, directory: Path, staging_directory: Path, *, is_unreadable: bool = False
+) -> None:
     shutil.rmtree(staging_directory, ignore_errors=True)
-    subprocess.run([pg_basebackup, *options, "--checkpoint=fast", "--no-slot", "--no-manifest"], check=True)
-    replace_database(directory, staging_directory)
-    shutil.rmtree(staging_directory)
+    _run_base_backup(binary_directory, dsn, staging_directory)
+    replace_database(directory, staging_directory, is_unreadable=is_unreadable)
+    shutil.rmtree(staging_directory, ignore_errors=True)
+
+
+def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path) -> None:
+    """pg_basebackup has no timeout, and is silent during a long checkpoint. A second connection probes its source."""
+    if (timeline := _fetch_primary_timeline(binary_directory, dsn)) is None:
+        raise SourceLostError("no primary responds")
+    options = [f"--dbname={dsn}", f"--pgdata={output_directory}", f"--label={CLONE_LABEL}"]
+    command = [str(binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot", "--no-manifest"]
+    with subprocess.Popen(command) as backup:
+        failed_probe_count = 0
+        while failed_probe_count < MAX_FAILED_PROBE_COUNT:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                if exit_code := backup.wait(PROBE_INTERVAL_SECONDS):
+                    raise subprocess.CalledProcessError(exit_code, command[0])
+                return
+            has_source = _fetch_primary_timeline(binary_directory, dsn) == timeline
+            failed_probe_count = 0 if has_source else failed_probe_count + 1
+        parent = psutil.Process(backup.pid)
+        for process in (*parent.children(), parent):  # A child receives the WAL.
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+    raise SourceLostError(f"the clone is cancelled, because the primary of {timeline=} no longer responds")
+
+
+def _fetch_primary_timeline(binary_directory: Path, dsn: str) -> str | None:
+    options = ["--no-align", "--tuples-only", "--command=IDENTIFY_SYSTEM", f"{dsn}&replication=true"]
+    try:
+        output = subprocess.check_output(
+            [binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS, text=True
+        )
+    except subprocess.SubprocessError:
+        return None
+    return output.split("|")[1]
 
 
 if __name__ == "__main__":
     try:
-        clone_primary(sys.argv[1], sys.argv[2], Path(sys.argv[3]), Path(sys.argv[4]))
-    except (ReplacementError, subprocess.CalledProcessError) as error:
+        clone_primary(
+            Path(sys.argv[1]),
+            sys.argv[2],
+            Path(sys.argv[3]),
+            Path(sys.argv[4]),
+            is_unreadable=UNREADABLE_OPTION in sys.argv[5:],
+        )
+    except (ReplacementError, SourceLostError, subprocess.CalledProcessError) as error:
         sys.exit(str(error))

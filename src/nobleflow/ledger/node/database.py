@@ -6,9 +6,9 @@ import re
 import shutil
 import signal
 
-from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory, sync_directory
+from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory
 from nobleflow.ledger.node.certificates import TlsFiles
-from nobleflow.ledger.node.clone import CLONE_LABEL
+from nobleflow.ledger.node.clone import CLONE_LABEL, UNREADABLE_OPTION
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.history import (
     is_directory_empty,
@@ -25,10 +25,12 @@ from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
     REPLICATION_USER,
     SUPERUSER,
+    build_clone_command,
     build_dsn,
     build_postgres_parameters,
 )
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import sync_path
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
 _PAUSE_MESSAGE = b"recovery has paused"
@@ -79,8 +81,12 @@ class LocalDatabase:
         await self._launcher.run_tool(single_user_mode, "\n".join(statements) + "\n")
         self._accept_single_copy()
         staging.replace(self._directory)
-        sync_directory(self._config.server_directory)
+        sync_path(self._config.server_directory)
         self.reset_volatile_files()
+
+    async def replace_unreadable_copy(self) -> None:
+        """Clone the primary. Raises ServerError if there is none, or if it fails meanwhile."""
+        await self._launcher.run_tool([*build_clone_command(self._config, self._tls), UNREADABLE_OPTION])
 
     def reset_volatile_files(self) -> None:
         """Replace the files that Patroni and PostgreSQL write without a sync, so that a power loss can garble them."""
@@ -133,7 +139,7 @@ class LocalDatabase:
 
     def _accept_single_copy(self) -> None:
         self._config.single_copy_file.touch()
-        sync_directory(self._config.server_directory)
+        sync_path(self._config.server_directory)
 
     async def _replay_and_identify(self) -> str:
         parameters = {

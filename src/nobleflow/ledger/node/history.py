@@ -42,7 +42,8 @@ def is_superseded(history: History, primary_history: History) -> bool:
     """Return whether the primary holds every commit that was acknowledged in `history`, however long its WAL is."""
     if primary_history[: len(history)] != history:
         return False
-    return primary_history == history or not primary_history[len(history)].is_restore
+    # A recovery from a WAL archive on another server puts an unmarked timeline before the one of the restore.
+    return not any(timeline.is_restore for timeline in primary_history[len(history) :])
 
 
 def parse_wal_position(text: str) -> int:

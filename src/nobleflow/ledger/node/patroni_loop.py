@@ -43,9 +43,19 @@ logger = logging.getLogger(__name__)
 
 def select_following_members(cluster: Any, data_directory: str) -> Any:
     """Return the sync key, and the members that have replayed the start of the timeline in `data_directory`."""
-    expected_tag = _format_timeline_tag(read_history(Path(data_directory)))
-    members = [member for member in cluster.members if member.tags.get(_TIMELINE_TAG) == expected_tag]
-    return SimpleNamespace(members=members, sync=cluster.sync)
+    history = read_history(Path(data_directory))
+    return SimpleNamespace(
+        members=[item for item in cluster.members if _is_following(item, history)], sync=cluster.sync
+    )
+
+
+def _is_following(member: Any, history: History) -> bool:
+    if _TIMELINE_TAG in member.tags:
+        return bool(member.tags[_TIMELINE_TAG] == _format_timeline_tag(history))
+    # During a rolling upgrade, a node of release 0.3.0 reports only the number of the timeline that it receives.
+    return bool(
+        member.data.get("replication_state") == "streaming" and member.data.get("timeline") == history[-1].number
+    )
 
 
 def _format_timeline_tag(history: History) -> str:
@@ -91,8 +101,7 @@ class LedgerHa(Ha):  # type: ignore[misc]
 
     def get_effective_tags(self) -> dict[str, Any]:
         tags = dict(super().get_effective_tags())
-        if self._replayed_history:
-            tags[_TIMELINE_TAG] = _format_timeline_tag(self._replayed_history)
+        tags[_TIMELINE_TAG] = _format_timeline_tag(self._replayed_history) if self._replayed_history else "unverified"
         if self._has_conflict:
             tags[CONFLICT_TAG] = True
         return tags

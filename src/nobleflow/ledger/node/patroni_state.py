@@ -42,6 +42,11 @@ class ClusterState:
             return "primary"
         return "synchronous_standby" if name in self.standby_names else "catching_up"
 
+    def format_sync_without_leader(self) -> str:
+        """Return a value of the sync key that names only the standbys. Patroni ignores one that has no leader."""
+        first_name, *other_names = sorted(self.standby_names)
+        return json.dumps({"leader": first_name, "sync_standby": ",".join(other_names) or None})
+
     def _get_sync_field(self, field: str) -> str:
         return str(json.loads(self.sync.value or "{}").get(field) or "")
 
@@ -68,16 +73,19 @@ async def fence_sync_writes(etcd: EtcdClient, state: ClusterState) -> bool:
     return await etcd.compare_and_swap(expected_revisions, {_SYNC_KEY: state.sync.value}, timeout_seconds=1.0)
 
 
-async def revoke_leader_lock(etcd: EtcdClient, state: ClusterState) -> bool:
+async def revoke_leader_lock(etcd: EtcdClient, state: ClusterState, *, excludes_leader: bool = False) -> bool:
     """Start a leader race among the synchronous standbys now, instead of when the lock expires after 20 s.
 
     The failover key names no candidate, which would bypass the sync key. It only makes Patroni skip a status request
     to the old primary that would take 2 s to time out. Rewriting the sync key keeps the old primary from removing
     its standbys; so it cannot commit once one of them has left it.
+
+    A primary that still runs would win the race. `excludes_leader` removes it from the sync key, which prevents that.
     """
+    sync_value = state.format_sync_without_leader() if excludes_leader else state.sync.value
     return await etcd.compare_and_swap(
         {_LEADER_KEY: state.leader.revision, _SYNC_KEY: state.sync.revision},
-        {_SYNC_KEY: state.sync.value, _FAILOVER_KEY: json.dumps({"leader": state.leader.value})},
+        {_SYNC_KEY: sync_value, _FAILOVER_KEY: json.dumps({"leader": state.leader.value})},
         [_LEADER_KEY],
         timeout_seconds=_WRITE_TIMEOUT_SECONDS,
     )

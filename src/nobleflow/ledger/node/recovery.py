@@ -15,6 +15,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.config import SINGLE_COPY_FILE_NAME
 from nobleflow.ledger.node.history import History, can_follow, is_superseded
 
@@ -75,6 +76,21 @@ class NodeStatus(Struct, kw_only=True):
     has_silent_peer: bool = False
     pending_rotation_count: int = 0
     """The changes of the cluster secrets that the servers have not loaded yet."""
+    service: ServiceActivity | None = None
+    has_silent_service: bool = False
+    has_stalled_primary: bool = False
+
+    def find_fault(self) -> str | None:
+        """Return why the ledger is degraded although the role of this node may be a healthy one."""
+        if self.has_silent_peer:
+            return "no response from a peer"
+        if self.has_silent_service:
+            return "the ledger service does not respond"
+        if self.has_stalled_primary:
+            return "clients are waiting, and the primary commits nothing"
+        if self.role == "primary" and self.service and not self.service.is_active:
+            return "the ledger service cannot write to its database"
+        return None
 
 
 class FormationError(Exception):
@@ -137,6 +153,6 @@ def find_restart_reason(
 
 def is_fully_replicated(statuses: Mapping[str, NodeStatus]) -> bool:
     """Return whether any one node may fail now."""
-    if any(status.has_silent_peer for status in statuses.values()):
+    if any(status.find_fault() for status in statuses.values()):
         return False
     return sorted(status.role for status in statuses.values()) == ["primary", *["synchronous_standby"] * 2]

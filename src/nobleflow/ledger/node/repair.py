@@ -8,7 +8,7 @@ from typing import Any
 import aiohttp
 
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.recovery import CONFLICT_TAG, DatabaseCopy, NodeStatus, UnreadableCopy
+from nobleflow.ledger.node.recovery import CONFLICT_TAG, NodeStatus
 from nobleflow.ledger.node.status import REQUEST_ERRORS
 
 _CHECK_INTERVAL_SECONDS = 1.0
@@ -17,12 +17,8 @@ _MAX_STALLED_CHECK_COUNT = 8
 logger = logging.getLogger(__name__)
 
 
-async def repair_stalled_standby(
-    config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, initial_copy: DatabaseCopy | None
-) -> None:
+async def repair_stalled_standby(config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession) -> None:
     """Run until cancelled. A needless clone costs only time, because the local copy is kept until it is complete."""
-    # A readable database finishes its start, however long that takes. One that lacks WAL may never do so.
-    unreadable_inode = config.postgres_directory.stat().st_ino if isinstance(initial_copy, UnreadableCopy) else None
     url = f"https://{config.member.patroni_address}"
     stalled_check_count, replayed_position = 0, None
     while True:
@@ -39,11 +35,11 @@ async def repair_stalled_standby(
                 )
                 continue
             status.waiting_reason = None
-            is_unreadable = unreadable_inode and unreadable_inode == config.postgres_directory.stat().st_ino
             position = local.get("xlog", {}).get("replayed_location", replayed_position)
             if position != replayed_position or local["state"] == "creating replica":
                 stalled_check_count, replayed_position = 0, position
-            elif (is_unreadable or local["state"] != "starting") and local.get("replication_state") != "streaming":
+            elif local["state"] != "starting" and local.get("replication_state") != "streaming":
+                # The startup barrier admits only a database that finishes its start.
                 stalled_check_count += 1
             if stalled_check_count >= _MAX_STALLED_CHECK_COUNT:
                 logger.warning("standby cannot catch up; cloning it again", extra={"state": local["state"]})

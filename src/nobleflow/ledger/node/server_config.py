@@ -74,6 +74,7 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
     member = config.member
     postgres_address = format_address(member.host, member.postgres_port)
     certificate = {"certfile": tls.certificate, "keyfile": tls.key}
+    clone_command = shlex.join(build_clone_command(config, tls))
     patroni = {
         "scope": SCOPE,
         "name": member.name,
@@ -103,7 +104,7 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
             "bin_dir": str(find_postgres_directory()),
             "pgpass": str(config.server_directory / "pgpass"),
             "create_replica_methods": ["clone_primary"],
-            "clone_primary": {"command": _build_clone_command(config, tls), "no_params": True, "keep_data": True},
+            "clone_primary": {"command": clone_command, "no_params": True, "keep_data": True},
             "authentication": {
                 "superuser": {"username": SUPERUSER, **tls.get_libpq_options()},
                 "replication": {"username": REPLICATION_USER, **tls.get_libpq_options()},
@@ -116,9 +117,10 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
     return path
 
 
-def _build_clone_command(config: NodeConfig, tls: TlsFiles) -> str:
+def build_clone_command(config: NodeConfig, tls: TlsFiles) -> list[str]:
     """Patroni's own method writes in place. It also connects to a leader before its promotion and then sleeps 5 s."""
     options = {"target_session_attrs": "primary", "connect_timeout": "2", "options": "-c wal_sender_timeout=60s"}
+    options |= {"keepalives_idle": "5", "keepalives_interval": "2", "keepalives_count": "5"}
     dsn = build_dsn(config.peers, tls, REPLICATION_USER, **options)
-    arguments = [find_postgres_directory() / "pg_basebackup", dsn, config.postgres_directory, config.staging_directory]
-    return shlex.join([sys.executable, "-m", "nobleflow.ledger.node.clone", *map(str, arguments)])
+    arguments = [find_postgres_directory(), dsn, config.postgres_directory, config.staging_directory]
+    return [sys.executable, "-m", "nobleflow.ledger.node.clone", *map(str, arguments)]

@@ -4,51 +4,74 @@ import asyncio
 import contextlib
 import logging
 import sys
-from asyncio.subprocess import DEVNULL
+from asyncio.subprocess import DEVNULL, PIPE
 
-import psutil
+import msgspec
 
+from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, build_dsn
+from nobleflow.network.heartbeat import HANG_TIMEOUT_SECONDS
 
-_POLL_INTERVAL_SECONDS = 0.1
+_READ_TIMEOUT_SECONDS = 0.5
+_SILENCE_TIMEOUT_SECONDS = 2.0
+_START_TIMEOUT_SECONDS = 120.0
 _RESTART_DELAY_SECONDS = 0.2
 
 logger = logging.getLogger(__name__)
 
 
 class ServiceProcess:
-    def __init__(self, config: NodeConfig, tls: TlsFiles) -> None:
+    def __init__(self, config: NodeConfig, tls: TlsFiles, status: NodeStatus) -> None:
         self.is_startable = False
         """Whether the last completed start of the service ended with a listening socket."""
+        self._status = status
         self._command = [
             *("setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "nobleflow", "ledger", "serve"),
             f"--host={config.member.host}",
             f"--port={config.member.port}",
             f"--dsn={build_dsn([config.member], tls, LEDGER_USER)}",
             f"--secrets-file={config.secrets_file}",
+            "--activity-descriptor=1",
             *config.service_arguments,
         ]
 
     async def run(self) -> None:
         while True:
-            service = await asyncio.create_subprocess_exec(*self._command, stdin=DEVNULL)
+            service = await asyncio.create_subprocess_exec(*self._command, stdin=DEVNULL, stdout=PIPE)
+            assert service.stdout
             try:
-                while service.returncode is None and not _is_listening(service.pid):
-                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-                self.is_startable = service.returncode is None
-                exit_code = await service.wait()
+                self.is_startable = await self._read_reports(service.stdout)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(service.wait(), _SILENCE_TIMEOUT_SECONDS)  # For its own exit code.
             finally:
+                self._status.service, self._status.has_silent_service = ServiceActivity(), True
                 with contextlib.suppress(ProcessLookupError):
                     service.kill()
-                await service.wait()
-            logger.error("ledger service exited", extra={"exit_code": exit_code})
+                await service.communicate()
+            logger.error("ledger service exited", extra={"exit_code": service.returncode})
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
-
-def _is_listening(pid: int) -> bool:
-    """A connection attempt would also succeed if another program held the service's port."""
-    with contextlib.suppress(psutil.Error):
-        return any(item.status == psutil.CONN_LISTEN for item in psutil.Process(pid).net_connections("tcp"))
-    return False
+    async def _read_reports(self, reports: asyncio.StreamReader) -> bool:
+        """Return, when the service exits or hangs, whether it has reported. It does so only once it listens."""
+        has_reported, silence_seconds = False, 0.0
+        while silence_seconds < (HANG_TIMEOUT_SECONDS if has_reported else _START_TIMEOUT_SECONDS):
+            try:
+                line = await asyncio.wait_for(reports.readline(), _READ_TIMEOUT_SECONDS)
+            except TimeoutError:
+                # Only time in which this node could read counts, so that a pause of the whole node is no evidence.
+                silence_seconds += _READ_TIMEOUT_SECONDS
+                if silence_seconds >= _SILENCE_TIMEOUT_SECONDS:
+                    self._status.has_silent_service = True
+                    if self._status.service:
+                        self._status.service.is_migrating = False
+                continue
+            if not line:
+                return has_reported
+            self._status.service = msgspec.json.decode(line, type=ServiceActivity)
+            self._status.has_silent_service, silence_seconds = False, 0.0
+            self.is_startable = has_reported = True
+        logger.error("ledger service hangs", extra={"seconds": silence_seconds})
+        return has_reported

@@ -11,6 +11,7 @@ from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.history import is_directory_empty, read_system_id
+from nobleflow.ledger.node.launcher import ServerError
 from nobleflow.ledger.node.patroni_state import fence_sync_writes, read_cluster_state
 from nobleflow.ledger.node.recovery import (
     DatabaseCopy,
@@ -39,9 +40,10 @@ class StartupBarrier:
         self._session = session
         self._database = database
         self._copy: DatabaseCopy | None = None
+        self._has_cloned = False
 
-    async def wait_until_open(self) -> DatabaseCopy | None:
-        """Return the local copy when `status.formation` is set, or when a running etcd cluster has added this node."""
+    async def wait_until_open(self) -> None:
+        """Return when `status.formation` is set, or when a running etcd cluster has added this node."""
         while reason := await self._try_to_open():
             if reason != self._status.waiting_reason:
                 logger.info("waiting to start", extra={"reason": reason})
@@ -52,7 +54,6 @@ class StartupBarrier:
         if not formation or formation.primary_name != self._config.member.name:
             self._config.single_copy_file.unlink(missing_ok=True)
         logger.info("starting", extra={"formation": formation})
-        return self._copy
 
     async def _try_to_open(self) -> str | None:
         """Return why the node may not start yet, or None if it may."""
@@ -90,8 +91,27 @@ class StartupBarrier:
             # Not earlier: the standbys would take the server that replays the WAL for their primary.
             await self._measure_database()
             return "the database has been measured"
+        if isinstance(self._copy, UnreadableCopy):
+            return await self._repair_database(self._copy)
         await etcd.replace_member(self._config.member)
         return None
+
+    async def _repair_database(self, copy: UnreadableCopy) -> str:
+        """Patroni would wait without end for a server that lacks WAL. If a clone is unreadable too, no clone helps."""
+        reason = f"the database is unreadable: {copy.reason}"
+        self._status.copy = None
+        if self._has_cloned:
+            await asyncio.sleep(_MEASUREMENT_RETRY_SECONDS)
+        else:
+            self._status.waiting_reason = "the database is unreadable; cloning it again"
+            try:
+                await self._database.replace_unreadable_copy()
+                self._has_cloned, reason = True, "the unreadable database has been cloned"
+            except ServerError as error:
+                reason = f"the database is unreadable, and its clone failed: {str(error)[-300:]}"
+                await asyncio.sleep(_MEASUREMENT_RETRY_SECONDS)
+        await self._measure_database()
+        return reason
 
     async def _try_to_form(self, statuses: dict[str, NodeStatus]) -> str | None:
         if isinstance(self._copy, UnreadableCopy):
@@ -109,6 +129,7 @@ class StartupBarrier:
             return "the databases are being compared"
         if initializer := select_initializer(copies):
             if initializer == self._config.member.name:
+                logger.warning("all three nodes are empty; creating a new ledger")
                 await self._database.initialize()
                 await self._measure_database()
             return "all nodes are empty; a database is being created"

@@ -36,6 +36,7 @@ _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.2
 _STOP_TIMEOUT_SECONDS = 8.0
 _MIN_FREE_BYTES = 16 * 2**20  # One WAL segment.
+_MIN_FREE_BYTES_TO_JOIN = 192 * 2**20  # A new etcd member allocates 128 MiB, which each restart frees again.
 
 logger = logging.getLogger(__name__)
 
@@ -92,7 +93,7 @@ class Attempt:
         shutil.rmtree(config.staging_directory, ignore_errors=True)
         self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
-        self._service = ServiceProcess(config, self._tls)
+        self._service = ServiceProcess(config, self._tls, self._status)
         self._database = LocalDatabase(config, self._tls, launcher)
         self._database.reset_volatile_files()
         prepare_server_directory(config.server_directory)
@@ -119,17 +120,17 @@ class Attempt:
             for task in (*stop_conditions, *tasks):
                 task.cancel()
 
-    def _find_local_fault(self) -> str | None:
+    def _find_local_fault(self, min_free_bytes: int) -> str | None:
         """Return why this node could not serve as the primary. It then stays out of the cluster, like a crashed one."""
-        if (free_bytes := shutil.disk_usage(self._config.server_directory).free) < _MIN_FREE_BYTES:
-            return f"data_dir={self._config.data_directory} has {free_bytes=}, less than {_MIN_FREE_BYTES}"
+        if (free_bytes := shutil.disk_usage(self._config.server_directory).free) < min_free_bytes:
+            return f"data_dir={self._config.data_directory} has {free_bytes=}, less than {min_free_bytes}"
         return None if self._service.is_startable else "the ledger service is not listening"
 
     async def _run_servers(self, session: aiohttp.ClientSession) -> None:
-        while reason := self._find_local_fault():
+        while reason := self._find_local_fault(_MIN_FREE_BYTES_TO_JOIN):
             self._status.waiting_reason = reason
             await asyncio.sleep(0.05)
-        copy = await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
+        await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
         self._status.role = "catching_up"
         formation = self._status.formation
         command = build_etcd_command(self._config, self._tls, "".join(formation.attempt_ids) if formation else None)
@@ -138,7 +139,7 @@ class Attempt:
             group.create_task(self._run_patroni(etcd))
             group.create_task(self._monitor_cluster(session, etcd))
             group.create_task(Watchdog(self._config, self._tls, self._status, session).run())
-            group.create_task(repair_stalled_standby(self._config, self._status, session, copy))
+            group.create_task(repair_stalled_standby(self._config, self._status, session))
             raise ServerError(f"etcd exited with code={await server.wait()}")
 
     async def _run_patroni(self, etcd: EtcdClient) -> None:
@@ -169,7 +170,7 @@ class Attempt:
     async def _monitor_cluster(self, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
         seconds_without_quorum = 0.0
         while True:
-            if fault := self._find_local_fault():
+            if fault := self._find_local_fault(_MIN_FREE_BYTES):
                 raise RestartRequiredError(fault)
             # The peers are read first: a node that was waiting then cannot be in a later state by its own merit.
             peers = await fetch_statuses(session, self._config.peers)

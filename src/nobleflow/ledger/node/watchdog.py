@@ -1,7 +1,8 @@
 """Makes Patroni react to failures sooner.
 
-On a standby, it starts a failover 1 s after the primary falls silent; Patroni alone needs at least 20 s. On the
-primary, it wakes Patroni when a standby disconnects, because commits wait until Patroni has noticed.
+On a standby, it starts a failover 1 s after the primary falls silent, for which Patroni alone needs at least 20 s, or
+once a primary that still answers queries has stopped committing for its clients.
+On the primary, it wakes Patroni when a standby disconnects, because commits wait until Patroni has noticed.
 
 Safety does not depend on this module: a needless failover costs time, and loses no commit.
 """
@@ -21,6 +22,7 @@ from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import SUPERUSER
+from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 
 FAILURE_TIMEOUT_SECONDS = 1.0
@@ -42,6 +44,7 @@ class Watchdog:
         self._etcd = EtcdClient(session, config.member)
         self._state = ClusterState()
         self._silence_seconds = 0.0
+        self._stall_detector = StallDetector()
 
     async def run(self) -> None:
         while True:
@@ -53,9 +56,29 @@ class Watchdog:
             self._silence_seconds = 0.0
             async with asyncio.TaskGroup() as tasks:
                 probe = tasks.create_task(self._probe_primary(leader))
+                commit_watch = tasks.create_task(self._watch_commits(leader))
                 await self._watch_leader(leader)
                 probe.cancel()
-            self._status.has_primary_contact = False
+                commit_watch.cancel()
+            self._status.has_primary_contact = self._status.has_stalled_primary = False
+
+    async def _watch_commits(self, leader: Member) -> None:
+        detector = self._stall_detector
+        detector.reset_samples()
+        while leader != self._config.member:
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            statuses = await fetch_statuses(self._session, [leader])
+            state = self._state
+            if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
+                detector.reset_samples()
+            elif self._status.has_primary_contact:
+                detector.record_sample(self._status.service, statuses.get(leader.name))
+            self._status.has_stalled_primary = detector.is_stalled
+            with contextlib.suppress(*REQUEST_ERRORS):
+                if detector.needs_failover and await revoke_leader_lock(self._etcd, state, excludes_leader=True):
+                    detector.record_failover()
+                    fields = {"primary": leader.service_address, "reason": "it commits nothing for its clients"}
+                    logger.warning("leader lock revoked", extra=fields)
 
     async def _watch_leader(self, leader: Member) -> None:
         """Return when `leader` no longer holds the lock."""

@@ -1,0 +1,63 @@
+"""Decides on a standby whether the primary has stopped committing for its clients. It does no I/O.
+
+The evidence is the same for every cause, such as a hung or full disk, a hung service, or a partition between the
+primary and the routers: clients keep asking this standby, and the primary's service commits nothing.
+"""
+
+from nobleflow.ledger.activity import ServiceActivity
+from nobleflow.ledger.node.recovery import NodeStatus
+
+SAMPLE_INTERVAL_SECONDS = 0.5
+REPORT_TIMEOUT_SECONDS = 2.0
+FAILOVER_TIMEOUT_SECONDS = 5.0
+"""Longer than commits wait for the removal of a failed standby."""
+MAX_FAILOVER_TIMEOUT_SECONDS = 160.0
+
+_MAX_IDLE_SAMPLE_COUNT = 3
+
+
+class StallDetector:
+    def __init__(self) -> None:
+        self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
+        self._stall_seconds = 0.0
+        self._idle_sample_count = 0
+        self._refused_request_count = 0
+        self._commit_count: int | None = None
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._stall_seconds >= REPORT_TIMEOUT_SECONDS
+
+    @property
+    def needs_failover(self) -> bool:
+        return self._stall_seconds >= self._timeout_seconds
+
+    def reset_samples(self) -> None:
+        """Call it when the primary changes."""
+        self._stall_seconds, self._commit_count = 0.0, None
+
+    def record_failover(self) -> None:
+        """Wait twice as long next time unless a commit follows, because the cause may be the same on every node."""
+        self._timeout_seconds = min(2 * self._timeout_seconds, MAX_FAILOVER_TIMEOUT_SECONDS)
+
+    def record_sample(self, local: ServiceActivity | None, primary: NodeStatus | None) -> None:
+        """`primary` is None if its node did not respond."""
+        refused_request_count = local.refused_request_count if local else 0
+        has_clients = refused_request_count > self._refused_request_count
+        self._refused_request_count = refused_request_count
+        self._idle_sample_count = 0 if has_clients else self._idle_sample_count + 1
+        if self._has_progress(primary) or self._idle_sample_count >= _MAX_IDLE_SAMPLE_COUNT:
+            self._stall_seconds = 0.0
+        elif has_clients:
+            self._stall_seconds += SAMPLE_INTERVAL_SECONDS
+
+    def _has_progress(self, primary: NodeStatus | None) -> bool:
+        if primary is None:
+            return False
+        if primary.service is None:  # A node of the previous release reports no activity.
+            return True
+        previous_count, self._commit_count = self._commit_count, primary.service.commit_count
+        if previous_count is not None and self._commit_count > previous_count:
+            self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
+            return True
+        return primary.service.is_migrating

@@ -1,0 +1,41 @@
+"""A primary that answers queries but cannot commit for its clients is replaced, and the status says why."""
+
+import os
+import shutil
+
+import psutil
+
+from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses
+from nobleflow.localcluster.system import run_program
+from tests.conftest import ClusterFactory
+from tests.integration.test_ledger_node_durability import assert_balance, deposit_credits, start_ledger, wait_for_status
+from tests.support import wait_until
+
+
+async def test_primary_with_a_hung_service_is_replaced_and_the_service_restarts(start_cluster: ClusterFactory) -> None:
+    cluster, (primary, *_) = await start_ledger(start_cluster)
+    [service] = [process for process in psutil.Process(primary.pid).children() if "serve" in process.cmdline()]
+    service.suspend()
+
+    async def find_fault() -> str | None:
+        status = (await fetch_node_statuses(cluster)).get(primary.node_id)
+        return status and status.find_fault()
+
+    await wait_until(find_fault, TIMEOUT_SECONDS, 0.2)
+    await deposit_credits(cluster, 777)
+    await wait_until(lambda: any("commits nothing" in node.read_log() for node in cluster.ledger_nodes))
+    await assert_balance(cluster, 877)
+    assert [(item.process, item.exit_code) for item in primary.pop_unplanned_exits()] == [("ledger service", -9)]
+
+
+async def test_primary_with_a_full_disk_leaves_the_cluster_until_it_has_space(start_cluster: ClusterFactory) -> None:
+    cluster, (primary, *standbys) = await start_ledger(start_cluster, disk_faults=True)
+    filler_file = primary.data_directory / "filler"
+    # The image is sparse, and fallocate writes no data to it.
+    await run_program("fallocate", f"--length={shutil.disk_usage(primary.data_directory).free}", filler_file)
+    await wait_for_status(cluster, [primary], "free_bytes=")
+    await wait_for_status(cluster, standbys, "primary")
+    await deposit_credits(cluster, 777)
+    os.unlink(filler_file)
+    await assert_balance(cluster, 877)
+    assert {item.process for item in primary.pop_unplanned_exits()} <= {"etcd"}

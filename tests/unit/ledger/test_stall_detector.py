@@ -1,0 +1,60 @@
+"""When a standby replaces a primary that still answers queries."""
+
+import itertools
+from collections.abc import Callable
+
+import pytest
+
+from nobleflow.ledger.activity import ServiceActivity
+from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
+from nobleflow.ledger.node.stall_detector import StallDetector
+
+request_counts = itertools.count(1)
+
+
+def build_primary(**fields: object) -> NodeStatus:
+    return NodeStatus(attempt_id="a", role="primary", service=ServiceActivity(**fields))
+
+
+def count_samples_until_failover(
+    detector: StallDetector, get_primary: Callable[[int], NodeStatus | None], *, has_clients: bool = True
+) -> int | None:
+    detector.reset_samples()
+    for sample_count in range(1, 1000):
+        local = ServiceActivity(refused_request_count=next(request_counts) * has_clients)
+        detector.record_sample(local, get_primary(sample_count))
+        if detector.needs_failover:
+            return sample_count
+    return None
+
+
+@pytest.mark.parametrize(
+    ("get_primary", "has_clients", "expected_sample_count"),
+    [
+        pytest.param(lambda _: build_primary(commit_count=7), True, 10, id="no_commit"),
+        pytest.param(lambda _: None, True, 10, id="no_status"),
+        pytest.param(lambda _: build_primary(commit_count=7), False, None, id="idle"),
+        pytest.param(lambda index: build_primary(commit_count=index // 8), True, None, id="slow_commits"),
+        pytest.param(lambda _: build_primary(is_migrating=True), True, None, id="migration"),
+        pytest.param(lambda _: NodeStatus(attempt_id="a"), True, None, id="previous_release"),
+    ],
+)
+def test_failover_needs_waiting_clients_and_no_commit(get_primary, has_clients, expected_sample_count) -> None:
+    assert count_samples_until_failover(StallDetector(), get_primary, has_clients=has_clients) == expected_sample_count
+
+
+def test_timeout_doubles_until_a_failover_is_followed_by_a_commit() -> None:
+    detector = StallDetector()
+    detector.record_failover()
+    assert count_samples_until_failover(detector, lambda _: build_primary()) == 20
+    assert count_samples_until_failover(detector, lambda index: build_primary(commit_count=min(index, 2))) == 12
+
+
+@pytest.mark.parametrize("field_name", ["has_stalled_primary", "has_silent_service"])
+def test_healthy_roles_do_not_hide_a_fault(field_name: str) -> None:
+    statuses = {name: NodeStatus(attempt_id=name, role="synchronous_standby") for name in "bc"}
+    assert not is_fully_replicated(statuses | {"a": build_primary(is_active=False)})
+    statuses["a"] = build_primary(is_active=True)
+    assert is_fully_replicated(statuses)
+    setattr(statuses["b"], field_name, True)
+    assert not is_fully_replicated(statuses)
