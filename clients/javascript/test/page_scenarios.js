@@ -297,6 +297,8 @@ export const recoveryScenarios = {
     await controlNodes(parameters, "kill", ...parameters.router_ids);
     await send();
     await assertRefusal(page, "No router answers");
+    await controlNodes(parameters, "restart", parameters.ledger_id, ...parameters.router_ids);
+    await page.locator("#notice").waitFor({ state: "hidden", timeout: 60_000 });
     return {};
   },
 

@@ -65,7 +65,7 @@ function describeStatus({ end, isCancelled, isReconnecting, stall, texts }) {
   if (end) return end.description;
   if (isReconnecting) return "no router can serve it now; retrying";
   if (isCancelled) return "cancelling";
-  return stall ?? (texts.length > 0 ? "streaming" : "waiting for a worker");
+  return stall ?? (texts.length > 0 ? "streaming" : "waiting for tokens");
 }
 
 function describeCharge(charge) {

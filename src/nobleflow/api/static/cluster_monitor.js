@@ -1,6 +1,7 @@
 // Keeps up with what changes without this tab: the balance, and the routers to which it can fail over.
 
-import { formatCount, showMessage } from "./dom.js";
+import { formatCount, getElement, showMessage } from "./dom.js";
+import { NO_LEDGER, NO_ROUTER } from "./error_messages.js";
 
 // Each refresh is a read in the ledger, so a hidden tab makes none.
 const REFRESH_INTERVAL_MS = 5000;
@@ -21,6 +22,8 @@ export class ClusterMonitor {
     const wallet = await this.#client.getWallet().catch(() => null);
     if (refreshCount === this.#refreshCount) {
       showMessage("wallet", describeWallet(wallet));
+      // A router and the ledger have just answered.
+      if (wallet && [NO_ROUTER, NO_LEDGER].includes(getElement("notice").textContent)) showMessage("notice", null);
       clearTimeout(this.#timer);
       this.#timer = setTimeout(this.#refreshIfVisible, REFRESH_INTERVAL_MS);
     }

@@ -5,6 +5,7 @@ import { ClusterUnreachableError, StreamInterruptedError } from "./nobleflow.js"
 
 export const WRONG_KEY = "The API key is wrong or revoked. Enter a valid one under Credentials.";
 export const NO_ROUTER = "No router answers. Check your connection, or wait until the service is back.";
+export const NO_LEDGER = "The ledger is down, so no credits can be reserved. Send again in a minute.";
 const RELEASE_ADVICE = "Send again when it has ended, or cancel it in its tab. If that tab was closed, it ends within minutes.";
 // The router that is asked may learn of a revocation this much later than the one that cancelled the answer.
 const REVOCATION_DELAY_MS = 1500;
@@ -22,7 +23,7 @@ export async function describeRefusal(client, request, error) {
   if (!isTransient(error)) return `The request was refused: ${error.message}`;
   const service = await client.fetchJson("/v1/service").catch(() => null);
   if (!service) return NO_ROUTER;
-  if (!service.is_ledger_available) return "The ledger is down, so no credits can be reserved. Send again in a minute.";
+  if (!service.is_ledger_available) return NO_LEDGER;
   if (!service.online_models.includes(request.model)) {
     return `No worker of ${request.model} is online. Send again later, or choose another model.`;
   }
@@ -55,7 +56,7 @@ export async function describeEnd(client, { end: { reason }, isCancelled }) {
 export async function describeStall(client, model) {
   const service = await client.fetchJson("/v1/service").catch(() => null);
   if (!service) return "reconnecting";
-  if (service.online_models.includes(model)) return "waiting for a worker";
+  if (service.online_models.includes(model)) return "waiting for tokens";
   return "no worker is online; the answer ends unless one joins within 10 seconds";
 }
 
