@@ -110,9 +110,10 @@ def settle_all_streams(stream_service):
     stream_service.query_stream = query_settled_stream
 
 
+@pytest.mark.parametrize("is_settled", [False, True])
 @pytest.mark.parametrize("was_accepted", [False, True])
 @pytest.mark.parametrize("is_refused_again", [False, True])
-async def test_retry_after_503_gets_its_own_stream_exactly_once(api, was_accepted, is_refused_again):
+async def test_retry_after_503_gets_its_own_stream_exactly_once(api, is_settled, was_accepted, is_refused_again):
     def create_unconfirmed_stream(request, sink):
         if was_accepted:
             create_stream(request, Mock()).close()
@@ -121,7 +122,8 @@ async def test_retry_after_503_gets_its_own_stream_exactly_once(api, was_accepte
 
     service = api.stream_service
     service.set_answer("a")
-    settle_all_streams(service)
+    if is_settled:
+        settle_all_streams(service)
     await send_sdk_attempt(api, 0, background=True)
     create_stream, service.create_stream = service.create_stream, create_unconfirmed_stream
     assert await send_sdk_attempt(api, 0, background=True) == (503, None)

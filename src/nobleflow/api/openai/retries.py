@@ -123,7 +123,7 @@ class CallAttempt:
             summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
             received_at = decode_attributes(sink.info).received_at or sink.info.created_at
             # An open stream is still joined: the refusal may be another call's, and this one would then pay twice.
-            if outcomes.refusal_count and summary.is_settled and received_at < outcomes.unconfirmed_since:
+            if outcomes.refusal_count and summary.end and received_at < outcomes.unconfirmed_since:
                 return None
             if summary.end is None or not _is_cut_short(summary.end):
                 return sink.info.receipt
