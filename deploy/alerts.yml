@@ -55,6 +55,12 @@ groups:
         annotations:
           summary: "{{ $value }} ended streams are not settled."
           runbook: docs/runbook.md#the-ledger-is-unreachable
+      - alert: NobleflowLedgerReplaced
+        expr: increase(nobleflow_ledger_rollbacks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger was replaced by an empty or earlier one."
+          runbook: docs/runbook.md#the-ledger-was-replaced
       - alert: NobleflowSettlementConflict
         expr: increase(nobleflow_ledger_settlement_conflicts_total[10m]) > 0
         labels: {severity: critical}

@@ -98,6 +98,9 @@ class LedgerClient:
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
+        self.progress = 0
+        """The highest that the ledger has reported since its last rollback."""
+        self.rollback_count = 0
         self._revocation_sequence = 0
         self._is_listing_revocations = False
         self._time_offset_seconds: float | None = None
@@ -186,6 +189,14 @@ class LedgerClient:
             self._waiting_since = None
             self._flush_calls(needs_heartbeat=True)
 
+    def check_progress(self, progress: int | None, earlier_progress: int) -> None:
+        """Compare the response to a probe with what this client knew when it sent the probe."""
+        if progress is not None and progress < min(earlier_progress, self.progress):
+            fields = {"progress": progress, "earlier_progress": earlier_progress}
+            logger.critical("ledger was replaced by an empty or earlier one", extra=fields)
+            self.progress = progress
+            self.rollback_count += 1
+
     def handle_failure(self, endpoint: "_Endpoint") -> None:
         if endpoint is self._active_endpoint:
             logger.warning("ledger service lost", extra={"address": endpoint.address, "reason": endpoint.status})
@@ -207,6 +218,7 @@ class LedgerClient:
         calls = self._queue.complete_request(response.request_id, time.monotonic())
         if calls is None:
             return
+        self.progress = max(self.progress, response.progress or 0)
         if response.receipt_time:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
@@ -305,6 +317,7 @@ class _Endpoint:
         self._link: Link | None = None
         self._connect_task: asyncio.Task[None] | None = None
         self._probe_time: float | None = None
+        self._progress_at_probe = 0
 
     def send_request(self, request: LedgerRequest) -> None:
         assert self._link is not None, f"address={self.address} has no link"
@@ -315,7 +328,7 @@ class _Endpoint:
             if self._connect_task is None or self._connect_task.done():
                 self._connect_task = asyncio.create_task(self._connect())
         elif self._probe_time is None:
-            self._probe_time = time.monotonic()
+            self._probe_time, self._progress_at_probe = time.monotonic(), self._client.progress
             self.send_request(_PROBE)
         else:
             self.check_link_timeout(time.monotonic() - self._probe_time)
@@ -346,6 +359,7 @@ class _Endpoint:
         if response.results is None:
             self._client.handle_failure(self)
         elif is_probe:
+            self._client.check_progress(response.progress, self._progress_at_probe)
             self._client.handle_probe_success(self)
         else:
             self._client.handle_results(response, response.results)

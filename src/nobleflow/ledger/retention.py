@@ -9,7 +9,6 @@ import contextlib
 import gzip
 import hashlib
 import logging
-import os
 import tempfile
 import time
 import zlib
@@ -30,6 +29,7 @@ from nobleflow.ledger.state import (
     get_partition_range,
 )
 from nobleflow.ledger.storage import RECEIPT_COLUMNS, ConstraintError, LedgerStorage, Query, StorageUnavailableError
+from nobleflow.network.files import sync_path
 
 DEFAULT_RETENTION_DAYS = 7
 CHECK_INTERVAL_SECONDS = 600
@@ -157,10 +157,10 @@ async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:
         with gzip.open(temporary_path, "wb", compresslevel=3) as file:
             async for page in pages:
                 await asyncio.to_thread(file.write, page)
-        await asyncio.to_thread(_sync_path, temporary_path)
+        await asyncio.to_thread(sync_path, temporary_path)
         temporary_path.replace(await asyncio.to_thread(_select_export_path, path, temporary_path))
     for directory in (path.parent, path.parent.parent):
-        await asyncio.to_thread(_sync_path, directory)
+        await asyncio.to_thread(sync_path, directory)
 
 
 def _select_export_path(path: Path, new_export: Path) -> Path:
@@ -176,11 +176,3 @@ def _compute_export_digest(path: Path) -> str:
             return hashlib.file_digest(file, "sha256").hexdigest()[:16]
         except (gzip.BadGzipFile, EOFError, zlib.error):
             return "damaged"
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -275,5 +275,7 @@ class _Session:
         response = LedgerResponse(request_id, results)
         if totals:
             response.revocation_sequence = totals.revocation_count
+            counters = totals.deposits, totals.operator_revenue, totals.revocation_count, totals.running_seconds
+            response.progress = sum(counters)
             response.receipt_time = compute_receipt_time(totals, time.time())
         self.link.send_frame(_encode_response(response))

@@ -459,6 +459,8 @@ class LedgerResponse(LedgerMessage):
     """The number of revocations so far, which tells a client when to send `ListRevocations`."""
     receipt_time: float = 0.0
     """Unix seconds for new receipts."""
+    progress: int | None = None
+    """A sum of totals that never fall, by which a client notices an empty or earlier ledger."""
 
 
 ReservationOperation = Reserve | FindIdempotencyKey | WithdrawReservation

@@ -203,6 +203,11 @@ METRIC_DEFINITIONS = (
         lambda status: status.streams.settlement_conflict_count,
     ),
     Definition(
+        "ledger_rollbacks_total",
+        "Times that the ledger came back empty or earlier than this process had seen it.",
+        lambda status: status.runtime.ledger_rollback_count,
+    ),
+    Definition(
         "ledger_outage_seconds",
         "Time since the ledger stopped answering, or 0.",
         lambda status: status.runtime.ledger_outage_seconds,

@@ -38,6 +38,7 @@ class RuntimeMetrics(Struct, kw_only=True):
     dead_peer_count: int
     ledger_outage_seconds: float
     dropped_log_record_count: int
+    ledger_rollback_count: int = 0
 
 
 class SegmentHealth(Struct):

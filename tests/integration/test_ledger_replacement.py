@@ -1,0 +1,23 @@
+"""Routers report a ledger that comes back empty, and only such a one."""
+
+from tests.integration.probe import ProbeFactory
+from tests.support import wait_until
+
+MESSAGE = "ledger was replaced by an empty or earlier one"
+
+
+async def test_routers_report_an_empty_ledger_but_not_a_restarted_one(start_probe: ProbeFactory) -> None:
+    probe = await start_probe()
+    cluster, router = probe.cluster, probe.cluster.routers[0]
+    await probe.get_document("/v1/wallet")
+    selection_count = router.read_log().count("ledger service selected")
+    await cluster.restart(cluster.ledger_nodes[0])
+    await wait_until(lambda: router.read_log().count("ledger service selected") > selection_count)
+    await cluster.wait_until_ready()
+    assert MESSAGE not in router.read_log()
+
+    await cluster.restart(cluster.ledger_nodes[0], disk="empty")
+    await wait_until(lambda: MESSAGE in router.read_log())
+    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+    async with probe.session.get(f"{router.url}/metrics", headers=headers) as response:
+        assert 'nobleflow_ledger_rollbacks_total{process="0"} 1.0' in await response.text()
