@@ -163,6 +163,10 @@ export const recoveryScenarios = {
     for (const url of parameters.router_urls) {
       while (!(await fetch(`${url}/readyz`).catch(() => null))?.ok) await page.waitForTimeout(200);
     }
+    // Without a worker, the page's own router would refuse, and another would serve the answer from its start.
+    const headers = { Authorization: `Bearer ${parameters.api_key}` };
+    const getService = async () => (await fetch(`${parameters.router_urls[0]}/v1/service`, { headers })).json();
+    while (!(await getService()).online_models.length) await page.waitForTimeout(200);
     await sendPrompt(page, PROMPT.repeat(12));
     await waitForNewTokens(page, 5);
     await controlNodes(parameters, "kill", ownRouterId);
