@@ -45,6 +45,6 @@ the accepted requests/s and the attempts per request. The clients hedge, take 42
   Telling the two apart by the least latency, as delay-based TCP does, was rejected on paper: with 96 senders the queue never drains, so that estimate would creep up.
 - **The shorter wait was unfair.** The window opens about every 0.75 s, and a flooding wallet then had the only waiting requests: others got 9 of 23.
 - **A sudden tenfold slowdown** accepts almost nothing for about 10 s, until the calls already in flight are done.
-- **A ledger whose every answer takes over 1.5 s** is throttled to a few calls per process, whatever its throughput.
+- **A ledger whose every answer takes over 1.5 s** was throttled to a few calls per process, until [known-16](bugs/known-16-constant-latency-is-throttled.md).
 
 On real processes, with 50 requests/s and a proxy that passes 40 operations/s, 48% of the operations belonged to an answer before, and 85% after.

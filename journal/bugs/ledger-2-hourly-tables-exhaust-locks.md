@@ -21,4 +21,4 @@ then wait for a backup. One table for all would lose the cheap deletion of an ho
 
 **Cost.** Schema 4; the migration makes running services of an earlier release exit. A receipt that is kept for over
 eight days is written twice, and the writer waits during each move, at most half of the time. Merging at the peak was
-not measured. One more connection.
+not measured.

@@ -39,6 +39,8 @@ class BatchWriter:
 
     async def commit_batch(self, operations: list[TransactionOperation]) -> list[Result]:
         """Return the results in order. After StorageUnavailableError, any of the operations may have committed."""
+        if not operations:  # A probe of another service must not make the active one repeat its transaction.
+            return await self._commit_transaction(self._local_writer, operations, ())
         transaction_count = min(len(self._writer_processes) + 1, len(operations) // MIN_OPERATIONS_PER_TRANSACTION)
         if transaction_count < 2:
             return await self._commit_transaction(self._local_writer, operations, ALL_SHARDS)

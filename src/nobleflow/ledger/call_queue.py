@@ -6,6 +6,7 @@ requests that would add to it. See journal/ledger-overload.md.
 
 from collections import OrderedDict
 from collections.abc import Callable
+from dataclasses import dataclass
 from math import ceil, inf
 from typing import Any, NamedTuple
 
@@ -17,10 +18,18 @@ BASE_WINDOW = 32
 """A larger window is at most twice what is in use, which bounds the backlog when the ledger suddenly slows."""
 MAX_LATENCY_SECONDS = 1.5
 """That of a saturated ledger. A lower one would also throttle a ledger whose only fault is a slow commit."""
+MAX_BASE_LATENCY_SECONDS = 3.5
+"""Up to this, a latency that does not fall with the window is no overload. A request times out after 4 s."""
 MAX_BYTES_IN_FLIGHT = 256 * 1024
 _MIN_LATENCY_SECONDS = 0.02
 _PEAK_HOLD_SECONDS = 0.05
 """One commit answers several batches, of which the oldest counts."""
+_GROWTH_FACTOR = 1.25
+"""For each round trip, of the window for a ledger that answers within its base latency."""
+_PLATEAU_TOLERANCE = 0.1
+_PROBED_WINDOW_SHARE = 0.7
+_MIN_SHRINKABLE_WINDOW = 4
+"""Rounding up keeps such a window as it is."""
 
 
 class Call:
@@ -37,6 +46,11 @@ class Call:
         """Never send the operation again. An attempt in flight may still take effect."""
         self.is_cancelled = True
         self.lane.unsent_calls.pop(self, None)
+
+    def requeue(self) -> None:
+        if not self.is_cancelled:
+            self.lane.unsent_calls[self] = None
+            self.lane.unsent_calls.move_to_end(self, last=False)
 
 
 class Lane:
@@ -67,6 +81,15 @@ class _Batch(NamedTuple):
     """The calls in flight in the fullest lane, once the batch was sent. At least 1."""
 
 
+@dataclass(slots=True)
+class _Plateau:
+    """A period of nearly constant latency above the target."""
+
+    started_at: float
+    latency_seconds: float
+    peak_window: int
+
+
 class CallQueue:
     def __init__(self) -> None:
         self.admissions = Lane()
@@ -77,6 +100,9 @@ class CallQueue:
         self.latency_seconds = 0.0
         self._measured_at = -inf
         self._window = BASE_WINDOW
+        self._base_latency_seconds = 0.0
+        """The part of the latency that is known not to depend on the load."""
+        self._plateau: _Plateau | None = None
         self._batched_lanes = (self.settlements, self.admissions, self.executions)
         self._batches: dict[int, _Batch] = {}
         self._scans_in_flight: dict[int, Call] = {}
@@ -112,6 +138,9 @@ class CallQueue:
         """Return None unless `request_id` is that of a batch in flight."""
         return batch.sent_at if (batch := self._batches.get(request_id)) else None
 
+    def take_failed_scan(self, request_id: int) -> Call | None:
+        return self._scans_in_flight.pop(request_id, None)
+
     def complete_request(self, request_id: int, now: float) -> list[Call] | None:
         """Return the calls of an answered request, or None if they were queued again in the meantime."""
         if scan := self._scans_in_flight.pop(request_id, None):
@@ -122,7 +151,7 @@ class CallQueue:
             call.lane.release_call(call)
         if now - batch.sent_at > self.latency_seconds or now > self._measured_at + _PEAK_HOLD_SECONDS:
             self.latency_seconds, self._measured_at = now - batch.sent_at, now
-        self._resize_window(batch.used_window)
+        self._resize_window(batch.used_window, now)
         return batch.calls
 
     def requeue_calls(self) -> None:
@@ -131,15 +160,27 @@ class CallQueue:
         for call in calls:
             call.lane.release_call(call)
         for call in reversed([*calls, *self._scans_in_flight.values()]):
-            if not call.is_cancelled:
-                call.lane.unsent_calls[call] = None
-                call.lane.unsent_calls.move_to_end(call, last=False)
+            call.requeue()
         self._batches.clear()
         self._scans_in_flight.clear()
 
-    def _resize_window(self, used_window: int) -> None:
-        """By Little's law, a saturated ledger's latency is proportional to the window."""
-        window = used_window * MAX_LATENCY_SECONDS / max(self.latency_seconds, _MIN_LATENCY_SECONDS)
-        if self.latency_seconds < MAX_LATENCY_SECONDS:
-            window = max(window, self._window)  # `used_window` may be small only for lack of calls.
+    def _resize_window(self, used_window: int, now: float) -> None:
+        """By Little's law, a saturated ledger's latency is proportional to the window. A distant one's is constant."""
+        latency = max(self.latency_seconds, _MIN_LATENCY_SECONDS)
+        self._base_latency_seconds = min(self._base_latency_seconds, latency)
+        target = min(max(MAX_LATENCY_SECONDS, _GROWTH_FACTOR * self._base_latency_seconds), MAX_BASE_LATENCY_SECONDS)
+        window, plateau = used_window * target / latency, self._plateau
+        if latency <= target:
+            self._plateau = None
+            if latency < target:
+                window = max(window, self._window)  # `used_window` may be small only for lack of calls.
+        elif plateau is None or abs(latency / plateau.latency_seconds - 1) > _PLATEAU_TOLERANCE:
+            self._plateau = _Plateau(now, latency, used_window)
+        else:
+            plateau.peak_window = max(plateau.peak_window, used_window)
+            if now > plateau.started_at + 2 * latency and latency < MAX_BASE_LATENCY_SECONDS:
+                # Every client has reacted by now. A smaller window shows whether the latency depends on the load.
+                window = min(window, used_window / _GROWTH_FACTOR)
+                if used_window <= max(_PROBED_WINDOW_SHARE * plateau.peak_window, _MIN_SHRINKABLE_WINDOW):
+                    self._base_latency_seconds, window = latency, plateau.peak_window
         self._window = ceil(min(window, max(BASE_WINDOW, 2 * used_window)))

@@ -52,6 +52,7 @@ LINK_TIMEOUT_SECONDS = 6.0
 """Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
 BULK_TIMEOUT_SECONDS = 60.0
 REFUSAL_RETRY_SECONDS = 10.0
+SCAN_RETRY_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -181,8 +182,9 @@ class LedgerClient:
     async def get_earnings(self, worker_ids: Sequence[str]) -> list[int]:
         return [account.earnings for account in await self.get_worker_accounts(worker_ids)]
 
-    def handle_probe_success(self, endpoint: "_Endpoint") -> None:
-        if self._active_endpoint is None or self.get_outage_seconds():
+    def handle_probe_success(self, endpoint: "_Endpoint", probe_seconds: float) -> None:
+        """A call waits for up to two commits, so the active service is not left for being as slow as the probed one."""
+        if self._active_endpoint is None or self.get_outage_seconds() > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
             logger.info("ledger service selected", extra={"address": endpoint.address})
             self._queue.requeue_calls()
             self._active_endpoint = endpoint
@@ -203,6 +205,13 @@ class LedgerClient:
             self._queue.requeue_calls()
             self._active_endpoint = None
             self._waiting_since = self._waiting_since or time.monotonic()
+
+    def handle_refusal(self, endpoint: "_Endpoint", request_id: int) -> None:
+        """A scan can fail while the service commits, so only that scan is repeated. Heartbeats find an outage."""
+        if scan := self._queue.take_failed_scan(request_id):
+            self._loop.call_later(SCAN_RETRY_SECONDS, self._repeat_scan, scan)
+        else:
+            self.handle_failure(endpoint)
 
     def fail_executions(self, message: str) -> None:
         """Raise in each `execute` that waits. Reservations and settlements are repeated regardless."""
@@ -261,6 +270,10 @@ class LedgerClient:
 
         self._submit(self._queue.settlements, operation, receive_result)
 
+    def _repeat_scan(self, scan: Call) -> None:
+        scan.requeue()
+        self._schedule_flush()
+
     def _schedule_flush(self) -> None:
         if self._flush_timer is None:
             delay_seconds = self._last_flush_time + FLUSH_INTERVAL_SECONDS - time.monotonic()
@@ -303,6 +316,7 @@ class LedgerClient:
 
         if not self._is_listing_revocations:
             self._is_listing_revocations = True
+            # This lane sends it alone, as a service of an earlier release requires.
             self._submit(self._queue.scans, ListRevocations(self._revocation_sequence), receive_revocations)
 
 
@@ -353,14 +367,15 @@ class _Endpoint:
                 self._link.abort(reason)
             return
         is_probe = response.request_id == _PROBE.request_id
-        if is_probe:
-            self._probe_time = None
+        probe_seconds = 0.0
+        if is_probe and self._probe_time is not None:
+            probe_seconds, self._probe_time = time.monotonic() - self._probe_time, None
         self.status = "not active" if response.results is None else "no answer"
         if response.results is None:
-            self._client.handle_failure(self)
+            self._client.handle_refusal(self, response.request_id)
         elif is_probe:
             self._client.check_progress(response.progress, self._progress_at_probe)
-            self._client.handle_probe_success(self)
+            self._client.handle_probe_success(self, probe_seconds)
         else:
             self._client.handle_results(response, response.results)
 

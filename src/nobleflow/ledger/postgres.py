@@ -6,6 +6,7 @@ only when the standbys have everything that it saw.
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 
@@ -19,7 +20,13 @@ from nobleflow.ledger.postgres_partitions import (
     has_merge_backlog,
     merge_oldest_tables,
 )
-from nobleflow.ledger.postgres_statements import Snapshot, build_load_query, build_store_query, parse_snapshot
+from nobleflow.ledger.postgres_statements import (
+    WRITE_WAL,
+    Snapshot,
+    build_load_query,
+    build_store_query,
+    parse_snapshot,
+)
 from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range
 from nobleflow.ledger.storage import (
     ALL_SHARDS,
@@ -36,8 +43,10 @@ from nobleflow.network.errors import ConfigError
 
 CONNECT_TIMEOUT_SECONDS = 2.0
 TRANSACTION_TIMEOUT_SECONDS = 5.0
-MAX_SCAN_CONNECTIONS = 5
-"""Three for reports, one for retention and one for revocations."""
+MAX_SCAN_CONNECTIONS = 4
+"""Three for reports and one for retention."""
+STANDBY_CONNECTION_SECONDS = 2.0
+"""Then the DSN is resolved again, because it may lead to a new primary by now."""
 _MIGRATION_LOCK_ID = int.from_bytes(b"nobleflo")
 
 _SESSION_SETTINGS = {
@@ -69,18 +78,21 @@ class PostgresStorage:
         self._dsn = dsn
         self._writer_index = writer_index
         self._writer: asyncpg.Connection | None = None
+        self._connected_at = 0.0
         self._scan_pool: asyncpg.Pool | None = None
         self._key_range = get_key_range(())
         """As of the last load. Only a parameter lets the executor skip the other partitions before it starts."""
         self._has_merge_backlog = False
 
     async def open(self) -> None:
-        """On a standby this fails but keeps the connection, so that a promotion is noticed quickly and cheaply."""
-        if self._scan_pool or (self._writer and self._writer.is_closed()):
+        """On a standby this fails but briefly keeps the connection, so that polling for a promotion is cheap."""
+        is_expired = time.monotonic() > self._connected_at + STANDBY_CONNECTION_SECONDS
+        if self._scan_pool or is_expired or (self._writer and self._writer.is_closed()):
             self.close()
         async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
-            connection = self._writer or await _connect_writer(self._dsn)
-            self._writer = connection
+            if self._writer is None:
+                self._writer, self._connected_at = await _connect_writer(self._dsn), time.monotonic()
+            connection = self._writer
             if await connection.fetchval("SELECT pg_is_in_recovery()"):
                 raise StandbyError("the database is a standby")
             has_migrations = bool(read_migrations("postgres", await _read_schema_version(connection)))
@@ -121,7 +133,7 @@ class PostgresStorage:
         begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE ONLY receipts IN ACCESS SHARE MODE"
         async with self._acquire_scan_connection() as connection, _open_transaction(connection, begin):
             results = [await connection.fetch(sql, *parameters) for sql, parameters in queries]
-            await connection.execute("SELECT pg_logical_emit_message(true, 'nobleflow', '')")
+            await connection.execute(WRITE_WAL)
         return results
 
     async def delete_partition(self, partition_time: int) -> None:

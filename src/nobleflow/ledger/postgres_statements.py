@@ -34,7 +34,9 @@ from nobleflow.ledger.storage import (
     Query,
     Row,
 )
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS
 
+WRITE_WAL = "SELECT pg_logical_emit_message(true, 'nobleflow', '')"
 _MAX_BOUND = get_time_bound(2**32)
 
 
@@ -122,6 +124,12 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
         selections["revocations"] = f"SELECT subject FROM revocations WHERE subject = ANY({subjects})"
+    if keys.revocation_cursors:
+        cursors = parameters.add_value(list(keys.revocation_cursors), "int8[]")
+        selections["revocation_log"] = f"""
+            SELECT ROW(sequence, subject) FROM unnest({cursors}) AS key, LATERAL (
+                SELECT * FROM revocations WHERE sequence > key ORDER BY sequence LIMIT {MAX_BULK_ITEMS}
+            ) AS found"""
     if keys.reissue_worker_ids:
         ranges = parameters.add_rows(map(get_reissue_range, keys.reissue_worker_ids), ("text", "text"))
         selections["reissues"] = f"""
@@ -149,6 +157,7 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
         revocation_subjects=set(arrays.get("revocations", ())),
+        revocation_log=dict(arrays.get("revocation_log", ())),
         reissues=group_reissues(arrays.get("reissues", ())),
         fences=dict(arrays.get("fences", ())),
         partitions=dict(arrays["partitions"]),
@@ -158,6 +167,8 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
 
 def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: int) -> Query:
     """Return a statement that writes WAL even without changes, and sets `totals.version` to NULL on a conflict."""
+    if not shards:
+        return Query(WRITE_WAL)
     parameters = _Parameters()
     totals, changes = snapshot.state.totals, snapshot.state.changes
     insertions = []

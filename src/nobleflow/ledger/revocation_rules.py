@@ -5,7 +5,14 @@ from typing import Any
 
 from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES
-from nobleflow.protocol.ledger import CountResult, GetRevocations, OperationError, ReissueCredential, Revocations
+from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
+    CountResult,
+    GetRevocations,
+    OperationError,
+    ReissueCredential,
+    Revocations,
+)
 
 
 def format_key_subject(wallet_id: str, key_id: str) -> str:
@@ -29,6 +36,7 @@ def revoke_subject(state: LedgerState, subject: str) -> CountResult:
         return CountResult(0)
     state.revocation_subjects.add(subject)
     state.totals.revocation_count += 1
+    state.revocation_log[state.totals.revocation_count] = subject
     state.changes.revocations.append((state.totals.revocation_count, subject))
     return CountResult(1)
 
@@ -74,6 +82,13 @@ def find_revocations(state: LedgerState, operation: GetRevocations) -> Revocatio
         [key for key in operation.keys if format_key_subject(*key) in subjects],
         [worker_id for worker_id in worker_ids if format_worker_subject(worker_id) in subjects],
         [(worker_id, credential_id) for worker_id in worker_ids for credential_id in state.reissues.get(worker_id, ())],
+    )
+
+
+def list_revocations(state: LedgerState, after_sequence: int) -> Revocations:
+    sequences = sorted(sequence for sequence in state.revocation_log if sequence > after_sequence)[:MAX_BULK_ITEMS]
+    return describe_revocations(
+        max(sequences, default=after_sequence), map(state.revocation_log.__getitem__, sequences)
     )
 
 

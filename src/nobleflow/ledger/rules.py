@@ -17,6 +17,7 @@ from nobleflow.ledger.revocation_rules import (
     format_segment_subject,
     format_worker_subject,
     is_credential_revoked,
+    list_revocations,
     reissue_credential,
     revoke_subject,
 )
@@ -42,6 +43,7 @@ from nobleflow.protocol.ledger import (
     GetRevocations,
     GetWallets,
     GetWorkerAccounts,
+    ListRevocations,
     OperationError,
     ReceiptInfo,
     ReceiptList,
@@ -99,6 +101,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.revocation_subjects.update(format_key_subject(*key) for key in operation.keys)
                 for worker_id in operation.worker_ids:
                     collect_credential_keys(keys, worker_id)
+            case ListRevocations():
+                keys.revocation_cursors.add(operation.after_sequence)
             case RevokeWorker():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
             case ReissueCredential():
@@ -141,6 +145,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return apply_unless_fenced(state, operation, _apply_fenced_operation)
         case GetRevocations():
             return find_revocations(state, operation)
+        case ListRevocations():
+            return list_revocations(state, operation.after_sequence)
         case RevokeWorker():
             return revoke_subject(state, format_worker_subject(operation.worker_id))
         case ReissueCredential():

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Sequence
 
 from nobleflow.ledger.audit import audit_ledger
-from nobleflow.ledger.revocation_rules import describe_revocations
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.self_dealing import list_self_dealing
 from nobleflow.ledger.state import ReceiptRecord, get_time_bound
@@ -12,17 +11,14 @@ from nobleflow.ledger.storage import MAX_LIST_DELAY_SECONDS, RECEIPT_COLUMNS, Le
 from nobleflow.ledger.transfer_rules import build_worker_account
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
-    MAX_BULK_ITEMS,
     Audit,
     ListReceipts,
-    ListRevocations,
     ListSelfDealing,
     ListTransfers,
     ListWorkerAccounts,
     OperationError,
     ReceiptPage,
     Result,
-    Revocations,
     ScanOperation,
     Transfer,
     TransferPage,
@@ -30,7 +26,7 @@ from nobleflow.protocol.ledger import (
 )
 
 MAX_CONCURRENT_REPORTS = 3
-"""Less than a storage's scan connections, so that slow reports never delay a revocation."""
+"""Less than a storage's scan connections, so that slow reports never delay the retention."""
 
 
 class Scanner:
@@ -39,8 +35,6 @@ class Scanner:
         self._report_slots = asyncio.Semaphore(MAX_CONCURRENT_REPORTS)
 
     async def run_scan(self, operation: ScanOperation) -> Result:
-        if isinstance(operation, ListRevocations):
-            return await _list_revocations(self._storage, operation.after_sequence)
         timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
         try:
             async with asyncio.timeout(timeout_seconds), self._report_slots:
@@ -110,9 +104,3 @@ async def _list_worker_accounts(storage: LedgerStorage, operation: ListWorkerAcc
              WHERE worker_id > $1 GROUP BY worker_id ORDER BY worker_id LIMIT $2"""
     (rows,) = await storage.read_snapshot(Query(sql, (operation.after or "", operation.limit)))
     return WorkerAccountList([build_worker_account(row[0], *(int(value or 0) for value in row[1:])) for row in rows])
-
-
-async def _list_revocations(storage: LedgerStorage, after_sequence: int) -> Revocations:
-    sql = "SELECT sequence, subject FROM revocations WHERE sequence > $1 ORDER BY sequence LIMIT $2"
-    (rows,) = await storage.read_snapshot(Query(sql, (after_sequence, MAX_BULK_ITEMS)))
-    return describe_revocations(rows[-1][0] if rows else after_sequence, (subject for _, subject in rows))

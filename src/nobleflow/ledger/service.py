@@ -70,11 +70,16 @@ async def serve_ledger(
     service = LedgerService(storage, BatchWriter(storage, writer_processes), retention)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
+    tasks: list[asyncio.Task[None]] = [asyncio.create_task(writer.monitor_child()) for writer in writer_processes]
+    tasks.append(asyncio.create_task(service.run()))
     try:
         reporters = [partial(report_activity, activity_descriptor, service.get_activity)] if activity_descriptor else []
         with run_background_tasks(reporters):
-            await service.run()
+            await asyncio.gather(*tasks)
     finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
         server.close()
         service.close_links()
         storage.close()

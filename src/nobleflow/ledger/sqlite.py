@@ -40,6 +40,7 @@ from nobleflow.ledger.storage import (
     StorageUnavailableError,
     read_migrations,
 )
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS
 
 DATABASE_FILE_NAME = "ledger.sqlite3"
 DELETE_CHUNK_ROWS = 500
@@ -184,6 +185,8 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         state.transfers[account_id, kind, transfer_id] = amount
     for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
         state.revocation_subjects.add(subject)
+    page_sql = f"SELECT * FROM revocations WHERE sequence > ? ORDER BY sequence LIMIT {MAX_BULK_ITEMS}"
+    state.revocation_log = {row[0]: row[1] for row in find_rows(page_sql, zip(keys.revocation_cursors))}
     reissue_ranges = map(get_reissue_range, keys.reissue_worker_ids)
     state.reissues = group_reissues(
         find_rows("SELECT * FROM revocations WHERE subject > ? AND subject < ?", reissue_ranges)

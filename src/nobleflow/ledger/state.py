@@ -82,6 +82,8 @@ class StateKeys:
     fence_subjects: set[str] = field(default_factory=set)
     reissue_worker_ids: set[str] = field(default_factory=set)
     """Workers whose reissues are all needed."""
+    revocation_cursors: set[int] = field(default_factory=set)
+    """Sequences after which MAX_BULK_ITEMS revocations are needed."""
 
 
 @dataclass(slots=True)
@@ -124,6 +126,8 @@ class LedgerState:
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: dict[TransferKey, int] = field(default_factory=dict)
     revocation_subjects: set[str] = field(default_factory=set)
+    revocation_log: dict[int, str] = field(default_factory=dict)
+    """By sequence, the subject."""
     reissues: dict[str, list[str]] = field(default_factory=dict)
     """By worker, the credential ids of its reissues, oldest first."""
     fences: dict[str, int] = field(default_factory=dict)

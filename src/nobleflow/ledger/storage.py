@@ -76,8 +76,8 @@ class LedgerStorage(Protocol):
     ) -> OutcomeT:
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
-        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue. Calls on one
-        storage must not overlap. Those on two storages do not conflict if their shards are disjoint.
+        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue, and with
+        none, nothing. Calls on one storage must not overlap. Those on two storages conflict only if they share a shard.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:

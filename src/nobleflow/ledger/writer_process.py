@@ -9,6 +9,7 @@ import signal
 import socket
 from collections.abc import Iterator, Sequence
 from functools import partial
+from typing import NoReturn
 
 import msgspec
 
@@ -22,12 +23,14 @@ from nobleflow.protocol.ledger import TransactionOperation
 
 WRITER_PROCESS_COUNT = 4
 """With the service, five writers: one for a hot shard, and four for the other seven shards."""
+PING_INTERVAL_SECONDS = 1.0
 _HEADER_BYTES = 4
 _RESPONSE_TIMEOUT_SECONDS = 2 * (CONNECT_TIMEOUT_SECONDS + TRANSACTION_TIMEOUT_SECONDS)
 """Twice the timeouts of the child, so only a stopped child exceeds it."""
 
 _encode_message = msgspec.msgpack.Encoder().encode
-_decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool]).decode
+_decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool] | None).decode
+"""None is a ping."""
 _decode_outcome = msgspec.msgpack.Decoder(Commit | str).decode
 """A string is the message of a StorageUnavailableError."""
 
@@ -37,6 +40,7 @@ class WriterProcess:
 
     def __init__(self, channel: socket.socket) -> None:
         self._channel = channel
+        self._channel_lock = asyncio.Lock()
         self._needs_connection = True
 
     def expire_connection(self) -> None:
@@ -46,18 +50,27 @@ class WriterProcess:
     async def commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> Commit:
         """Raise ChildProcessError if the child has exited or stopped. The writer is unusable after a cancellation."""
         needs_connection, self._needs_connection = self._needs_connection, False
+        outcome: Commit | str = _decode_outcome(await self._call_child((operations, list(shards), needs_connection)))
+        if isinstance(outcome, str):
+            raise StorageUnavailableError(outcome)
+        return outcome
+
+    async def monitor_child(self) -> NoReturn:
+        """Raise ChildProcessError when the child exits or stops, even if no batch needs it."""
+        while True:
+            await asyncio.sleep(PING_INTERVAL_SECONDS)
+            await self._call_child(None)
+
+    async def _call_child(self, request: object) -> bytearray:
         try:
-            async with asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):
-                await _send_message(self._channel, (operations, list(shards), needs_connection))
-                outcome: Commit | str = _decode_outcome(await _receive_message(self._channel))
+            async with self._channel_lock, asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):
+                await _send_message(self._channel, request)
+                return await _receive_message(self._channel)
         except TimeoutError as error:
             # Not StorageUnavailableError: after a retry, the late response would be read as that of the next batch.
             raise ChildProcessError(f"a writer process did not respond in {_RESPONSE_TIMEOUT_SECONDS:g} s") from error
         except ConnectionError as error:
             raise ChildProcessError("a writer process has exited") from error
-        if isinstance(outcome, str):
-            raise StorageUnavailableError(outcome)
-        return outcome
 
 
 @contextlib.contextmanager
@@ -88,7 +101,10 @@ def _run_child(storage: PostgresStorage, channel: socket.socket) -> None:
 async def _serve_transactions(storage: PostgresStorage, channel: socket.socket) -> None:
     writer = LocalWriter(storage)
     while True:
-        operations, shards, needs_connection = _decode_transaction(await _receive_message(channel))
+        if (transaction := _decode_transaction(await _receive_message(channel))) is None:
+            await _send_message(channel, None)
+            continue
+        operations, shards, needs_connection = transaction
         outcome: Commit | str
         try:
             if needs_connection:

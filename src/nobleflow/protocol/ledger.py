@@ -417,13 +417,14 @@ TransactionOperation = (
     | GetReceipts
     | GetWorkerAccounts
     | GetRevocations
+    | ListRevocations
     | FencedOperation
     | ReissueCredential
     | RevokeWorker
     | ReleaseSegment
     | ReleaseReceipt
 )
-ScanOperation = ListReceipts | ListTransfers | ListWorkerAccounts | ListSelfDealing | ListRevocations | Audit
+ScanOperation = ListReceipts | ListTransfers | ListWorkerAccounts | ListSelfDealing | Audit
 """Reads of unbounded duration. Each travels alone in its request and runs beside the writer."""
 
 Result = (
@@ -454,7 +455,10 @@ class LedgerRequest(LedgerMessage):
 class LedgerResponse(LedgerMessage):
     request_id: int
     results: list[Result] | None
-    """None means "not active": the outcome is unknown and the client repeats the operations, here or elsewhere."""
+    """None means "not active": the outcome is unknown and the client repeats the operations, here or elsewhere.
+
+    For a scan it means only that the scan failed.
+    """
     revocation_sequence: int = 0
     """The number of revocations so far, which tells a client when to send `ListRevocations`."""
     receipt_time: float = 0.0

@@ -211,6 +211,16 @@ async def test_killed_writer_process_stops_the_service_and_loses_nothing(start_s
         await traffic.stop_and_audit()
 
 
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_idle_service_exits_when_a_writer_process_dies(start_service, allocate_port):
+    port = allocate_port()
+    service = start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        await client.get_wallets(["alice"])
+    psutil.Process(service.pid).children()[-1].kill()
+    assert await wait_until(service.poll) == 1
+
+
 async def test_writer_process_that_does_not_respond_is_a_fatal_error(monkeypatch):
     monkeypatch.setattr(writer_process, "_RESPONSE_TIMEOUT_SECONDS", 0.01)
     channel, child_channel = socket.socketpair()
@@ -310,6 +320,44 @@ async def test_client_replaces_a_link_that_is_open_but_silent(allocate_port, mon
     with contextlib.closing(await serve_links("127.0.0.1", port, LINK_OPTIONS, create_handler)):
         async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS):
             await wait_until(lambda: len(links) > 1)
+
+
+async def test_failing_scans_disturb_neither_transactions_nor_revocations(database, allocate_port, caplog):
+    storage, worker_ids = database.create_storage(), []
+
+    async def fail_scan(*_):
+        raise StorageUnavailableError("too many connections")
+
+    storage.read_snapshot = fail_scan
+    async with (
+        run_service(storage, allocate_port()) as address,
+        Client([address], LINK_OPTIONS, lambda revocations: worker_ids.extend(revocations.worker_ids)) as client,
+    ):
+        await client.execute(RevokeWorker("worker"))
+        audit = asyncio.create_task(client.execute(Audit()))
+        await wait_until(lambda: caplog.text.count("scan failed") >= 2 and worker_ids)
+        del storage.read_snapshot
+        assert (await audit).violations == []
+        assert "ledger service lost" not in caplog.text
+
+
+async def test_probe_does_not_conflict_with_a_transaction_of_another_service(postgres_database):
+    with contextlib.closing(postgres_database.create_storage()) as storage:
+        await storage.open()
+        await BatchWriter(storage).commit_batch([])
+    assert await postgres_database.run_sql("SELECT max(version) FROM totals") == [(0,)]
+
+
+def test_client_leaves_a_silent_service_only_for_one_that_is_clearly_faster(monkeypatch):
+    client = Client(["first:1", "second:1"], LINK_OPTIONS)
+    first, second = client._endpoints
+    monkeypatch.setattr(client, "_flush_calls", lambda **_: None)
+    monkeypatch.setattr(client, "get_outage_seconds", lambda: 1.2)
+    client.handle_probe_success(first, 0.65)
+    client.handle_probe_success(second, 0.65)
+    assert client._active_endpoint is first
+    client.handle_probe_success(second, 0.01)
+    assert client._active_endpoint is second
 
 
 async def test_client_without_the_cluster_secret_gets_no_answer(tmp_path, allocate_port):
@@ -424,6 +472,21 @@ async def test_service_beside_a_standby_becomes_active_at_the_promotion(tmp_path
             await wait_until(is_refused)
             await database.run_sql("SELECT pg_promote()")
             await client.create_wallets(["alice"], 1)
+
+
+async def test_service_leaves_a_standby_when_its_dsn_leads_to_a_primary(
+    postgres_database, tmp_path, allocate_port, monkeypatch, caplog
+):
+    directory, standby_port = tmp_path / "standby", allocate_port()
+    with run_standalone_postgres(directory, standby_port, SMALL_SERVER):
+        pass
+    (directory / "data/standby.signal").touch()
+    with run_standalone_postgres(directory, standby_port, SMALL_SERVER) as standby_dsn:
+        storage = Database(tmp_path, standby_dsn).create_storage()
+        async with run_ledger(storage, allocate_port()) as client:
+            await wait_until(lambda: any("standby" in getattr(record, "reason", "") for record in caplog.records))
+            monkeypatch.setattr(storage, "_dsn", postgres_database.dsn)
+            assert (await client.execute(CreateWallets(["alice"], 1), 30)).count == 1
 
 
 async def test_backup_in_progress_does_not_block_a_new_partition(postgres_database, allocate_port):

@@ -1,5 +1,9 @@
 """The client's batching and retransmission."""
 
+from math import inf
+
+import pytest
+
 from nobleflow.ledger.call_queue import BASE_WINDOW, MAX_BYTES_IN_FLIGHT, MAX_LATENCY_SECONDS, Call, CallQueue
 
 
@@ -86,3 +90,11 @@ def test_window_shrinks_for_a_slow_ledger_and_grows_again_for_a_fast_one():
     assert measure_latencies(queue, 4, 0, now=0)[1:] == [MAX_LATENCY_SECONDS] * 9
     measure_latencies(queue, 10_000, 0.05, now=100)
     assert queue.get_free_window() > 1000
+
+
+@pytest.mark.parametrize("delay_seconds", [1.55, 2, 3])
+def test_constant_latency_above_the_target_does_not_keep_the_window_small(delay_seconds):
+    queue = CallQueue()
+    for start_time in (0, 10 * delay_seconds):
+        measure_latencies(queue, inf, delay_seconds, start_time)
+    assert queue.get_free_window() > 2 * BASE_WINDOW
