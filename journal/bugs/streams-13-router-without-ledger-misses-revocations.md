@@ -7,12 +7,12 @@
 **Cause.** Revocations came only from the ledger.
 
 **Fix.** The list is a set that only grows, so any two merge. After 0.6 s without the ledger's confirmation, a process
-pulls the missing entries from one process of every other router, four times a second. Equal digests skip the transfer.
+pulls the missing entries from up to six other routers, four times a second. Equal digests skip the transfer.
 
 **Rejected options.** Closing the router during every ledger outage would break the promise that open streams continue.
 
 **Test.** `test_router_that_has_lost_only_the_ledger_learns_of_a_revocation` and
 `test_router_without_the_ledger_pulls_every_page_from_a_peer`.
 
-**Cost.** A new peer call. During a ledger outage, each process sends four small calls a second to every other router;
+**Cost.** A new peer call. During a ledger outage, each process sends four small calls a second to up to six other routers;
 not measured.

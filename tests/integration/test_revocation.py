@@ -187,6 +187,27 @@ async def test_router_that_has_lost_only_the_ledger_learns_of_a_revocation(
     assert "revoked" in (await worker.wait_for_frame(Rejected)).message
 
 
+async def fetch_failed_checks(probe: Probe, router: RouterNode) -> list[str]:
+    async with probe.session.get(f"{router.url}/readyz") as response:
+        return (await response.json())["failed_checks"]
+
+
+async def test_router_without_the_ledger_is_unready_only_while_another_has_it(
+    probe: Probe, allocate_port: Callable[..., int]
+) -> None:
+    cluster, router = probe.cluster, probe.cluster.routers[0]
+    router.command[router.command.index("--ledger-addresses") + 1] = f"127.0.0.1:{allocate_port()}"
+    await cluster.restart(router)
+    await wait_until(lambda: "router process started" in router.read_log())
+
+    async def has_failed_checks(expected_checks: list[str]) -> bool:
+        return await fetch_failed_checks(probe, router) == expected_checks
+
+    await wait_until(lambda: has_failed_checks(["ledger"]))
+    await cluster.kill(cluster.ledger_nodes)
+    await wait_until(lambda: has_failed_checks([]))
+
+
 async def test_revoked_key_stops_reading_the_stream_of_another_key(probe: Probe) -> None:
     cluster, wallet = probe.cluster, probe.wallet
     await probe.add_scripted_worker()

@@ -55,6 +55,7 @@ def authorize_api_key(request: Request) -> ApiKey:
     context = request.context
     api_key = verify_api_key(context.secrets, _get_bearer_token(request))
     if api_key is None:
+        _require_current_revocations(context)
         raise RequestError("unauthorized", "the API key is not valid")
     if context.revocations.is_key_revoked(api_key.wallet_id, api_key.key_id):
         raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
@@ -72,6 +73,8 @@ def authorize_admin(request: Request) -> None:
 def authorize_management(request: Request) -> None:
     if not verify_management_token(request.context.secrets, _get_bearer_token(request)):
         raise RequestError("unauthorized", "the token must be that of `nobleflow secrets management-token`")
+    if request.context.revocations.is_signing_secret_missing:
+        raise RequestError("unavailable", "this router's secrets file lacks the current signing secret")
     request.connection.set_credential("management")
 
 
@@ -101,6 +104,7 @@ def authorize_stream(request: Request) -> tuple[str, str | None]:
     context, receipt = request.context, request.path_parameters["receipt"]
     grant = verify_resume_token(context.secrets, receipt, resume_token)
     if grant is None:
+        _require_current_revocations(context)
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
     if context.revocations.is_grant_revoked(grant):
         raise RequestError("unauthorized", "the API key that resume_token came from is revoked")
@@ -123,9 +127,13 @@ def build_not_found_error(receipt: str) -> RequestError:
 
 
 def _admit_credential(request: Request, credential: ApiKey | ResumeGrant) -> None:
-    if not request.context.revocations.is_current(time.monotonic()):
-        raise RequestError("unavailable", UNCONFIRMED_LIST_MESSAGE)
+    _require_current_revocations(request.context)
     request.connection.credential = credential
+
+
+def _require_current_revocations(context: ApiContext) -> None:
+    if not context.revocations.is_current(time.monotonic()):
+        raise RequestError("unavailable", UNCONFIRMED_LIST_MESSAGE)
 
 
 def _get_bearer_token(request: Request) -> str:

@@ -73,7 +73,7 @@ class ClusterStatus(Struct):
 
     def is_healthy(self) -> bool:
         """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""
-        are_all_serving = all(router.state == "serving" for router in self.routers)
+        are_all_serving = all(router.state == "serving" and not router.failed_checks for router in self.routers)
         has_outage = self.totals.ledger_outage_seconds or self.totals.has_lost_all_workers
         return are_all_serving and self.is_redundant() and not has_outage
 

@@ -75,6 +75,8 @@ class WorkerEndpoint:
         scheme, _, token = head.headers.get("authorization", "").partition(" ")
         credential = verify_worker_credential(self._secrets, token) if scheme.lower() == "bearer" else None
         if credential is None:
+            if not self.revocations.is_current(time.monotonic()):
+                raise HttpError(503, UNCONFIRMED_LIST_MESSAGE)
             raise HttpError(401, "the Authorization header must be 'Bearer <credential>'")
         return credential
 

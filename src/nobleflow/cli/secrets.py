@@ -1,6 +1,5 @@
 """`nobleflow secrets`: create the secrets file, and rotate its entries in three steps without downtime."""
 
-import re
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +16,7 @@ from nobleflow.protocol.credentials import (
     generate_secret,
     generate_secrets,
 )
+from nobleflow.protocol.secret_versions import compute_list_version, get_secret_generation
 
 app = typer.Typer()
 secrets_app = typer.Typer(no_args_is_help=True, help="Create and rotate the cluster's secrets.")
@@ -108,14 +108,13 @@ def rotate_secret(
         }[kind]
     if not entries:
         raise ConfigError(f"secrets_file={secrets_file} has no {kind} token to rotate")
-    is_promoted = _get_generation(entries[0]) == max(map(_get_generation, entries))
-    next_step = RotationStep.ADD if len(entries) == 1 else RotationStep.RETIRE if is_promoted else RotationStep.PROMOTE
+    next_step = (RotationStep.PROMOTE, RotationStep.RETIRE, RotationStep.ADD)[compute_list_version(entries).step_index]
     if step != next_step:
         raise ConfigError(f"--step {step} is out of order: the next step for --kind {kind} is {next_step}")
     if step == RotationStep.ADD:
         entries.append(_generate_successor(entries[0]))
     elif step == RotationStep.PROMOTE:
-        entries.sort(key=_get_generation, reverse=True)
+        entries.sort(key=get_secret_generation, reverse=True)
     else:
         if not force:
             if kind == SecretKind.SIGNING:
@@ -130,14 +129,8 @@ def rotate_secret(
     print_record({"kind": kind, "step": step, "accepted_secret_count": len(entries)}, as_json=as_json)
 
 
-def _get_generation(secret: str) -> int:
-    """A rotated secret starts with `g<number>-`, so the file itself shows which step comes next."""
-    match = re.match(r"g([0-9]+)-", secret)
-    return int(match[1]) if match else 0
-
-
 def _generate_successor(secret: str) -> str:
-    return f"g{_get_generation(secret) + 1}-{generate_secret()}"
+    return f"g{get_secret_generation(secret) + 1}-{generate_secret()}"
 
 
 def _require_missing_file(path: Path) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -42,7 +43,7 @@ def write_secrets(path: Path, secrets: Secrets | LedgerSecrets) -> None:
     replace_file(path, msgspec.json.format(msgspec.json.encode(secrets)) + b"\n")
 
 
-async def watch_secrets(path: Path, secrets: SecretsT) -> None:
+async def watch_secrets(path: Path, secrets: SecretsT, handle_change: Callable[[], None] = lambda: None) -> None:
     """Update `secrets` in place whenever `path` changes, until cancelled. An invalid file changes nothing."""
     reported_error = ""
     while True:
@@ -58,6 +59,7 @@ async def watch_secrets(path: Path, secrets: SecretsT) -> None:
         if current != secrets:
             for name in secrets.__struct_fields__:
                 setattr(secrets, name, getattr(current, name))
+            handle_change()
             logger.info("secrets reloaded")
 
 

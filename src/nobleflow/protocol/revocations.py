@@ -18,7 +18,7 @@ from nobleflow.protocol.streams import NewStream
 
 CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
-UNCONFIRMED_LIST_MESSAGE = "this router can read the revocations neither from the ledger nor from another router"
+UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
 RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced"], str, str]
 """A kind, and then a wallet id and a key id, or a worker id and a credential id."""
@@ -35,12 +35,20 @@ class RevocationList:
         """Equal for equal sets of entries."""
         self.confirmed_at = -inf
         """The latest monotonic time at which the list is known to have been complete."""
+        self.is_awaiting_secrets = False
+        """Until the first comparison with another router's secrets."""
+        self.missing_secret_ids: set[str] = set()
+        """Of the signing secrets that the other routers accept and this one lacks."""
+        self.is_signing_secret_missing = False
+        """Whether they sign with one of those."""
         self._entry_set: set[RevocationEntry] = set()
         self._key_digests: set[str] = set()
         self._issued_ids: dict[str, list[str]] = {}
 
     def is_current(self, now: float) -> bool:
-        """A list that is not current must admit no credential."""
+        """A list that is not current must admit no credential, and must call no signature invalid."""
+        if self.is_awaiting_secrets or self.is_signing_secret_missing:
+            return False
         return now < self.confirmed_at + CONFIRMATION_LIFETIME_SECONDS
 
     def add_revocations(self, revocations: Revocations) -> None:
@@ -71,7 +79,9 @@ class RevocationList:
 
     def is_secret_retired(self, secret_id: str) -> bool:
         """An empty id, as in a stream of journal format 1, names no secret."""
-        return bool(secret_id) and secret_id not in map(compute_secret_id, self._secrets.signing_secrets)
+        if not secret_id or secret_id in self.missing_secret_ids:
+            return False
+        return secret_id not in map(compute_secret_id, self._secrets.signing_secrets)
 
     def is_stream_revoked(self, request: NewStream | ApiKey) -> bool:
         return self.is_key_revoked(request.wallet_id, request.key_id) or self.is_secret_retired(request.secret_id)

@@ -7,12 +7,15 @@ from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, 
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import count_routers, is_same_router
+from nobleflow.protocol.secret_versions import find_outdated_versions
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 from nobleflow.router.segment_copies import SegmentFaults
 from nobleflow.router.segment_inventory import InventoryFaults
 from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
 
 MAX_LISTED_SEGMENTS = 100
+SECRETS_FILE_CHECK = "secrets_file"
+"""Another router has a newer file. That alone leaves a router ready, since every rotation passes through it."""
 
 ProcessReport = tuple[ProcessInfo, ProcessStatus | None]
 """The status is None for a process that is dead or did not answer."""
@@ -27,6 +30,11 @@ def build_cluster_status(
         for _, router_reports in itertools.groupby(ordered_reports, key=lambda report: report[0].router_id)
     ]
     statuses = [status for _, status in reports if status]
+    outdated = find_outdated_versions([status.secret_versions for status in statuses if status.secret_versions])
+    outdated_ids = {info.router_id for info, status in reports if status and status.secret_versions in outdated}
+    for router in routers:
+        if router.router_id in outdated_ids:
+            router.failed_checks.append(SECRETS_FILE_CHECK)
     totals = ClusterTotals(
         worker_count=sum(router.worker_count for router in routers),
         free_slot_count=sum(router.free_slot_count for router in routers),

@@ -197,6 +197,7 @@ class RouterCore:
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
+        self._is_secret_missing = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: set[ProcessId] = set()
@@ -327,9 +328,14 @@ class RouterCore:
     def get_worker_sessions(self) -> Mapping[str, WorkerSession]:
         return self._registry.sessions
 
+    def set_secret_missing(self, is_missing: bool) -> None:
+        """Without the current signing secret, the process must attract neither workers nor clients."""
+        self._is_secret_missing = is_missing
+
     def list_failed_checks(self) -> list[str]:
         checks = {
             "not_draining": self._drain is None,
+            "signing_secret": not self._is_secret_missing,
             "quorum": self._allocator.has_quorum,
             "disk": self.journal.is_storage_healthy(),
             "recovery": self.journal.is_recovered(),
@@ -345,7 +351,7 @@ class RouterCore:
         now = self._clock.monotonic()
         is_draining = self._drain is not None
         return ProcessLoad(
-            is_serving=self._allocator.has_quorum and not is_draining,
+            is_serving=self._allocator.has_quorum and not (is_draining or self._is_secret_missing),
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
             pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},

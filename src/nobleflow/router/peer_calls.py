@@ -7,9 +7,12 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from nobleflow.api.operations import WorkerConnectionStatus
+from nobleflow.cluster.interface import Peer, ProcessInfo
+from nobleflow.cluster.topology import NEIGHBOR_DISTANCE
 from nobleflow.journal.tombstones import SerialSet
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.revocations import RevocationEntry
+from nobleflow.protocol.secret_versions import SecretVersions
 from nobleflow.router.process_status import ProcessStatus
 from nobleflow.router.segment_copies import SegmentCopy
 from nobleflow.router.segment_inventory import Inventory
@@ -71,10 +74,16 @@ class RevocationPage(Struct, tag=True):
     total_count: int
     is_loaded: bool
     """False if the sender has never had a complete list."""
+    has_ledger: bool
+
+
+class GetSecretVersions(Struct, tag=True):
+    pass
 
 
 Request = (
     PullRevocations
+    | GetSecretVersions
     | ListWorkers
     | GetStatus
     | StartDrain
@@ -83,7 +92,7 @@ Request = (
     | GetInventory
     | StoreTombstones
 )
-Answer = RevocationPage | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
+Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
 
 
 class PeerCall(Struct, array_like=True, tag="call"):
@@ -94,6 +103,17 @@ class PeerCall(Struct, array_like=True, tag="call"):
 class PeerReply(Struct, array_like=True, tag="reply"):
     call_id: int
     answer: Answer
+
+
+def select_nearest_routers(info: ProcessInfo, peers: Sequence[Peer]) -> list[ProcessInfo]:
+    """Return one process each of a few other routers. `peers` is in the ring's order, so they mostly have links."""
+    processes: dict[str, ProcessInfo] = {}
+    for peer in itertools.chain.from_iterable(zip(peers, reversed(peers), strict=True)):
+        if peer.info.router_id != info.router_id:
+            processes.setdefault(peer.info.router_id, peer.info)
+            if len(processes) == 2 * NEIGHBOR_DISTANCE:
+                break
+    return list(processes.values())
 
 
 class PeerCaller:

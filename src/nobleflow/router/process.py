@@ -28,7 +28,6 @@ from nobleflow.network.heartbeat import Heartbeat
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
-from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.network.tasks import run_background_tasks
 from nobleflow.protocol.credentials import is_credential_old
 from nobleflow.protocol.identifiers import SegmentId, build_process_id
@@ -46,6 +45,7 @@ from nobleflow.router.peer_calls import (
     Answer,
     ForceCloseSegment,
     GetInventory,
+    GetSecretVersions,
     GetStatus,
     InspectSegment,
     ListWorkers,
@@ -63,11 +63,13 @@ from nobleflow.router.process_status import (
 )
 from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
 from nobleflow.router.revocation_sync import RevocationSync
+from nobleflow.router.secrets_sync import SecretsSync
 from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
 from nobleflow.router.segment_copies import describe_copy
 from nobleflow.router.segment_inventory import describe_inventory
 from nobleflow.router.supervisor import DRAIN_SIGNAL, EXIT_RETIRED
 from nobleflow.router.worker_list import describe_connected_workers
+from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 
 REVOCATION_INTERVAL_SECONDS = 1.0
 DIRECTORY_INTERVAL_SECONDS = 1.0
@@ -151,6 +153,14 @@ class RouterProcess:
             self._driver.membership,
             self._driver.caller,
         )
+        self._secrets_sync = SecretsSync(
+            security.secrets,
+            self._api_context.revocations,
+            self._info,
+            self._driver.membership,
+            self._driver.caller,
+            self._core.set_secret_missing,
+        )
         self._worker_endpoint = WorkerEndpoint(
             secrets=security.secrets,
             revocations=self._api_context.revocations,
@@ -172,7 +182,8 @@ class RouterProcess:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         self._storage.start(loop, self._core.handle_storage_completion)
         functions: list[Callable[[], Awaitable[None]]] = [
-            partial(watch_secrets, Path(config.secrets_file), self._security.secrets),
+            partial(self._secrets_sync.follow_file, Path(config.secrets_file)),
+            self._secrets_sync.follow_peers,
             run_collections,
             partial(reload_certificates, config, self._security, self._use_public_certificate),
             self._repeat_revocations,
@@ -308,6 +319,8 @@ class RouterProcess:
     def _answer_request(self, request: Request) -> Answer:
         if isinstance(request, PullRevocations):
             return self._revocation_sync.answer_pull(request)
+        if isinstance(request, GetSecretVersions):
+            return self._secrets_sync.file_versions
         if isinstance(request, ListWorkers):
             sessions, old_credential_ids = self._core.get_worker_sessions(), self._find_old_credential_workers()
             return describe_connected_workers(sessions, old_credential_ids, self._info.router_id, request)
@@ -334,11 +347,15 @@ class RouterProcess:
             failed_checks.append(DRAIN_CHECK)
         if self._api_context.revocations.confirmed_at == -inf:
             failed_checks.append("revocations")
+        # While no router has the ledger, all stay ready, so that a load balancer still lets readers resume.
+        if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS and self._revocation_sync.has_peer_with_ledger():
+            failed_checks.append("ledger")
         peers = self._driver.membership.list_peers()
         clients, workers = self._driver.client_connections, self._driver.worker_connections
         return ProcessStatus(
             process_count=len(self._process_indexes),
             failed_checks=failed_checks,
+            secret_versions=self._secrets_sync.file_versions,
             load=self._core.get_load(),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),

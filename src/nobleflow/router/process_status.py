@@ -11,6 +11,7 @@ from nobleflow.journal.journal import Journal
 from nobleflow.journal.statistics import JournalStatistics
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.secret_versions import SecretVersions
 from nobleflow.router.segment_copies import CopyState, list_copy_states
 from nobleflow.streams.metrics import StreamMetrics
 
@@ -51,6 +52,7 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     process_count: int
     """Of the whole router, with the processes that only keep their segments."""
     failed_checks: list[str]
+    secret_versions: SecretVersions | None = None
     load: ProcessLoad
     streams: StreamMetrics
     journal: JournalStatistics

@@ -13,8 +13,8 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.network.files import replace_file
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
-from nobleflow.protocol.revocations import RevocationEntry, RevocationList
-from nobleflow.router.peer_calls import PeerCaller, PullRevocations, RevocationPage
+from nobleflow.protocol.revocations import CONFIRMATION_LIFETIME_SECONDS, RevocationEntry, RevocationList
+from nobleflow.router.peer_calls import PeerCaller, PullRevocations, RevocationPage, select_nearest_routers
 
 SYNC_INTERVAL_SECONDS = 0.25
 LEDGER_SILENCE_SECONDS = 0.6
@@ -34,7 +34,7 @@ class RevocationSync:
         self._caller = caller
         self._cursors: dict[ProcessId, tuple[int, int]] = {}
         """By peer, its boot id and how many of its entries this process has."""
-        self._ledger_confirmed_at = -inf
+        self._ledger_confirmed_at = self._peer_had_ledger_at = -inf
         self._stored_count = self._load_file()
 
     def confirm_by_ledger(self, confirmed_at: float) -> None:
@@ -47,7 +47,12 @@ class RevocationSync:
         if request.digest == self._revocations.digest:
             start = len(entries)
         page = entries[start : start + MAX_BULK_ITEMS]
-        return RevocationPage(self._info.boot_id, page, start + len(page), len(entries), self._is_loaded())
+        has_ledger = time.monotonic() < self._ledger_confirmed_at + LEDGER_SILENCE_SECONDS + SYNC_INTERVAL_SECONDS
+        return RevocationPage(self._info.boot_id, page, start + len(page), len(entries), self._is_loaded(), has_ledger)
+
+    def has_peer_with_ledger(self) -> bool:
+        """It is known only while the ledger does not answer this process."""
+        return time.monotonic() < self._peer_had_ledger_at + CONFIRMATION_LIFETIME_SECONDS
 
     async def follow_peers(self) -> None:
         while True:
@@ -56,16 +61,12 @@ class RevocationSync:
                 await self.pull_from_routers()
 
     async def pull_from_routers(self) -> None:
-        """Ask one process of every other router. Those of this router may have been paused or cut off with this one."""
-        started_at = time.monotonic()
-        peers = [peer for peer in self._membership.list_peers() if peer.info.router_id != self._info.router_id]
-        # After a start or a pause, a running router may still count as dead.
-        suspected_peers = [] if self._revocations.is_current(started_at) else peers
-        candidates = [peer for peer in suspected_peers if not peer.is_retired] + [
-            peer for peer in peers if peer.is_alive
-        ]
-        process_ids = {peer.info.router_id: peer.info.process_id for peer in candidates}
-        if any(await asyncio.gather(*map(self._pull_entries, process_ids.values()))):
+        """Ask only other routers. The processes of this one may have been paused or cut off with this process."""
+        started_at, peers = time.monotonic(), self._membership.list_peers()
+        processes = select_nearest_routers(self._info, [peer for peer in peers if peer.is_alive])
+        if not self._revocations.is_current(started_at):  # After a start or a pause, a live router may count as dead.
+            processes += select_nearest_routers(self._info, [peer for peer in peers if not peer.is_retired])
+        if any(await asyncio.gather(*map(self._pull_entries, {info.process_id for info in processes}))):
             self._confirm_list(started_at)
 
     async def store_changes(self) -> None:
@@ -102,6 +103,8 @@ class RevocationSync:
             if not isinstance(page, RevocationPage):
                 return False
             self._revocations.add_entries(page.entries)
+            if page.has_ledger:
+                self._peer_had_ledger_at = time.monotonic()
             self._cursors[process_id] = page.boot_id, page.end_index
             if page.end_index == page.total_count:
                 return page.is_loaded

@@ -1,0 +1,25 @@
+# operations-3: one router that missed a signing rotation made the whole fleet exit
+
+**Found by** an independent tester of operations (a model).
+
+**How it showed.** The router returned with its old secrets file, served keys of the retired secret, and answered the
+workers that the others sent it with 401. 20 of 24 workers exited, and `status` exited with 0.
+
+**Cause.** Routers never compared their secrets.
+
+**Fix.** Each process asks up to six other routers every second for the ids of their secrets and their step in each
+rotation, which the file already shows. It uses the newest lists, as far as it has their secrets. If it lacks the
+current signing secret, it fails `/readyz`, attracts no workers, answers keys and workers with 503, and cancels no
+stream of that secret. After a start it admits nobody until the first comparison, for at most a second. `status` reports
+every router with an older file. A router that lacks the new secret follows only if most of the routers that it has
+asked are ahead. If half of them missed the same rotation, they keep the retired secret, and only `status` reports them.
+
+**Rejected options.** Following any one router would let one stale file stop all others after a secret was replaced by
+hand. Storing retired ids as revocations would make one wrong file permanent. A version field in the file would be
+refused by nodes of the earlier release.
+
+**Test.** `test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker` and
+`tests/unit/router/test_secrets_sync.py`.
+
+**Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on all
+routers once one has them. `status` exits with 4 while a new file is being copied.

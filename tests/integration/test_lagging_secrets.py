@@ -1,0 +1,74 @@
+"""A router whose secrets file lags in a rotation is reported, and neither admits nor stops the wrong callers."""
+
+import shutil
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from nobleflow.localcluster import RouterNode
+from nobleflow.network.secrets_file import read_secrets
+from nobleflow.protocol.credentials import sign_worker_credential
+from tests.integration.commands import run_command
+from tests.integration.probe import Probe
+from tests.integration.test_renewals import rotate_signing_secret, wait_for_totals
+from tests.support import wait_until
+
+
+async def restart_with_secrets(probe: Probe, router: RouterNode, path: Path) -> None:
+    router.command[router.command.index("--secrets-file") + 1] = str(path)
+    await probe.cluster.restart(router)
+    await wait_until(lambda: "router process started" in router.read_log())
+
+
+async def wait_for_failed_checks(probe: Probe, *expected_checks: list[str]) -> None:
+    async def has_failed_checks() -> bool:
+        status = await probe.get_document("/admin/status", token=probe.cluster.admin_token)
+        return tuple(router["failed_checks"] for router in status["routers"]) == expected_checks
+
+    await wait_until(has_failed_checks, interval_seconds=0.2)
+
+
+async def fetch_wallet_status(probe: Probe, router: RouterNode, api_key: str) -> int:
+    async with probe.session.get(f"{router.url}/v1/wallet", headers={"Authorization": f"Bearer {api_key}"}) as response:
+        return response.status
+
+
+async def test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker(
+    probe: Probe, tmp_path: Path
+) -> None:
+    cluster, router, retired_key = probe.cluster, probe.cluster.routers[2], probe.wallet.api_key
+    stale_file = Path(shutil.copy(cluster.secrets_file, tmp_path / "stale.json"))
+    for step in ("add", "promote", "retire"):
+        await rotate_signing_secret(probe, step)
+    await restart_with_secrets(probe, router, stale_file)
+
+    await wait_for_failed_checks(probe, [], [], ["signing_secret", "secrets_file"])
+    for api_key in (retired_key, probe.wallet.api_key):
+        assert await fetch_wallet_status(probe, router, api_key) == 503
+    credential = sign_worker_credential(read_secrets(cluster.secrets_file), "worker")
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="503"):
+        await probe.session.ws_connect(router.worker_url, headers={"Authorization": f"Bearer {credential}"})
+
+    shutil.copy(cluster.secrets_file, stale_file)
+    await wait_for_failed_checks(probe, [], [], [])
+    assert await fetch_wallet_status(probe, router, probe.wallet.api_key) == 200
+
+
+async def test_router_that_missed_promote_and_retire_is_reported_and_follows_both(probe: Probe, tmp_path: Path) -> None:
+    cluster, router, old_key = probe.cluster, probe.cluster.routers[2], probe.wallet.api_key
+    await rotate_signing_secret(probe, "add")
+    await restart_with_secrets(probe, router, Path(shutil.copy(cluster.secrets_file, tmp_path / "stale.json")))
+    await probe.add_scripted_worker(router)
+
+    await rotate_signing_secret(probe, "promote")
+    await wait_for_totals(probe, old_credential_worker_count=1)
+    await wait_for_failed_checks(probe, [], [], ["secrets_file"])
+    await run_command("status", "--data-dir", cluster.config.directory, expected_code=4)
+
+    async def is_old_key_refused() -> bool:
+        return await fetch_wallet_status(probe, router, old_key) == 401
+
+    await rotate_signing_secret(probe, "retire")
+    await wait_until(is_old_key_refused)
+    assert await fetch_wallet_status(probe, router, probe.wallet.api_key) == 200

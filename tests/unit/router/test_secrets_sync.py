@@ -1,0 +1,51 @@
+"""Which secrets a router uses when the other routers have other files."""
+
+from copy import copy
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secrets
+from nobleflow.protocol.revocations import RevocationList
+from nobleflow.protocol.secret_versions import compute_secret_versions
+from nobleflow.router.secrets_sync import SecretsSync
+
+BASE = generate_secrets()
+OLD, NEW, EDITED = "o" * 32, "g1-" + "n" * 32, "e" * 32
+
+
+async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, RevocationList]:
+    async def call_processes(process_ids, request):
+        return [compute_secret_versions(peer_files[process_ids[0]])]
+
+    infos = [SimpleNamespace(router_id=index, process_id=index) for index in range(len(peer_files))]
+    membership = SimpleNamespace(list_peers=lambda: [SimpleNamespace(info=info, is_alive=True) for info in infos])
+    revocations = RevocationList(secrets := copy(own))
+    caller, info = SimpleNamespace(call_processes=call_processes), SimpleNamespace(router_id="own")
+    await SecretsSync(secrets, revocations, info, membership, caller, lambda _: None).compare_with_routers()
+    return secrets, revocations
+
+
+@pytest.mark.parametrize("name", ["signing_secrets", "admin_tokens", "management_tokens"])
+@pytest.mark.parametrize(
+    ("own", "peers", "expected"),
+    [
+        pytest.param([OLD], [[OLD, NEW], [OLD]], [OLD], id="missed_add"),
+        pytest.param([OLD, NEW], [[OLD, NEW], [NEW, OLD]], [NEW, OLD], id="missed_promote"),
+        pytest.param([NEW, OLD], [[NEW, OLD], [NEW]], [NEW], id="missed_retire"),
+        pytest.param([OLD], [[NEW], [NEW]], [], id="missed_all"),
+        pytest.param([NEW], [[OLD], [OLD]], [NEW], id="ahead"),
+        pytest.param([EDITED], [[NEW], [EDITED]], [EDITED], id="one_foreign_file"),
+        pytest.param([EDITED, OLD], [[OLD], [OLD]], [EDITED, OLD], id="edited_without_generations"),
+    ],
+)
+async def test_router_uses_the_newest_list_as_far_as_it_has_its_secrets(name, own, peers, expected) -> None:
+    secrets, _ = await compare_files(*(replace(BASE, **{name: entries}) for entries in (own, *peers)))
+    assert [entry for entry in getattr(secrets, name) if entry in own] == expected
+
+
+async def test_router_that_lacks_the_new_secret_cancels_none_of_its_streams() -> None:
+    _, revocations = await compare_files(*(replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW)))
+    assert revocations.is_signing_secret_missing
+    assert [revocations.is_secret_retired(compute_secret_id(secret)) for secret in (OLD, NEW)] == [True, False]
