@@ -10,7 +10,7 @@ import pytest
 from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.localcluster import LedgerNode, RouterNode
 from nobleflow.localcluster.node_factory import NodeFactory
-from nobleflow.protocol.ledger import ListReceipts
+from nobleflow.protocol.ledger import ListReceipts, RevokeWorker
 from nobleflow.protocol.worker import Assign, Prepare
 from tests.integration.ledger_proxy import LedgerProxy
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal
@@ -155,6 +155,23 @@ async def test_reservation_whose_client_never_got_the_receipt_is_released(
 
     await probe.verify_balance(charged_count=0)
     assert await list_receipts(probe) == []
+
+
+async def test_revocation_after_the_end_leaves_the_pay_of_a_delayed_settlement(
+    start_probe: ProbeFactory, proxy: LedgerProxy
+) -> None:
+    probe = await start_proxied_probe(start_probe, proxy)
+    worker = await probe.add_scripted_worker()
+    proxy.hold_frames("settle")
+    stream = probe.create_stream(MAX_TOKENS)
+    await wait_until(lambda: proxy.has_held_frame)
+    await asyncio.sleep(2)  # The time of the end is late by up to the ledger's latency.
+
+    await probe.cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
+    proxy.pass_new_frames()
+    proxy.release_frames()
+
+    assert (await probe.wait_for_settlement(stream.receipt))["paid_amount"] == MAX_TOKENS
 
 
 async def test_router_replaces_a_stalled_ledger_link(start_probe: ProbeFactory, proxy: LedgerProxy) -> None:

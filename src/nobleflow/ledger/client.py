@@ -228,7 +228,7 @@ class LedgerClient:
         if calls is None:
             return
         self.progress = max(self.progress, response.progress or 0)
-        if response.receipt_time:
+        if response.receipt_time and sent_at is not None:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
         if self._on_revocations and response.revocation_sequence > self._revocation_sequence:

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import astuple, replace
 
-from nobleflow.ledger.revocation_rules import get_reissue_range, group_reissues
+from nobleflow.ledger.revocation_rules import get_reissue_range, load_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -123,7 +123,7 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
             ) AS found"""
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
-        selections["revocations"] = f"SELECT subject FROM revocations WHERE subject = ANY({subjects})"
+        selections["revocations"] = f"SELECT ROW(subject, revoked_at) FROM revocations WHERE subject = ANY({subjects})"
     if keys.revocation_cursors:
         cursors = parameters.add_value(list(keys.revocation_cursors), "int8[]")
         selections["revocation_log"] = f"""
@@ -133,7 +133,7 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     if keys.reissue_worker_ids:
         ranges = parameters.add_rows(map(get_reissue_range, keys.reissue_worker_ids), ("text", "text"))
         selections["reissues"] = f"""
-            SELECT ROW(sequence, subject) FROM {ranges} AS key (low, high), LATERAL (
+            SELECT ROW(found.*) FROM {ranges} AS key (low, high), LATERAL (
                 SELECT * FROM revocations WHERE subject > low AND subject < high OFFSET 0
             ) AS found"""
     if keys.fence_subjects:
@@ -156,12 +156,12 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         handoff_counts={row[0]: row[2] for row in arrays.get("earnings", ())},
         withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
-        revocation_subjects=set(arrays.get("revocations", ())),
+        revocation_subjects=dict(arrays.get("revocations", ())),
         revocation_log=dict(arrays.get("revocation_log", ())),
-        reissues=group_reissues(arrays.get("reissues", ())),
         fences=dict(arrays.get("fences", ())),
         partitions=dict(arrays["partitions"]),
     )
+    load_reissues(state, arrays.get("reissues", ()))
     return Snapshot(state, totals, list(versions), merge_bounds[0])
 
 

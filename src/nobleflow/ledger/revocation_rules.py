@@ -1,5 +1,6 @@
 """The rules of the revocation log. Each entry is a permanent, unique subject, and routers replay them in order."""
 
+import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -34,10 +35,10 @@ def format_segment_subject(segment_id_or_receipt: bytes) -> str:
 def revoke_subject(state: LedgerState, subject: str) -> CountResult:
     if subject in state.revocation_subjects:
         return CountResult(0)
-    state.revocation_subjects.add(subject)
+    state.revocation_subjects[subject] = state.receipt_time
     state.totals.revocation_count += 1
     state.revocation_log[state.totals.revocation_count] = subject
-    state.changes.revocations.append((state.totals.revocation_count, subject))
+    state.changes.revocations.append((state.totals.revocation_count, subject, state.receipt_time))
     return CountResult(1)
 
 
@@ -55,14 +56,12 @@ def get_reissue_range(worker_id: str) -> tuple[str, str]:
     return f"reissue:{worker_id}:", f"reissue:{worker_id};"
 
 
-def group_reissues(rows: Iterable[Sequence[Any]]) -> dict[str, list[str]]:
-    """Return `LedgerState.reissues` for rows of a sequence and a subject."""
-    reissues: dict[str, list[str]] = {}
-    for worker_id, credential_id in describe_revocations(
-        0, (subject for _, subject in sorted(map(tuple, rows)))
-    ).reissues:
-        reissues.setdefault(worker_id, []).append(credential_id)
-    return reissues
+def load_reissues(state: LedgerState, rows: Iterable[Sequence[Any]]) -> None:
+    """`rows` are those of the table `revocations`."""
+    for _, subject, revoked_at in sorted(map(tuple, rows)):
+        state.revocation_subjects[subject] = revoked_at
+        _, worker_id, credential_id = subject.split(":")
+        state.reissues.setdefault(worker_id, []).append(credential_id)
 
 
 def collect_credential_keys(keys: StateKeys, worker_id: str) -> None:
@@ -70,9 +69,16 @@ def collect_credential_keys(keys: StateKeys, worker_id: str) -> None:
     keys.reissue_worker_ids.add(worker_id)
 
 
-def is_credential_revoked(state: LedgerState, worker_id: str, credential_id: str | None) -> bool:
-    replaced_ids = ["", *state.reissues.get(worker_id, ())][:-1]
-    return format_worker_subject(worker_id) in state.revocation_subjects or credential_id in replaced_ids
+def is_credential_revoked(
+    state: LedgerState, worker_id: str, credential_id: str | None, ended_at: float | None
+) -> bool:
+    """Return whether it was revoked by `ended_at`, or at all if that is None."""
+    subjects, reissued_ids = [format_worker_subject(worker_id)], state.reissues.get(worker_id, ())
+    for replaced_id, successor_id in itertools.pairwise(["", *reissued_ids]):
+        if replaced_id == credential_id:
+            subjects.append(format_reissue_subject(ReissueCredential(worker_id, successor_id)))
+    times = [state.revocation_subjects[subject] for subject in subjects if subject in state.revocation_subjects]
+    return any(ended_at is None or revoked_at <= ended_at for revoked_at in times)
 
 
 def find_revocations(state: LedgerState, operation: GetRevocations) -> Revocations:

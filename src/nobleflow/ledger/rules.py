@@ -299,7 +299,9 @@ def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     charged, worker_id, paid = operation.token_count, operation.worker_id, operation.worker_token_count
     if record is None or not record.is_accepted or operation.wallet_id not in (record.wallet_id, None):
         return SettleResult("conflict")
-    is_withheld = worker_id is not None and is_credential_revoked(state, worker_id, operation.credential_id)
+    is_withheld = worker_id is not None and is_credential_revoked(
+        state, worker_id, operation.credential_id, operation.ended_at
+    )
     if record.state == "settled":
         if is_withheld and (record.charged, record.worker_id) == (charged, None):
             return SettleResult("settled", is_payment_withheld=True)

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from nobleflow.ledger.expiry_rules import get_key_range
-from nobleflow.ledger.revocation_rules import get_reissue_range, group_reissues
+from nobleflow.ledger.revocation_rules import get_reissue_range, load_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -183,14 +183,12 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         keys.transfers,
     ):
         state.transfers[account_id, kind, transfer_id] = amount
-    for (subject,) in find_rows("SELECT subject FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
-        state.revocation_subjects.add(subject)
+    for row in find_rows("SELECT * FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
+        state.revocation_subjects[row[1]] = row[2]
     page_sql = f"SELECT * FROM revocations WHERE sequence > ? ORDER BY sequence LIMIT {MAX_BULK_ITEMS}"
     state.revocation_log = {row[0]: row[1] for row in find_rows(page_sql, zip(keys.revocation_cursors))}
     reissue_ranges = map(get_reissue_range, keys.reissue_worker_ids)
-    state.reissues = group_reissues(
-        find_rows("SELECT * FROM revocations WHERE subject > ? AND subject < ?", reissue_ranges)
-    )
+    load_reissues(state, find_rows("SELECT * FROM revocations WHERE subject > ? AND subject < ?", reissue_ranges))
     for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject = ?", zip(keys.fence_subjects)):
         state.fences[subject] = next_attempt
     return state

@@ -100,7 +100,7 @@ class StateChanges:
     """Increments too."""
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: list[tuple[str, TransferKind, str, int]] = field(default_factory=list)
-    revocations: list[tuple[int, str]] = field(default_factory=list)
+    revocations: list[tuple[int, str, float]] = field(default_factory=list)
     fences: dict[str, int] = field(default_factory=dict)
     partitions: dict[int, int] = field(default_factory=dict)
 
@@ -125,7 +125,8 @@ class LedgerState:
     handoff_counts: dict[str, int] = field(default_factory=dict)
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: dict[TransferKey, int] = field(default_factory=dict)
-    revocation_subjects: set[str] = field(default_factory=set)
+    revocation_subjects: dict[str, float] = field(default_factory=dict)
+    """With the `receipt_time` of each revocation."""
     revocation_log: dict[int, str] = field(default_factory=dict)
     """By sequence, the subject."""
     reissues: dict[str, list[str]] = field(default_factory=dict)
@@ -134,6 +135,8 @@ class LedgerState:
     """By subject, the next attempt. See fence_rules.py."""
     partitions: dict[int, int] = field(default_factory=dict)
     """By the time of each recent partition, the running time at its last new receipt."""
+    receipt_time: float = 0.0
+    """Of this transaction."""
     changes: StateChanges = field(default_factory=StateChanges)
 
 

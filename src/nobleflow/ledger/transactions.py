@@ -1,9 +1,11 @@
 """Applies the rules to a list of operations in one transaction."""
 
 import logging
+import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import LedgerState, Totals
 from nobleflow.ledger.storage import ConstraintError, LedgerStorage
@@ -29,6 +31,7 @@ class LocalWriter:
         """Calls must not overlap. After StorageUnavailableError, any of `operations` may have committed."""
 
         def apply_operations(state: LedgerState) -> Commit:
+            state.receipt_time = compute_receipt_time(state.totals, time.time())
             results = [apply_operation(state, operation) for operation in operations]
             return Commit(results, state.totals)
 

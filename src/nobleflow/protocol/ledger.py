@@ -112,7 +112,7 @@ class SettleResult(LedgerMessage, tag="settle_result"):
     status: Literal["settled", "conflict"]
     """`conflict` is final and raises an alert: the receipt has no such reservation, or other settled values."""
     is_payment_withheld: bool = False
-    """The worker or its credential was revoked before the settlement, so its share is the operator's."""
+    """The worker or its credential was revoked before the stream ended, so its share is the operator's."""
 
 
 class Settle(Operation[SettleResult], tag="settle"):
@@ -129,6 +129,8 @@ class Settle(Operation[SettleResult], tag="settle"):
     """One entry for each handoff."""
     credential_id: str | None = None
     """With which `worker_id` got its last epoch, if that is known."""
+    ended_at: float | None = None
+    """Unix seconds on the ledger's clock, if known. A later revocation leaves the payment as it is."""
 
 
 class WalletInfo(LedgerMessage, tag="wallet"):

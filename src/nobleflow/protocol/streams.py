@@ -135,8 +135,11 @@ class StreamSummary(Struct, array_like=True, gc=False):
             return None, 0
         if self.is_payment_withheld:
             return None, 0
-        worker_id = self.assignments[-1].worker_id
-        # A worker has several epochs if it was preempted and then chosen again.
+        last = self.assignments[-1]
+        # A worker has several epochs if it was preempted and then chosen again. Another credential's were reissued.
+        paid_holders = (last.worker_id, last.credential_id), (last.worker_id, None)
         end_offsets = [*(entry.start_offset for entry in self.assignments[1:]), self.token_count]
         epochs = zip(self.assignments, end_offsets, strict=True)
-        return worker_id, sum(end - entry.start_offset for entry, end in epochs if entry.worker_id == worker_id)
+        return last.worker_id, sum(
+            end - entry.start_offset for entry, end in epochs if (entry.worker_id, entry.credential_id) in paid_holders
+        )

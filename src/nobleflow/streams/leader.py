@@ -208,7 +208,7 @@ class StreamLeader:
                 self._segment.watch_tokens(self)
             self._deliver_whole_answer(now)
         elif self._apply_event(Event.END_PROPOSED, now):
-            self._segment.append_record(End(self._stream_index, reason, prompt_token_count, self._is_withdrawn))
+            self._propose_end(End(self._stream_index, reason, prompt_token_count, self._is_withdrawn))
 
     def handle_committed_tokens(self) -> None:
         if not self._finish_reason:
@@ -228,7 +228,12 @@ class StreamLeader:
             return
         has_reader = remote_offset == state.token_count or self._subscriptions.has_live_local_reader
         if has_reader and self._apply_event(Event.END_PROPOSED, now):
-            self._segment.append_record(End(self._stream_index, self._finish_reason))
+            self._propose_end(End(self._stream_index, self._finish_reason))
+
+    def _propose_end(self, record: End) -> None:
+        ledger = self._context.ledger
+        record.ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
+        self._segment.append_record(record)
 
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)
@@ -236,7 +241,7 @@ class StreamLeader:
             withdrawal = WithdrawReservation(self.receipt, self.request.wallet_id)
             self._context.ledger.reserve(withdrawal, self._receive_settle_result)
             return
-        operation = build_settlement(self.state.build_summary())
+        operation = build_settlement(self.state.build_summary(), self.state.ended_at)
         self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
         self._context.ledger.settle(operation, self._receive_settle_result)
 

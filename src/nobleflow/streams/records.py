@@ -90,6 +90,8 @@ class End(StreamRecord, tag=6):
     prompt_token_count: int = 0
     """As counted by the workers that refused the prompt; otherwise 0, and that of the last ASSIGN applies."""
     is_withdrawn: bool = False
+    ended_at: float | None = None
+    """On the ledger's clock, and never too early. None in a stream of release 0.3.0 or earlier."""
 
 
 class Settled(StreamRecord, tag=7):

@@ -73,6 +73,7 @@ class StreamState:
         "accepted_at",
         "assignments",
         "end",
+        "ended_at",
         "epoch",
         "history",
         "info",
@@ -100,6 +101,7 @@ class StreamState:
         self.prompt_token_count = 0
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
+        self.ended_at: float | None = None
         self.listener: StreamListener | None = None
 
     @property
@@ -168,7 +170,7 @@ class StreamState:
             if record.reason not in ("stop", "length") and self.awaits_acknowledgement:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
-            log.epoch = ENDED_EPOCH
+            log.epoch, self.ended_at = ENDED_EPOCH, record.ended_at
             self.end = StreamEnd(record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn)
         else:
             self._apply_reader_record(record)

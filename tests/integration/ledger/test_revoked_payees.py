@@ -1,4 +1,6 @@
-"""The ledger decides, in the settlement's own transaction, whether the payee is revoked."""
+"""The ledger decides, in the settlement's own transaction, whether the payee was revoked before the end."""
+
+import time
 
 import pytest
 
@@ -43,6 +45,19 @@ async def test_revoked_payee_earns_nothing_and_the_wallet_is_charged(ledger, rev
     assert (receipt.charged, receipt.paid_worker_id) == (8, None if is_withheld else "worker")
     assert await ledger.get_earnings(["worker"]) == [0 if is_withheld else 5]
     assert (await ledger.execute(Audit())).violations == []
+
+
+@pytest.mark.parametrize("revocation", [RevokeWorker("worker"), REISSUES[0]])
+async def test_only_a_revocation_before_the_end_withholds_the_payment(ledger, revocation):
+    reserves = [build_reserve(), build_reserve()]
+    for operation in reserves:
+        await ledger.execute(operation)
+    time_before = time.time()
+    await ledger.execute(revocation)
+    for reserve, ended_at, is_withheld in zip(reserves, (time_before, time.time()), (False, True), strict=True):
+        settle = Settle(reserve.receipt, 8, "worker", 5, credential_id="", ended_at=ended_at)
+        assert [await ledger.execute(settle) for _ in range(2)] == [SettleResult("settled", is_withheld)] * 2
+    assert await ledger.get_earnings(["worker"]) == [5]
 
 
 async def test_lookup_returns_only_the_revocations_of_its_keys_and_workers(ledger):

@@ -19,3 +19,6 @@ SELECT *, least(greatest(created_at, segment_time), segment_time + 120) AS list_
 
 -- Every transaction reads the recent partitions.
 CREATE INDEX partitions_by_write ON partitions (written_at);
+
+-- Unix seconds on the service's clock. An earlier revocation counts as preceding the end of every unsettled stream.
+ALTER TABLE revocations ADD revoked_at double precision NOT NULL DEFAULT 0;

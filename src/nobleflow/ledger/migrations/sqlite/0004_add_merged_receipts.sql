@@ -15,3 +15,6 @@ SELECT *, min(max(coalesce(created_at, 0), segment_time), segment_time + 120) AS
 
 -- Every transaction reads the recent partitions.
 CREATE INDEX partitions_by_write ON partitions (written_at);
+
+-- Unix seconds on the service's clock. An earlier revocation counts as preceding the end of every unsettled stream.
+ALTER TABLE revocations ADD revoked_at REAL NOT NULL DEFAULT 0;
