@@ -38,7 +38,7 @@ class LedgerService:
         client = LedgerClient([], None)
         client._loop = machine
         client._check_services()
-        client.handle_probe_success(_Endpoint(self, client))
+        client.handle_probe_success(_Endpoint(self, client), probe_seconds=0.0)
         return client
 
     def receive_request(self, client, request):
