@@ -208,7 +208,7 @@ class StreamLeader:
                 self._segment.watch_tokens(self)
             self._deliver_whole_answer(now)
         elif self._apply_event(Event.END_PROPOSED, now):
-            self._propose_end(End(self._stream_index, reason, prompt_token_count, self._is_withdrawn))
+            self._propose_end(reason, prompt_token_count, is_withdrawn=self._is_withdrawn)
 
     def handle_committed_tokens(self) -> None:
         if not self._finish_reason:
@@ -228,12 +228,14 @@ class StreamLeader:
             return
         has_reader = remote_offset == state.token_count or self._subscriptions.has_live_local_reader
         if has_reader and self._apply_event(Event.END_PROPOSED, now):
-            self._propose_end(End(self._stream_index, self._finish_reason))
+            self._propose_end(self._finish_reason)
 
-    def _propose_end(self, record: End) -> None:
+    def _propose_end(
+        self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0, *, is_withdrawn: bool = False
+    ) -> None:
         ledger = self._context.ledger
-        record.ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
-        self._segment.append_record(record)
+        ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
+        self._segment.append_record(End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at))
 
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)
