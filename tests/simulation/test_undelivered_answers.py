@@ -197,9 +197,9 @@ def test_background_stream_waits_for_a_caller_that_left_while_its_acknowledgemen
     cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
 
 
-def close_before_receipt(lead_seconds):
+def close_before_receipt(lead_seconds, numbers_attempts):
     """Return the cluster, and a client with a key that closed this long before its receipt was due."""
-    fields = {"answer_length": 5, "idempotency_key": "key", "numbers_attempts": True}
+    fields = {"answer_length": 5, "idempotency_key": "key", "numbers_attempts": numbers_attempts}
     receipt_delay_seconds = list_kill_delays(fields, lambda client: client.receipt)[-3]
     cluster = create_cluster()
     client = cluster.open_stream(router=cluster.routers[0], **fields)
@@ -210,8 +210,9 @@ def close_before_receipt(lead_seconds):
 
 
 @pytest.mark.parametrize("lead_seconds", [0.0006, 0.002, 0.003, 0.004, 0.008])
-def test_reservation_is_released_if_the_caller_closed_before_its_receipt(lead_seconds):
-    cluster, client = close_before_receipt(lead_seconds)
+@pytest.mark.parametrize("numbers_attempts", [False, True])
+def test_reservation_is_released_if_the_caller_closed_before_its_receipt(lead_seconds, numbers_attempts):
+    cluster, client = close_before_receipt(lead_seconds, numbers_attempts)
 
     cluster.advance_time(REATTACHMENT_SECONDS + 1)
 
@@ -221,8 +222,11 @@ def test_reservation_is_released_if_the_caller_closed_before_its_receipt(lead_se
 
 
 @pytest.mark.parametrize("delay_seconds", [1, REATTACHMENT_SECONDS + 1])
-def test_repeat_gets_its_answer_while_the_stream_of_a_missed_receipt_is_withdrawn(delay_seconds, monkeypatch):
-    cluster, client = close_before_receipt(0.0006)
+@pytest.mark.parametrize("numbers_attempts", [False, True])
+def test_repeat_gets_its_answer_while_the_stream_of_a_missed_receipt_is_withdrawn(
+    delay_seconds, numbers_attempts, monkeypatch
+):
+    cluster, client = close_before_receipt(0.0006, numbers_attempts)
     process = cluster.routers[0].processes[0]
     link = process.core._ledger
     monkeypatch.setattr(link, "reserve", partial(process.machine.call_later, 2, link.reserve))

@@ -162,7 +162,7 @@ def start_preempted_stream(**profile):
 
 def test_preempted_worker_is_no_candidate_once_another_has_continued():
     """Two refusals make the leader ask both other workers at once. The successor gives notice during its prefill."""
-    cluster, client, first_worker = start_preempted_stream(round_trip_seconds=0.4, prefill_tokens_per_second=30)
+    cluster, client, first_worker = start_preempted_stream(round_trip_seconds=0.15, prefill_tokens_per_second=15)
     shared_behavior = [RefuseFirstJobs("full", "Prepare")]
     for _ in range(3):
         cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=100).behavior = shared_behavior

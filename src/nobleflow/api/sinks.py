@@ -25,6 +25,10 @@ _EVENT_STREAM_HEADERS = {
     "X-Accel-Buffering": "no",
 }
 _LAST_CHUNK = b"0\r\n\r\n"
+_MIN_POLL_SECONDS = 0.001
+_MAX_POLL_SECONDS = 0.25
+_POLL_BACKOFF_FACTOR = 1.5
+"""The kernel signals no acknowledgement, so it is polled."""
 
 EventWriter = Callable[[bytes], None]
 
@@ -69,6 +73,16 @@ class _ConnectionSink:
     def has_started_reader(self) -> bool:
         return self._reader is not None and self._reader.is_started
 
+    def verify_client(self, callback: Callable[[], None]) -> None:
+        """A client to which nothing is written acknowledges nothing."""
+
+    def handle_silence(self) -> None:
+        if self._reader is not None:
+            self._reader.report_silence()
+
+    def _has_sent_receipt(self) -> bool:
+        return False
+
     def pause_writing(self) -> None:
         if self._reader is not None:
             self._reader.pause()
@@ -79,7 +93,8 @@ class _ConnectionSink:
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         if self._reader is not None:
-            self._reader.close(is_by_client=is_by_client)
+            has_missed_receipt = self._reader.is_started and not self._has_sent_receipt()
+            self._reader.close(is_by_client=is_by_client, has_missed_receipt=has_missed_receipt)
         self._detach_reader()
 
     def _detach_reader(self) -> None:
@@ -148,7 +163,7 @@ class AcceptanceSink(RequestSink):
 class EventStreamSink(_ConnectionSink):
     """Sends the whole response, without a task. It writes to the transport, as the data plane does for tokens."""
 
-    __slots__ = ("_encoder", "_is_chunked", "_is_started", "_row", "is_resumable")
+    __slots__ = ("_delayed_start", "_encoder", "_is_chunked", "_is_started", "_loop", "_row", "_timer", "is_resumable")
 
     def __init__(self, request: Request, encoder: EventEncoder) -> None:
         super().__init__(request)
@@ -156,15 +171,66 @@ class EventStreamSink(_ConnectionSink):
         self._is_chunked = request.head.is_http_1_1
         self._is_started = False
         self.is_resumable = encoder.is_resumable
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.TimerHandle | None = None
+        """For the next poll of the client's acknowledgement."""
+        self._delayed_start: tuple[StreamInfo, TokenOutput] | None = None
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._row = output.row
-        encoder, transport = self._encoder, self._request.connection.transport
+        transport = self._request.connection.transport
         if self._reader and ATTEMPT_HEADER in self._request.head.headers and not transport.is_established():
             # Our clients never half-close. Only a receipt that is not written is known not to have arrived.
             self._reader.close(is_by_client=not self._row.next_offset, has_missed_receipt=True)
             self.handle_disconnect(is_by_client=True)
+        elif self._request.head.method == "POST" and (seconds := self._request.connection.compute_reset_wait_seconds()):
+            self._delayed_start = info, output
+            self.pause_writing()
+            self._loop.call_later(seconds, self._finish_delayed_start)
+        else:
+            self._send_receipt(info, output)
+
+    def _finish_delayed_start(self) -> None:
+        arguments, self._delayed_start = self._delayed_start, None
+        if arguments and self._reader:
+            self._send_receipt(*arguments)
+            if not self._request.connection.is_writing_paused:
+                self.resume_writing()
+
+    def resume_writing(self) -> None:
+        if self._delayed_start is None:
+            super().resume_writing()
+
+    def verify_client(self, callback: Callable[[], None]) -> None:
+        transport = self._request.connection.transport
+        if self._timer:
+            self._timer.cancel()
+        if not transport.is_closing():
+            self._schedule_poll(transport.count_written_bytes(), _MIN_POLL_SECONDS, callback)
+            if self._is_started:
+                _write_events(transport.write, self._is_chunked, self._encoder.keepalive)
+
+    def _schedule_poll(self, written_bytes: int, delay_seconds: float, callback: Callable[[], None]) -> None:
+        self._timer = self._loop.call_later(delay_seconds, self._poll_client, written_bytes, delay_seconds, callback)
+
+    def _poll_client(self, written_bytes: int, delay_seconds: float, callback: Callable[[], None]) -> None:
+        connection, self._timer = self._request.connection, None
+        if self._reader is None or connection.transport.is_closing():
             return
+        # A TCP proxy still acknowledges data after it has passed on its client's close.
+        if (
+            connection.transport.count_acknowledged_bytes() > written_bytes
+            and not connection.compute_reset_wait_seconds()
+        ):
+            callback()
+        else:
+            self._schedule_poll(written_bytes, min(_POLL_BACKOFF_FACTOR * delay_seconds, _MAX_POLL_SECONDS), callback)
+
+    def _has_sent_receipt(self) -> bool:
+        return self._is_started
+
+    def _send_receipt(self, info: StreamInfo, output: TokenOutput) -> None:
+        encoder, transport = self._encoder, self._request.connection.transport
         events = encoder.encode_start(info) or encoder.keepalive
         output.connect(transport.write, _frame_events(encoder.keepalive, self._is_chunked), is_chunked=self._is_chunked)
         output.queue_token_events(transport.write_queue, transport.handle)

@@ -1,8 +1,10 @@
 """One row of the connection table, as its protocol sees it."""
 
 import contextlib
+import fcntl
 import socket
 import struct
+import termios
 import time
 from collections.abc import Callable, Coroutine, Generator
 from errno import ECONNRESET, ESHUTDOWN
@@ -20,6 +22,8 @@ _SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 _TCP_ESTABLISHED = 1
 _LAST_DATA_AGE = struct.Struct("52xI")
 """The field tcpi_last_data_recv of Linux's struct tcp_info."""
+_ACKNOWLEDGED_BYTES = struct.Struct("120xQ")
+"""Its field tcpi_bytes_acked."""
 
 
 class ConnectionProtocol(Protocol):
@@ -150,6 +154,16 @@ class Connection:
     def is_established(self) -> bool:
         """Return False once the kernel has received a FIN or a reset, even behind unread data."""
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED
+
+    def count_acknowledged_bytes(self) -> int:
+        tcp_info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED_BYTES.size)
+        return int(_ACKNOWLEDGED_BYTES.unpack(tcp_info)[0])
+
+    def count_written_bytes(self) -> int:
+        """Omit those in `write_queue`. An acknowledgement that arrives during the call can only lower the result."""
+        acknowledged_bytes = self.count_acknowledged_bytes()
+        kernel_bytes: int = struct.unpack("i", fcntl.ioctl(self.socket, termios.TIOCOUTQ, bytes(4)))[0]
+        return acknowledged_bytes + kernel_bytes + len(self._unsent_bytes)
 
     def measure_alert_delay(self) -> float:
         """Return an upper bound for the seconds between the arrivals of the last data and of close_notify."""

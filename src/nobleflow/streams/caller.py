@@ -54,6 +54,10 @@ class Caller:
         return self._request.is_background and self.is_acknowledged
 
     @property
+    def pays_without_reader(self) -> bool:
+        return self.consumes_without_reader and self.is_acknowledgement_committed
+
+    @property
     def awaits_whole_answer(self) -> bool:
         return self._request.is_buffered and not self.is_acknowledged
 

@@ -21,6 +21,9 @@ class StreamSink(Protocol):
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         """Set up `output`, which then takes the committed tokens, with no gap and no repeat, until `end` returns."""
 
+    def verify_client(self, callback: Callable[[], None]) -> None:
+        """Call back once the client has acknowledged the response so far and more. A later call replaces this one."""
+
     def end(self, end: StreamEnd) -> None: ...
 
     def fail(self, error: RequestError) -> None: ...
@@ -33,6 +36,9 @@ class ReaderControl(Protocol):
         """Stop tokens and keepalives while the client's buffer is full. The reader stays attached."""
 
     def resume(self) -> None: ...
+
+    def report_silence(self) -> None:
+        """Pause the billing until the sink has verified its client again."""
 
     def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
         """Idempotent; the sink gets no further call. `is_by_client`: it closed the connection, which did not fail."""

@@ -98,7 +98,7 @@ class StreamLeader:
         accepted_at = self._segment.convert_to_unix_time(now)
         self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
         self._handoff.use_slot(registry_id, offer, now)
-        self._subscriptions.add_caller(subscription)
+        self._subscriptions.add_caller(subscription, now)
         self._caller.set_sole_reader(subscription.reader_id)
         self._review_consumers(now)
 
@@ -136,6 +136,7 @@ class StreamLeader:
                 fields = {"receipt": self.receipt, "epoch": record.epoch, "worker_id": record.worker_id}
                 logger.info("handoff", extra={**fields, "offset": state.token_count, "reason": record.cause})
             self._handoff.handle_committed_assignment(now)
+            self._review_consumers(now)
             self.advance_handoff(now)
         elif type(record) is End:
             metrics.record_end(state)
@@ -154,6 +155,7 @@ class StreamLeader:
         elif type(record) is Acknowledge:
             self._caller.handle_committed_acknowledgement()
             self._send_receipt(now)
+            self._review_consumers(now)
         elif type(record) is Unread:
             self._review_consumers(now)
 
@@ -337,7 +339,10 @@ class StreamLeader:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if caller.lends_slot else -1)
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
-        self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming else Event.CONSUMER_ABSENT, now)
+        # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
+        is_verified = self._subscriptions.has_verified_reader or caller.pays_without_reader
+        is_present = caller.is_consuming and (is_verified or not self.state.assignments)
+        self._apply_event(Event.CONSUMER_PRESENT if is_present else Event.CONSUMER_ABSENT, now)
 
     def _release_unread_quota(self) -> None:
         if self._caller.stop_lending_slot():

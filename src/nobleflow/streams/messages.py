@@ -31,6 +31,8 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     renewal_id: int = 0
     is_searching: bool = False
     """No source has answered the reader. Such a request can wait out a partition, and arrive after its client left."""
+    answered_challenge: float | None = None
+    """The last `ReaderUpdate.challenge` after which the client has acknowledged data, unless it is silent by now."""
 
 
 class RenewReaderGroup(RelayMessage, tag="r_renew_group"):
@@ -69,6 +71,8 @@ class ReaderUpdate(RelayMessage, tag="r_update"):
     """Committed so far. A reader below this count has a backlog and asks again; others get `LiveTokens`."""
     end: StreamEnd | None
     granted_id: int = 0
+    challenge: float | None = None
+    """Identifies the subscription. No token is journaled for the reader until a `Subscribe` returns this value."""
 
     def get_end_offset(self, requested_offset: int) -> int:
         """Return the offset that a reader at `requested_offset` reaches with this update's backlog."""

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 
 from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.lease_table import LeaseTable
@@ -65,6 +66,8 @@ class ReaderContext:
 
 class Reader:
     __slots__ = (
+        "_answered_challenge",
+        "_challenge",
         "_context",
         "_is_paused",
         "_is_replay_granted",
@@ -93,6 +96,8 @@ class Reader:
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
+        self._challenge: float | None = None
+        self._answered_challenge: float | None = None
         self.is_caller = False
         """Its request creates the stream, or repeats that creation."""
         self.is_buffered = self.cancels_on_close = False
@@ -140,6 +145,11 @@ class Reader:
             self._output.set_enabled(self.is_started and not is_paused)
             self.subscribe(self._context.clock.monotonic())
 
+    def report_silence(self) -> None:
+        if self._answered_challenge is not None:
+            self._challenge = self._answered_challenge = None
+            self.subscribe(self._context.clock.monotonic())
+
     def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
         if not self.is_closed and self.lease is not None:
             cancels = is_by_client and self.cancels_on_close
@@ -183,6 +193,7 @@ class Reader:
             self._replay_backlog(update.backlog)
         if self.is_closed:
             return
+        self._receive_challenge(update)
         # A buffered reader is beyond the end if END discarded the tokens.
         if update.end and self._next_offset >= update.end.token_count:
             self._unregister()
@@ -195,6 +206,23 @@ class Reader:
             return
         elif not self._is_paused and self not in self._context.replay_queue:
             self._request_remainder(update, now)
+
+    def _receive_challenge(self, update: ReaderUpdate) -> None:
+        """A buffered response has no data to acknowledge, and is charged only at its end."""
+        if update.challenge is None or update.challenge == self._challenge or update.end:
+            return
+        self._challenge = update.challenge
+        if self.is_buffered:
+            self._answer_challenge(update.challenge)
+        else:
+            self.sink.verify_client(partial(self._answer_challenge, update.challenge))
+
+    def _answer_challenge(self, challenge: float) -> None:
+        if challenge == self._challenge:
+            self._answered_challenge = challenge
+            self.subscribe(self._context.clock.monotonic())
+            if self._next_offset:  # The stream is stalled, so the request does not wait for the tick.
+                self._context.outbox.request_proposal()
 
     def _is_wrongly_behind(self, update: ReaderUpdate) -> bool:
         """Live tokens overtook the request, by more than its answer holds, so the source has stopped sending them."""
@@ -279,6 +307,7 @@ class Reader:
             self.is_buffered,
             renewal_id,
             self.lease is not None and self.lease.source_id is None,
+            self._answered_challenge,
         )
 
     def _unregister(self) -> None:

@@ -54,6 +54,12 @@ class _Subscription:
     grant: Grant | None
     token_count: int
     """The stream's, at the last individual renewal."""
+    challenge: float
+    """The time of its creation, which no delayed request can contain."""
+    is_verified: bool = False
+
+    def get_open_challenge(self) -> float | None:
+        return None if self.is_verified else self.challenge
 
     def get_renewal_time(self) -> float:
         return self.grant.renewed_at if self.grant else self.renewed_at
@@ -95,6 +101,10 @@ class Subscriptions:
     def is_empty(self) -> bool:
         return not self._subscriptions
 
+    @property
+    def has_verified_reader(self) -> bool:
+        return any(entry.is_verified for entry in self._subscriptions.values())
+
     def has_expired_lease(self, now: float) -> bool:
         return any(entry.is_expired(now) for entry in self._subscriptions.values())
 
@@ -112,10 +122,10 @@ class Subscriptions:
         if self._subscriptions:
             self._update_readers()
 
-    def add_caller(self, request: Subscribe) -> None:
+    def add_caller(self, request: Subscribe, now: float) -> None:
         """Attach the local reader of a new stream, which has nothing to tell it yet."""
         self._subscriptions[request.reader_id] = _Subscription(
-            self._outbox.local_id, inf, not request.is_paused, None, 0
+            self._outbox.local_id, inf, not request.is_paused, None, 0, now
         )
         self._update_readers()
 
@@ -138,14 +148,20 @@ class Subscriptions:
         # The reader of a buffered answer must state its offset until the end, and a withheld one must ask again.
         if is_live and state.info and not (state.end or is_buffered or is_withheld):
             update.granted_id = request.renewal_id
-        self._renew_lease(process_id, update, now, is_live=is_live)
+        self._renew_lease(process_id, request, update, now, is_live=is_live)
         return True
 
-    def _renew_lease(self, process_id: ProcessId, update: ReaderUpdate, now: float, *, is_live: bool) -> None:
+    def _renew_lease(
+        self, process_id: ProcessId, request: Subscribe, update: ReaderUpdate, now: float, *, is_live: bool
+    ) -> None:
         """Send `update`. Only a live reader, one without a backlog or a full buffer, is sent tokens as they commit."""
         reader_id, grants = update.reader_id, self._context.reader_grants
+        previous = self._subscriptions.get(reader_id)
+        challenge = previous.challenge if previous else now
+        is_verified = request.answered_challenge == challenge
+        update.challenge = None if is_verified else challenge
         self._outbox.send(process_id, update)
-        if previous := self._subscriptions.get(reader_id):
+        if previous:
             previous.revoke_grant()
         elif len(self._subscriptions) >= MAX_READERS_PER_RECEIPT:
             self._outbox.send(process_id, Refusal(reader_id, "concurrency_limit", READER_LIMIT_MESSAGE))
@@ -153,7 +169,9 @@ class Subscriptions:
         is_local = process_id == self._outbox.local_id
         grant = grants.grant_renewal(process_id, update.granted_id, now) if update.granted_id and not is_local else None
         renewed_at = inf if is_local else now
-        self._subscriptions[reader_id] = _Subscription(process_id, renewed_at, is_live, grant, update.token_count)
+        self._subscriptions[reader_id] = _Subscription(
+            process_id, renewed_at, is_live, grant, update.token_count, challenge, is_verified
+        )
         if previous is None or previous.is_live != is_live:
             self._update_readers()
 
@@ -176,6 +194,7 @@ class Subscriptions:
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
+            update.challenge = subscription.get_open_challenge()
             self._outbox.send(subscription.process_id, update)
 
     def flush_first_tokens(self) -> bool:

@@ -58,6 +58,7 @@ class ClientTransport:
         self._process = process
         self._receiver = receiver
         self._protocol = None
+        self._written_bytes = self._acknowledged_bytes = 0
         self._is_buffer_full = self._is_closed_by_client = False
         self._upstream = OrderedChannel(process.machine, lambda: UPSTREAM_DELAY_SECONDS)
         self.closed_at = inf
@@ -94,8 +95,17 @@ class ClientTransport:
     def write(self, data):
         if not self.is_closing():
             self._events.schedule(0, self._receiver.receive_data, bytes(data))
+            self._written_bytes += len(data)
             if self._is_closed_by_client:
                 self._send_upstream(self.close, ConnectionResetError())
+            elif self.socket.silent_since == inf:
+                self._acknowledged_bytes = self._written_bytes
+
+    def count_written_bytes(self):
+        return self._written_bytes
+
+    def count_acknowledged_bytes(self):
+        return self._acknowledged_bytes
 
     def close(self, error=None):
         if not self.is_closing():

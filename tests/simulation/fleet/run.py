@@ -52,6 +52,9 @@ class FleetClient:
         self._service = run.select_service()
         self._reader = self._service.create_stream(request, self)
 
+    def verify_client(self, callback):
+        callback()
+
     def start(self, info, output):
         self.receipt = info.receipt
         self._run.clients_by_receipt[info.receipt] = self

@@ -52,6 +52,9 @@ class ConnectionObserver(Protocol):
 
     def has_started_reader(self) -> bool: ...
 
+    def handle_silence(self) -> None:
+        """The client has sent no packet for seconds. Its receive window is full, so it may only be slow."""
+
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         """`is_by_client` is False if the connection timed out, or this server closed it."""
 
@@ -65,6 +68,7 @@ class ClientConnection:
         "_head",
         "_head_parser",
         "_input",
+        "_input_ended_at",
         "_input_waiter",
         "_is_close_delimited",
         "_is_first_request",
@@ -89,6 +93,7 @@ class ClientConnection:
         self._owner = owner
         self._loop = asyncio.get_running_loop()
         self._input = b""
+        self._input_ended_at = 0.0
         self._input_waiter: asyncio.Future[None] | None = None
         self._head_parser: HeadParser | None = None
         self._head: RequestHead | None = None
@@ -134,6 +139,7 @@ class ClientConnection:
     def eof_received(self, *, is_tls_alert: bool) -> None:
         """A half-close is no disconnect (RFC 9112, section 9.6). See journal/half-closed-clients.md."""
         self._is_input_ended, self._awaits_fin = True, is_tls_alert
+        self._input_ended_at = self._loop.time()
         if self._head is not None:
             self._probe_client(self._head, 0)
         self._process_input()
@@ -174,6 +180,12 @@ class ClientConnection:
         if self._is_input_ended:
             await asyncio.sleep(HALF_CLOSE_SECONDS)  # The request of a client that has left must have no effect.
         return body
+
+    def compute_reset_wait_seconds(self) -> float:
+        """Return the time until a client whose input has ended counts as half-closed and not as closed, or 0."""
+        if self._is_input_ended:
+            return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self._loop.time())
+        return 0.0 if self.transport.is_established() else HALF_CLOSE_SECONDS
 
     def send_response(self, response: Response) -> None:
         assert self._head is not None
@@ -236,8 +248,10 @@ class ClientConnection:
         elif self.observer is not None:
             if (delay_seconds := compute_recheck_delay(self.transport.socket)) is None:
                 self.reset()
-            else:
+            elif delay_seconds:
                 self.next_check_at = now + delay_seconds
+            else:
+                self.observer.handle_silence()
 
     def reset(self) -> None:
         """Close with a TCP reset, which even an HTTP/1.0 client cannot take for the end of a body."""

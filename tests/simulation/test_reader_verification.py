@@ -1,0 +1,138 @@
+"""Tokens are journaled only for a reader whose client has acknowledged data since the leader attached it."""
+
+import pytest
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.streams.caller import REATTACHMENT_SECONDS
+from nobleflow.streams.records import Acknowledge
+from nobleflow.streams.segments import Segment
+from tests.simulation.cluster import client_sockets
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_billing_readers import TOKENS_PER_SECOND, create_cluster
+from tests.simulation.test_undelivered_answers import get_wallet_amounts
+
+
+def start_stream():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=600, max_tokens=1000)
+    cluster.run_until(lambda: client.token_ids)
+    return cluster, client
+
+
+def count_journaled_tokens(cluster, client):
+    return cluster.query_stream(client.receipt).token_count
+
+
+@pytest.mark.parametrize("api", ["native", "chat", "responses"])
+def test_caller_that_acknowledges_no_byte_is_not_charged(api):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api=api, answer_length=199)
+    client.disconnect(is_half_open=True)
+
+    cluster.advance_time(10)
+
+    [receipt] = cluster.ledger.list_accepted_receipts()
+    assert cluster.query_stream(receipt).token_count == 0
+
+
+@pytest.mark.parametrize("is_searching", [False, True])
+def test_delayed_request_of_a_departed_reader_journals_no_token(is_searching):
+    cluster, client = start_stream()
+    client.disconnect()
+    client.connect(cluster.routers[1])
+    cluster.advance_time(1)
+    leader, relay = cluster.list_processes()[:2]
+    [reader] = relay.core._reader_registry.readers.values()
+    request = reader._build_request()
+    request.is_searching = is_searching
+    client.disconnect()
+    cluster.advance_time(4)
+    token_count = count_journaled_tokens(cluster, client)
+
+    leader.core.receive_messages(relay.info.process_id, [request])
+    cluster.advance_time(3)
+
+    assert count_journaled_tokens(cluster, client) == token_count
+
+
+@pytest.mark.parametrize("router_index", [0, 2])
+def test_resume_request_of_a_client_that_has_closed_journals_no_token(monkeypatch, router_index):
+    cluster, client = start_stream()
+    client.disconnect()
+    cluster.advance_time(4)
+    token_count = count_journaled_tokens(cluster, client)
+    monkeypatch.setattr(client_sockets, "UPSTREAM_DELAY_SECONDS", 0.1)
+
+    client.connect(cluster.routers[router_index])
+    client.disconnect()
+    cluster.advance_time(3)
+
+    assert count_journaled_tokens(cluster, client) == token_count
+
+
+def test_billing_pauses_while_a_client_with_a_full_window_is_silent(monkeypatch):
+    cluster, client = start_stream()
+    transport, silent_since = client.response.transport, cluster.events.now
+
+    def get_tcp_info(*_):
+        """There is no retransmission, and the next window probe is far away."""
+        return client_sockets._TCP_INFO.pack(0, 0, int(1000 * (cluster.events.now - silent_since)))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(transport.socket, "getsockopt", get_tcp_info)
+        patch.setattr(transport.socket, "silent_since", silent_since)
+        cluster.advance_time(20)
+        assert count_journaled_tokens(cluster, client) <= 5.2 * TOKENS_PER_SECOND
+
+    cluster.run_until(lambda: client.is_finished)
+    assert (client.end, len(client.responses)) == (("stop", 600), 1)
+    assert len(cluster.query_stream(client.receipt).assignments) == 1
+
+
+def test_background_caller_that_leaves_during_a_slow_acknowledgement_is_not_charged(monkeypatch):
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], round_trip_seconds=0.002, decode_tokens_per_second=200)
+    cluster.advance_time(1.5)
+    send, append_record = cluster.network.send, Segment.append_record
+    monkeypatch.setattr(cluster.network, "send", lambda *arguments: cluster.events.schedule(0.05, send, *arguments))
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100, is_background=True)
+
+    def disconnect_before_commit(segment, record, *arguments):
+        if isinstance(record, Acknowledge):
+            cluster.events.schedule(0.08, client.disconnect)
+        append_record(segment, record, *arguments)
+
+    monkeypatch.setattr(Segment, "append_record", disconnect_before_commit)
+    cluster.advance_time(REATTACHMENT_SECONDS + 3)
+
+    assert len(cluster.ledger.list_accepted_receipts()) == 1
+    assert (client.response.receipt, get_wallet_amounts(cluster)) == (None, (0, 0))
+
+
+@pytest.mark.parametrize("api", ["native", "chat"])
+def test_reservation_is_released_if_a_close_precedes_the_receipt_and_its_reset_follows(monkeypatch, api):
+    monkeypatch.setattr(client_sockets, "UPSTREAM_DELAY_SECONDS", 0.08)
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api=api, answer_length=5, idempotency_key="key")
+    cluster.advance_time(0.003)
+    client.disconnect()
+
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (0, 200), step_seconds=0.005)
+    cluster.advance_time(REATTACHMENT_SECONDS + 1)
+
+    assert get_wallet_amounts(cluster) == (0, 0)
+    client.connect()
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (5, 0))
+
+
+def test_reservation_is_released_if_the_caller_leaves_while_a_long_prompt_is_counted():
+    cluster = create_cluster()
+    fields = {"api": "chat", "idempotency_key": "key", "prompt_length": SIMULATED_MODEL.context_tokens // 4}
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5, **fields)
+    cluster.advance_time(0.04)
+    assert (client.response.status, get_wallet_amounts(cluster)) == (None, (0, 200))
+    client.disconnect()
+
+    cluster.advance_time(REATTACHMENT_SECONDS + 1)
+
+    assert get_wallet_amounts(cluster) == (0, 0)
