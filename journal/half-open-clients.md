@@ -38,8 +38,9 @@ On a three-router cluster at 45 tokens/s, three clients that went half-open were
 what they had received, which is 4.2 to 4.9 s. Those tokens stay readable when the client returns.
 
 ## Limit
-A reader that vanishes while its window is zero is detected only after two more probes, which Linux spaces up to 120 s
-apart. `TCP_RTO_MAX_MS` would cap that, but needs Linux 6.15.
+A reader that vanishes while its window is zero is disconnected only after two more probes, which Linux spaces up to 120 s
+apart. `TCP_RTO_MAX_MS` would cap that, but needs Linux 6.15. Its [billing pauses](bugs/known-15-vanished-slow-reader.md)
+after 5 s.
 
 ## Behind HAProxy
 The proxy holds the client's socket, so it must make the same distinction, and it cannot poll `TCP_INFO`.

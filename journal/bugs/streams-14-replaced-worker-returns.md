@@ -20,7 +20,8 @@ candidate. `get_payment` sums the payee's own epochs.
 ## Failed attempts and rejected options
 
 Two versions of the test failed on the old code for the wrong reason: the first worker never became a candidate. Now
-whichever two workers are asked first refuse, and the test asserts that the first worker had a second job.
+whichever two workers are asked first refuse, and the test asserts that the first worker had a second job. A third version
+passed on the old code; with a shorter round trip and a slower prefill it fails on 10de535.
 
 ## Test
 

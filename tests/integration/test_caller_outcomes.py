@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import json
+import re
 import resource
+import socket
 
 import aiohttp
 import pytest
@@ -52,6 +54,37 @@ def set_file_size_limit(router, size_bytes):
     """At a limit of 0, every write to a file fails with EFBIG."""
     for process in list_processes(router.pid):
         resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
+
+
+async def test_reservation_and_key_are_released_whenever_a_caller_closes_before_its_receipt(probe):
+    worker = await probe.add_scripted_worker(slot_count=32)
+    worker.offset_limit = 0
+    router, body = probe.cluster.routers[0], json.dumps(probe.build_body(5))
+    delay_seconds, missed_keys = 0.005, []
+
+    # Each close moves towards the moment of the receipt, so most fall between the reservation and the response.
+    for key in map(str, range(40)):
+        head = f"Host: router\r\nAuthorization: Bearer {probe.wallet.api_key}\r\nIdempotency-Key: {key}"
+        with socket.create_connection((router.host, router.port)) as connection:
+            connection.sendall(
+                f"POST /v1/streams HTTP/1.1\r\n{head}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+            )
+            await asyncio.sleep(delay_seconds)
+            connection.shutdown(socket.SHUT_RDWR)  # Later data gets a reset, and earlier data stays readable.
+            response = b""
+            with contextlib.suppress(ConnectionResetError):
+                response = connection.recv(4096)
+        if receipt := re.search(rb"nf_\w+", response):
+            await probe.send_request("POST", f"/v1/streams/{receipt[0].decode()}/cancel")
+        else:
+            missed_keys.append(key)
+        delay_seconds *= 0.8 if response else 1.2
+
+    await probe.verify_balance(charged_count=0)
+    worker.offset_limit = None
+    for key in missed_keys:
+        assert (await probe.create_stream(5, idempotency_key=key).wait_for_end())["token_count"] == 5
+    await probe.verify_balance(charged_count=5 * len(missed_keys))
 
 
 async def test_reservation_and_key_of_a_hedge_that_is_accepted_after_its_close_are_released(probe):

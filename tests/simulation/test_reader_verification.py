@@ -70,23 +70,42 @@ def test_resume_request_of_a_client_that_has_closed_journals_no_token(monkeypatc
     assert count_journaled_tokens(cluster, client) == token_count
 
 
-def test_billing_pauses_while_a_client_with_a_full_window_is_silent(monkeypatch):
-    cluster, client = start_stream()
+def simulate_zero_window(monkeypatch, cluster, client):
     transport, silent_since = client.response.transport, cluster.events.now
 
     def get_tcp_info(*_):
         """There is no retransmission, and the next window probe is far away."""
         return client_sockets._TCP_INFO.pack(0, 0, int(1000 * (cluster.events.now - silent_since)))
 
+    monkeypatch.setattr(transport.socket, "getsockopt", get_tcp_info)
+    monkeypatch.setattr(transport.socket, "silent_since", silent_since)
+
+
+def test_stream_of_a_silent_client_lends_its_slot(monkeypatch):
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=TOKENS_PER_SECOND, slot_count=1)
+    cluster.advance_time(1.5)
+    silent_client = cluster.open_stream(router=cluster.routers[0], answer_length=600, max_tokens=1000)
+    cluster.run_until(lambda: silent_client.token_ids)
+    simulate_zero_window(monkeypatch, cluster, silent_client)
+    cluster.advance_time(6 + REATTACHMENT_SECONDS)
+
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 5)
+
+
+def test_billing_pauses_while_a_client_with_a_full_window_is_silent(monkeypatch):
+    cluster, client = start_stream()
+
     with monkeypatch.context() as patch:
-        patch.setattr(transport.socket, "getsockopt", get_tcp_info)
-        patch.setattr(transport.socket, "silent_since", silent_since)
+        simulate_zero_window(patch, cluster, client)
         cluster.advance_time(20)
         assert count_journaled_tokens(cluster, client) <= 5.2 * TOKENS_PER_SECOND
 
     cluster.run_until(lambda: client.is_finished)
     assert (client.end, len(client.responses)) == (("stop", 600), 1)
-    assert len(cluster.query_stream(client.receipt).assignments) == 1
 
 
 def test_background_caller_that_leaves_during_a_slow_acknowledgement_is_not_charged(monkeypatch):
@@ -136,3 +155,18 @@ def test_reservation_is_released_if_the_caller_leaves_while_a_long_prompt_is_cou
     cluster.advance_time(REATTACHMENT_SECONDS + 1)
 
     assert get_wallet_amounts(cluster) == (0, 0)
+
+
+def test_half_closed_caller_gets_a_whole_response_if_its_stream_ends_while_the_receipt_is_delayed():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    transport = client.response.transport
+    transport.is_established = lambda: False
+    cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
+    cluster.advance_time(0.1)
+    [client.receipt] = cluster.ledger.list_accepted_receipts()
+
+    client.cancel()
+    cluster.advance_time(0.2)
+
+    assert (client.response.status, client.end) == (200, ("cancelled", 0))

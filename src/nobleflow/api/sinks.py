@@ -240,6 +240,8 @@ class EventStreamSink(_ConnectionSink):
         self._start_response(Response(200, headers, _frame_events(events, self._is_chunked)))
 
     def end(self, end: StreamEnd) -> None:
+        if self._delayed_start:  # The stream has ended without a token, so no reservation depends on the receipt.
+            self._send_receipt(*self._delayed_start)
         self._finish_response(self._encoder.encode_end(end) or self._encoder.keepalive, keeps_connection=True)
 
     def fail(self, error: RequestError) -> None:

@@ -25,6 +25,7 @@ class Caller:
         "_recorded_at",
         "_request",
         "_sole_reader_id",
+        "_unbilled_since",
         "_unread_since",
         "has_closed",
         "is_acknowledged",
@@ -45,6 +46,7 @@ class Caller:
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
         self._unread_since = self._recorded_at = now
+        self._unbilled_since: float | None = now
         self._inherited_unread_seconds = state.unread_seconds if state.has_lent_slot else 0.0
         self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
         """The readers of an inherited stream are still reconnecting."""
@@ -96,19 +98,32 @@ class Caller:
     def handle_cancelling_close(self) -> None:
         self.has_closed = True
 
-    def update_presence(self, now: float, *, has_reader: bool) -> bool:
+    def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
         is_consuming = has_reader or self.consumes_without_reader
         if is_consuming != self.is_consuming:
             self.is_consuming, self._unread_since = is_consuming, now
             self._inherited_unread_seconds = 0.0
-        lends_slot = not is_consuming and now >= self._lends_slot_at
+        lends_slot = self._must_lend_slot(now, is_billable=is_consuming and is_billable)
         is_news = (lends_slot and not self.lends_slot) or self.has_closed != self._is_close_recorded
         self.lends_slot, self._is_close_recorded = lends_slot, self.has_closed
         if not is_news and not (lends_slot and now >= self._recorded_at + UNREAD_INTERVAL_SECONDS):
             return False
         self._recorded_at = now
         return True
+
+    def _must_lend_slot(self, now: float, *, is_billable: bool) -> bool:
+        """A reader whose client acknowledges nothing is not billed, so it holds the slot only for its verification."""
+        if is_billable:
+            self._unbilled_since = None
+            return False
+        if self._unbilled_since is None:
+            self._unbilled_since = now
+        if self.consumes_without_reader:  # Its ACKNOWLEDGE is uncommitted, and an UNREAD would revoke it.
+            return False
+        if self.is_consuming:
+            return self.lends_slot or now >= self._unbilled_since + REATTACHMENT_SECONDS
+        return now >= self._lends_slot_at
 
     def get_unread_seconds(self, now: float) -> float:
         return 0.0 if self.is_consuming else self._inherited_unread_seconds + now - self._unread_since

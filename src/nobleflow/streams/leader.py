@@ -327,7 +327,12 @@ class StreamLeader:
             return
         caller, had_lent_slot = self._caller, self._caller.lends_slot
         is_reader_unproven = self.request.is_background and self.state.info and not caller.is_acknowledged
-        if caller.update_presence(now, has_reader=not (self._subscriptions.is_empty or is_reader_unproven)):
+        has_reader = not (self._subscriptions.is_empty or is_reader_unproven)
+        # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
+        is_billable = (
+            self._subscriptions.has_verified_reader or caller.pays_without_reader or not self.state.assignments
+        )
+        if caller.update_presence(now, has_reader=has_reader, is_billable=is_billable):
             lost_at = self._subscriptions.lost_at
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
             self._segment.append_record(
@@ -339,10 +344,7 @@ class StreamLeader:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if caller.lends_slot else -1)
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
-        # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
-        is_verified = self._subscriptions.has_verified_reader or caller.pays_without_reader
-        is_present = caller.is_consuming and (is_verified or not self.state.assignments)
-        self._apply_event(Event.CONSUMER_PRESENT if is_present else Event.CONSUMER_ABSENT, now)
+        self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming and is_billable else Event.CONSUMER_ABSENT, now)
 
     def _release_unread_quota(self) -> None:
         if self._caller.stop_lending_slot():

@@ -102,6 +102,9 @@ class FakeReader:
         self.is_paused = False
         asyncio.get_running_loop().call_soon(self.send_backlog)
 
+    def report_silence(self) -> None:
+        pass
+
     def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
         self._is_closed = True
         asyncio.get_running_loop().call_soon(self._output.release)

@@ -93,7 +93,7 @@ class ClientConnection:
         self._owner = owner
         self._loop = asyncio.get_running_loop()
         self._input = b""
-        self._input_ended_at = 0.0
+        self._input_ended_at: float | None = None
         self._input_waiter: asyncio.Future[None] | None = None
         self._head_parser: HeadParser | None = None
         self._head: RequestHead | None = None
@@ -183,9 +183,11 @@ class ClientConnection:
 
     def compute_reset_wait_seconds(self) -> float:
         """Return the time until a client whose input has ended counts as half-closed and not as closed, or 0."""
-        if self._is_input_ended:
-            return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self._loop.time())
-        return 0.0 if self.transport.is_established() else HALF_CLOSE_SECONDS
+        if self._input_ended_at is None:
+            if self.transport.is_established():
+                return 0.0
+            self._input_ended_at = self._loop.time()  # The FIN is behind unread input.
+        return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self._loop.time())
 
     def send_response(self, response: Response) -> None:
         assert self._head is not None
