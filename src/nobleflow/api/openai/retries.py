@@ -140,11 +140,12 @@ class CallAttempt:
 class _AcceptanceObserver:
     """Implements StreamSink. An error that follows the acceptance is no refusal, because the call has a stream."""
 
-    __slots__ = ("_request", "_sink", "end", "fail", "is_resumable")
+    __slots__ = ("_request", "_sink", "end", "fail", "is_resumable", "verify_client")
 
     def __init__(self, request: Request, sink: StreamSink) -> None:
         self._request, self._sink = request, sink
         self.end, self.fail, self.is_resumable = sink.end, sink.fail, sink.is_resumable
+        self.verify_client = sink.verify_client
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._request.record_refusal = None
