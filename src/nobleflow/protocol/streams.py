@@ -80,6 +80,8 @@ class StreamEnd(Struct, array_like=True, gc=False):
     prompt_token_count: int
     is_withdrawn: bool = False
     """No caller got the receipt. The reservation and its idempotency key are released, so a repeat starts anew."""
+    is_requested: bool = False
+    """A request to cancel ended the stream, and not the absence of its caller."""
 
     @property
     def is_interrupted(self) -> bool:

@@ -320,7 +320,7 @@ class RouterCore:
     def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
         """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
         for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
-            stream.end_stream("cancelled", self._clock.monotonic())
+            stream.cancel_stream(self._clock.monotonic())
 
     def force_close_segment(self, segment_id: SegmentId) -> None:
         self._table.force_close(segment_id)

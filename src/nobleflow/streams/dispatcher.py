@@ -94,7 +94,7 @@ class StreamDispatcher:
             leader.receive_subscribe(process_id, message, now)
         else:
             if message.cancels and leader.state.info:
-                leader.end_stream("cancelled", now)
+                leader.cancel_stream(now)
             # A later leader may have shown a client more than this one knows.
             answer_query = partial(self._answer_confirmed_query, process_id, message)
             self._table.journal.confirm_leadership(parse_receipt(message.receipt).segment_id, answer_query)

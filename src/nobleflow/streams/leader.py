@@ -212,6 +212,11 @@ class StreamLeader:
         elif self._apply_event(Event.END_PROPOSED, now):
             self._propose_end(reason, prompt_token_count, is_withdrawn=self._is_withdrawn)
 
+    def cancel_stream(self, now: float) -> None:
+        """End the stream on a request, after which a repeat of its creation must not start another."""
+        if self._apply_event(Event.END_PROPOSED, now):
+            self._propose_end(End(self._stream_index, "cancelled", 0, self._is_withdrawn, is_requested=True))
+
     def handle_committed_tokens(self) -> None:
         if not self._finish_reason:
             if self._subscriptions.flush_first_tokens():
@@ -294,7 +299,7 @@ class StreamLeader:
         if self.state.info is None:
             return
         if query.cancels:
-            self.end_stream("cancelled", now)
+            self.cancel_stream(now)
         if self._phase is Phase.ENDING:
             self._waiting_queries[query.request_id] = process_id, query
         else:

@@ -92,6 +92,7 @@ class End(StreamRecord, tag=6):
     is_withdrawn: bool = False
     ended_at: float | None = None
     """On the ledger's clock, and never too early. None in a stream of release 0.3.0 or earlier."""
+    is_requested: bool = False
 
 
 class Settled(StreamRecord, tag=7):

@@ -171,7 +171,9 @@ class StreamState:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
             log.epoch, self.ended_at = ENDED_EPOCH, record.ended_at
-            self.end = StreamEnd(record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn)
+            self.end = StreamEnd(
+                record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested
+            )
         else:
             self._apply_reader_record(record)
 

@@ -38,8 +38,9 @@ async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: 
     answer = AnswerSink(request)
     await answer.run_reader(open_reader)
     end = answer.stream_end
-    # The caller has no receipt with which to cancel. Its stream's leader took it for gone, and a repeat starts anew.
-    if new_stream.cancels_on_close and end.reason in ("cancelled", "abandoned") and not end.token_count:
+    # The stream's leader took the caller for gone, and a repeat starts anew.
+    is_caller_lost = end.reason in ("cancelled", "abandoned") and not end.is_requested
+    if new_stream.cancels_on_close and is_caller_lost and not end.token_count:
         raise RequestError("unavailable", "this router lost contact with the stream, which is not charged")
     return answer
 
