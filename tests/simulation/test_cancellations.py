@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
 from tests.simulation.test_billing_readers import WHOLE_ANSWER, create_cluster
 from tests.simulation.test_undelivered_answers import get_wallet_amounts
@@ -27,3 +28,32 @@ def test_cancelled_whole_answer_does_not_start_again(fields, loses_response):
 
     assert client.response.status == 409
     assert (cluster.ledger.list_accepted_receipts(), get_wallet_amounts(cluster)) == ([receipt], (0, 0))
+
+
+def start_stream_with_second_reader(**fields):
+    cluster = create_cluster()
+    caller = cluster.open_stream(router=cluster.routers[0], api="responses", answer_length=190, **fields)
+    cluster.run_until(lambda: caller.token_times)
+    reader = Client(cluster, caller.request, caller.receipt)
+    reader.connect(cluster.routers[1])
+    cluster.advance_time(0.5)
+    return cluster, caller, reader
+
+
+def check_cancellation(cluster, reader, reading_seconds):
+    """The caller has just closed, and `reader` leaves after `reading_seconds`."""
+    cluster.advance_time(reading_seconds)
+    reader.disconnect()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 2)
+
+    end = cluster.query_stream(reader.receipt).end
+    assert (end and end.reason) == ("cancelled" if reading_seconds < CANCELLATION_DELAY_SECONDS else None)
+
+
+@pytest.mark.parametrize("reading_seconds", [0.4, 3])
+def test_close_cancels_unless_another_reader_outlasts_the_delay(reading_seconds):
+    cluster, caller, reader = start_stream_with_second_reader()
+
+    caller.disconnect()
+
+    check_cancellation(cluster, reader, reading_seconds)

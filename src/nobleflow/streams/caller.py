@@ -18,6 +18,7 @@ MIN_INHERITED_WINDOW_SECONDS = 60.0
 
 class Caller:
     __slots__ = (
+        "_closed_at",
         "_inherited_unread_seconds",
         "_is_close_recorded",
         "_lacks_receipt",
@@ -45,7 +46,7 @@ class Caller:
         """The reader that created the stream, until another attaches."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = False
-        self._unread_since = self._recorded_at = now
+        self._unread_since = self._recorded_at = self._closed_at = now
         self._unbilled_since: float | None = now
         self._inherited_unread_seconds = state.unread_seconds if state.has_lent_slot else 0.0
         self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
@@ -68,6 +69,10 @@ class Caller:
         """A background or buffered stream instead waits for a repeat of its request."""
         return self._lacks_receipt and not (self._request.is_background or self._request.is_buffered)
 
+    @property
+    def awaits_cancellation(self) -> bool:
+        return self.has_closed and not self.is_consuming
+
     def set_sole_reader(self, reader_id: int) -> None:
         self._sole_reader_id = reader_id
 
@@ -89,24 +94,27 @@ class Caller:
             self.is_acknowledged = self.is_acknowledgement_committed = False
         return is_revoked
 
-    def handle_reader(self, reader_id: int) -> None:
+    def handle_reader(self, reader_id: int, *, is_new: bool) -> None:
         if reader_id != self._sole_reader_id:
             self._sole_reader_id = None
-        self.has_closed = False
+        self.has_closed &= not is_new
         self._lacks_receipt &= not self.is_acknowledgement_committed
 
-    def handle_cancelling_close(self) -> None:
-        self.has_closed = True
+    def handle_cancelling_close(self, now: float) -> None:
+        if not self.consumes_without_reader:
+            self.has_closed, self._closed_at = True, now
 
     def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
+        if self.is_consuming and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
+            self.has_closed = False  # Another reader has outlasted the close.
         is_consuming = has_reader or self.consumes_without_reader
         if is_consuming != self.is_consuming:
             self.is_consuming, self._unread_since = is_consuming, now
             self._inherited_unread_seconds = 0.0
         lends_slot = self._must_lend_slot(now, is_billable=is_consuming and is_billable)
-        is_news = (lends_slot and not self.lends_slot) or self.has_closed != self._is_close_recorded
-        self.lends_slot, self._is_close_recorded = lends_slot, self.has_closed
+        is_news = (lends_slot and not self.lends_slot) or self.awaits_cancellation != self._is_close_recorded
+        self.lends_slot, self._is_close_recorded = lends_slot, self.awaits_cancellation
         if not is_news and not (lends_slot and now >= self._recorded_at + UNREAD_INTERVAL_SECONDS):
             return False
         self._recorded_at = now

@@ -270,8 +270,9 @@ class StreamLeader:
             return
         # Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
         is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
+        is_new = request.reader_id not in self._subscriptions
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
-            self._caller.handle_reader(request.reader_id)
+            self._caller.handle_reader(request.reader_id, is_new=is_new)
             if not request.is_searching or process_id == self._context.outbox.local_id:
                 if self.state.info and not request.is_buffered:
                     self._acknowledge_receipt(now)
@@ -282,18 +283,20 @@ class StreamLeader:
         self._schedule_checks()
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
+        was_attached = request.reader_id in self._subscriptions
         self._subscriptions.remove_reader(request.reader_id)
         if request.has_missed_receipt and self._caller.is_sole_reader(request.reader_id) and self._phase < Phase.ENDING:
             self._send_receipt(now)  # It finds no reader.
-        if request.cancels and self._subscriptions.is_empty and not self._caller.consumes_without_reader:
-            self._caller.handle_cancelling_close()
+        # Beside another reader, a transport closes the attempt that has lost, and a repeat may follow a resume.
+        if request.cancels and (self._subscriptions.is_empty or (was_attached and not self.request.transport_attempt)):
+            self._caller.handle_cancelling_close(now)
         self._review_consumers(now)
         if self._caller.has_closed:
             self._end_unread_stream(now)
 
     @property
     def has_uncommitted_close(self) -> bool:
-        return self._caller.has_closed and not (self.state.is_closed_by_caller or self.state.end)
+        return self._caller.awaits_cancellation and not (self.state.is_closed_by_caller or self.state.end)
 
     def receive_query(self, process_id: ProcessId, query: Query, now: float) -> None:
         if self.state.info is None:
@@ -342,7 +345,11 @@ class StreamLeader:
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
             self._segment.append_record(
                 Unread(
-                    self._stream_index, caller.has_closed, left_at, lost_at is not None, caller.get_unread_seconds(now)
+                    self._stream_index,
+                    caller.awaits_cancellation,
+                    left_at,
+                    lost_at is not None,
+                    caller.get_unread_seconds(now),
                 )
             )
         if caller.lends_slot != had_lent_slot:

@@ -97,6 +97,9 @@ class Subscriptions:
         """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
         self.vocabulary: Vocabulary | None = None
 
+    def __contains__(self, reader_id: int) -> bool:
+        return reader_id in self._subscriptions
+
     @property
     def is_empty(self) -> bool:
         return not self._subscriptions
