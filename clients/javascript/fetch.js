@@ -212,13 +212,14 @@ class Call {
     this.#init.signal?.removeEventListener("abort", this.#close);
   }
 
-  /** Closing cancels a request only if it has no key, so the close of one whose key was added here must. */
+  /** Closing cancels a request only if it has no key, so the close of one whose key was added here is reported. */
   #close = async () => {
     const needsCancellation = this.#cancelsOnClose && this.#receipt && !this.#isFinished;
     this.#finish();
     this.#closure.abort(this.#init.signal?.reason);
     this.#reader.abort(this.#closure.signal.reason);
     const { urls, idleTimeoutMs, fetch } = this.#pool;
+    this.#headers.set("Nobleflow-Closed", "true");
     for (const routerUrl of needsCancellation ? new Set([this.#failover.routerUrl, ...urls]) : []) {
       const url = `${routerUrl}/v1/streams/${this.#receipt}/cancel`;
       const init = { ...this.#init, method: "POST", headers: this.#headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };

@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.responses import NativeResponse
 from tests.simulation.test_billing_readers import WHOLE_ANSWER, create_cluster
 from tests.simulation.test_undelivered_answers import get_wallet_amounts
 
@@ -55,5 +56,16 @@ def test_close_cancels_unless_another_reader_outlasts_the_delay(reading_seconds)
     cluster, caller, reader = start_stream_with_second_reader()
 
     caller.disconnect()
+
+    check_cancellation(cluster, reader, reading_seconds)
+
+
+@pytest.mark.parametrize("reading_seconds", [0.4, 3])
+def test_close_that_a_transport_reports_has_the_same_effect(reading_seconds):
+    cluster, caller, reader = start_stream_with_second_reader(**TRANSPORT_FIELDS)
+    request = caller.request.encode_http("POST", f"/v1/streams/{caller.receipt}/cancel", {"Nobleflow-Closed": "true"})
+
+    caller.disconnect()
+    NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
 
     check_cancellation(cluster, reader, reading_seconds)

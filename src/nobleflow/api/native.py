@@ -162,6 +162,9 @@ async def resume_stream(request: Request) -> Response | None:
 
 @routes.add("POST", "/v1/streams/{receipt}/cancel")
 async def cancel_stream(request: Request) -> Response:
+    if request.head.headers.get("nobleflow-closed") == "true":  # Our transports report the close of a stream.
+        await query_stream(request, *authorize_stream(request), reports_close=True)
+        return Response(204, {})
     summary, _ = await query_stream(request, *authorize_stream(request), cancels=True)
     assert summary.end is not None, f"receipt={summary.info.receipt}: the answer to a cancellation has no end"
     return build_json_response({"receipt": summary.info.receipt, **_describe_end(summary.end)})

@@ -326,6 +326,7 @@ async def query_stream(
     cancels: bool = False,
     includes_prompt: bool = False,
     deletes: bool = False,
+    reports_close: bool = False,
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()
@@ -335,7 +336,13 @@ async def query_stream(
             answer.set_result((result, process_id))
 
     request.context.stream_service.query_stream(
-        receipt, wallet_id, receive_answer, cancels=cancels, includes_prompt=includes_prompt, deletes=deletes
+        receipt,
+        wallet_id,
+        receive_answer,
+        cancels=cancels,
+        includes_prompt=includes_prompt,
+        deletes=deletes,
+        reports_close=reports_close,
     )
     result, process_id = await answer
     if isinstance(result, RequestError):

@@ -115,9 +115,10 @@ class OpenAiCall:
         return self._build_request(method, router_url + path, timeout_seconds, query, body)
 
     def list_cancellations(self) -> Iterator[httpx2.Request]:
-        """After its first token, a router takes the close of a stream with a key for a failure, not a cancellation."""
+        """After its first token, a router takes the close of a stream with a key for a failure, so it is reported."""
         if self._cancels_on_close and self._receipt and not self.is_finished:
             self.is_finished = True
+            self._headers["Nobleflow-Closed"] = "true"
             for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
                 cancel_url = f"{url}/v1/streams/{self._receipt}/cancel"
                 yield self._build_request("POST", cancel_url, self._pool.idle_timeout_seconds)

@@ -70,9 +70,10 @@ class StreamServicePort(Protocol):
         cancels: bool = False,
         includes_prompt: bool = False,
         deletes: bool = False,
+        reports_close: bool = False,
     ) -> None:
         """Call back with the summary and the id of the process that answered, the leader if the stream is open.
 
         With `cancels`, the answer comes once the stream has ended. `deletes` needs an ended stream, and its answer is
-        `not_found` once the deletion is durable.
+        `not_found` once the deletion is durable. `reports_close` cancels as the close of an OpenAI request does.
         """

@@ -67,7 +67,7 @@ class StreamLeader:
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
         self._waiting_queries: dict[int, tuple[ProcessId, Query]] = {}
-        """By request id, those that the proposed END will answer."""
+        """By request id, those that wait for a proposed END or UNREAD."""
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
@@ -146,8 +146,7 @@ class StreamLeader:
             self._handoff.handle_committed_end(now)
             self._subscriptions.publish_update()
             self._settle_credits(now)
-            for process_id, query in self._waiting_queries.values():
-                self.receive_query(process_id, query, now)
+            self._answer_waiting_queries(now)
         elif type(record) is Settled:
             if self._paid_amount is not None and not record.is_refused:
                 self._handoff.report_payment(self._paid_amount)
@@ -158,6 +157,7 @@ class StreamLeader:
             self._review_consumers(now)
         elif type(record) is Unread:
             self._review_consumers(now)
+            self._answer_waiting_queries(now)
 
     # Timers.
 
@@ -303,11 +303,19 @@ class StreamLeader:
             return
         if query.cancels:
             self.cancel_stream(now)
-        if self._phase is Phase.ENDING:
+        elif query.reports_close and query.request_id not in self._waiting_queries:
+            self._caller.handle_cancelling_close(now)
+            self._review_consumers(now)
+        if self._phase is Phase.ENDING or (query.reports_close and self.has_uncommitted_close):
             self._waiting_queries[query.request_id] = process_id, query
         else:
+            self._waiting_queries.pop(query.request_id, None)
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
+
+    def _answer_waiting_queries(self, now: float) -> None:
+        for process_id, query in list(self._waiting_queries.values()):
+            self.receive_query(process_id, query, now)
 
     def _send_receipt(self, now: float) -> None:
         """That of a background stream waits for ACKNOWLEDGE, without which a later leader would not run the stream."""

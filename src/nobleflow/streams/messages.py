@@ -59,6 +59,8 @@ class Query(RelayMessage, tag="r_query"):
     includes_prompt: bool = False
     deletes: bool = False
     """Only for an ended stream. The answer is `not_found`, once two routers have stored the deletion."""
+    reports_close: bool = False
+    """It has the effect of `Unsubscribe.cancels`."""
 
 
 class ReaderUpdate(RelayMessage, tag="r_update"):

@@ -104,10 +104,11 @@ class ReaderRegistry:
         cancels: bool,
         includes_prompt: bool,
         deletes: bool,
+        reports_close: bool,
         is_local: bool,
     ) -> None:
         now = self._clock.monotonic()
-        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt, deletes)
+        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt, deletes, reports_close)
         query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
         self._queries[message.request_id] = query
         if is_local:

@@ -66,6 +66,7 @@ class StreamService:
         cancels: bool = False,
         includes_prompt: bool = False,
         deletes: bool = False,
+        reports_close: bool = False,
     ) -> None:
         self._reader_registry.start_query(
             receipt,
@@ -74,6 +75,7 @@ class StreamService:
             cancels=cancels,
             includes_prompt=includes_prompt,
             deletes=deletes,
+            reports_close=reports_close,
             is_local=self._dispatcher.can_answer(receipt),
         )
 

@@ -188,6 +188,7 @@ class FakeStreamService:
         cancels: bool = False,
         includes_prompt: bool = False,
         deletes: bool = False,
+        reports_close: bool = False,
     ) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):
