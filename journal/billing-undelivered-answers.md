@@ -69,7 +69,7 @@ cancelled at once, because nobody can ever return to it.
 
 The independent check then pressed Stop and Regenerate within those 2 s, and got the 402 again. Cancelling at once
 would have broken the resume loop, and still raced with the settlement. A 429 would not help a client without retries.
-So a keyless OpenAI request that only open reservations block rereads the wallet every 0.2 s for 2.75 s, at most four
+So an OpenAI request that only open reservations block rereads the wallet every 0.2 s for 2.75 s, at most four
 per wallet and process. The cost is a slower 402 for a wallet whose credits are really in use.
 
 The 2 s are not journaled. A takeover inside them leaves the stream to the resume window, which delays the release of

@@ -69,3 +69,19 @@ def test_close_that_a_transport_reports_has_the_same_effect(reading_seconds):
     NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
 
     check_cancellation(cluster, reader, reading_seconds)
+
+
+@pytest.mark.parametrize("fields", [{"idempotency_key": "key"}, {"is_background": True}])
+@pytest.mark.parametrize("max_tokens", [100, None])
+def test_any_openai_request_waits_for_the_credits_of_a_closed_one(fields, max_tokens):
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("small", 110)
+    common_fields = {"router": cluster.routers[0], "api": "responses", "wallet_id": "small", "answer_length": 50}
+    first_client = cluster.open_stream(max_tokens=100, **common_fields)
+    cluster.run_until(lambda: first_client.token_times)
+    first_client.disconnect()
+
+    client = cluster.open_stream(max_tokens=max_tokens, **common_fields, **fields)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert (client.error, client.end) == (None, ("stop", 50))

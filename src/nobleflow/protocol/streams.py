@@ -47,6 +47,8 @@ class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):
     fingerprint_digest: bytes = b""
     context_tokens: int = 0
     """Both are those of the model's entry at acceptance. They are unset in journal formats 1 and 2."""
+    may_follow_close: bool = False
+    """OpenAI's protocol. The request waits for the credits that the close of an earlier one may release."""
 
     @property
     def may_be_repeat(self) -> bool:

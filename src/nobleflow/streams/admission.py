@@ -25,7 +25,7 @@ from nobleflow.streams.records import Intent, Open, Reject
 from nobleflow.streams.request_queue import RequestQueue
 from nobleflow.streams.segment_allocator import SegmentAllocator
 from nobleflow.streams.segments import Segment
-from nobleflow.streams.wallet_precheck import WalletPrecheck, may_follow_cancellation
+from nobleflow.streams.wallet_precheck import WalletPrecheck
 
 _SLOW_LEDGER_SECONDS = 0.3
 """A higher latency causes hedges and keeps more requests pending. Neither may lead to further calls."""
@@ -59,7 +59,8 @@ class _PendingRequest:
     reader: Reader
     segment: Segment
     intent: Intent
-    is_prechecked: bool
+    has_waited: bool
+    """For the credits of a closed request."""
     step: _Step = _Step.HOLDING
     reserved_credits: int = 0
 
@@ -135,11 +136,14 @@ class Admission:
         else:
             self._queue.add_request(request, reader, self._context.clock.monotonic())
 
-    def _start_request(self, request: NewStream, reader: Reader) -> None:
+    def _start_request(self, request: NewStream, reader: Reader, *, is_key_unknown: bool = False) -> None:
+        """A repeat must reach its stream before that is cancelled, so it waits for credits only with an unknown key."""
         if self._needs_precheck(request) and self._check_process() is None:
-            self._precheck.check_request(request, partial(self._receive_precheck, request, reader))
+            may_wait = request.may_follow_close and (is_key_unknown or not request.may_be_repeat)
+            callback = partial(self._receive_precheck, request, reader, may_wait)
+            self._precheck.check_request(request, callback, may_wait=may_wait)
         else:
-            self._hold_slot(request, reader, is_prechecked=False)
+            self._hold_slot(request, reader, has_waited=False)
 
     def _needs_precheck(self, request: NewStream) -> bool:
         if request.wallet_id in self._precheck.refused_wallet_ids:
@@ -151,14 +155,19 @@ class Admission:
         is_ledger_slow = max(ledger.get_latency_seconds(), ledger.get_outage_seconds()) > _SLOW_LEDGER_SECONDS
         return not is_ledger_slow and not self._holds.is_denial_certain(request, now)
 
-    def _receive_precheck(self, request: NewStream, reader: Reader, refusal: ReserveStatus | None) -> None:
+    def _receive_precheck(
+        self, request: NewStream, reader: Reader, has_waited: bool, refusal: ReserveStatus | None
+    ) -> None:
         if refusal is not None:
             self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
-            self._refuse_new_request(request, reader, RequestError(*_LEDGER_REFUSALS[refusal]))
+            if _must_wait_for_credits(request, refusal, has_waited=has_waited):
+                self._find_key(request, reader, partial(self._start_request, request, reader, is_key_unknown=True))
+            else:
+                self._refuse_new_request(request, reader, RequestError(*_LEDGER_REFUSALS[refusal]))
         elif not reader.is_closed:
-            self._hold_slot(request, reader, is_prechecked=True)
+            self._hold_slot(request, reader, has_waited=has_waited)
 
-    def _hold_slot(self, request: NewStream, reader: Reader, *, is_prechecked: bool) -> None:
+    def _hold_slot(self, request: NewStream, reader: Reader, *, has_waited: bool) -> None:
         now = self._context.clock.monotonic()
         if error := self._check_process() or self._context.prompt_quota.check_request(request):
             self._refuse_new_request(request, reader, error)
@@ -166,7 +175,7 @@ class Admission:
             self._refuse_new_request(request, reader, _describe_denial(request.model))
         else:
             segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
-            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, is_prechecked)
+            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, has_waited)
             self._window_claims.add(intent.receipt, now)
             self._holds.start_hold(intent.receipt, request, now)
 
@@ -196,7 +205,7 @@ class Admission:
         self._window_claims.discard(intent.receipt)
         request = pending.request
         # Such a request gets a partial reservation only after the precheck, which waits for a cancellation's credits.
-        must_precheck_partial = may_follow_cancellation(request) and not pending.is_prechecked
+        must_precheck_partial = request.may_follow_close and not pending.has_waited
         operation = Reserve(
             intent.receipt,
             request.wallet_id,
@@ -226,12 +235,8 @@ class Admission:
             pending.segment.stop_accepting_streams()
         if result.status in _WALLET_REFUSALS:
             self._precheck.record_refusal(pending.request.wallet_id, now)
-            if (
-                result.status != "unauthorized"
-                and may_follow_cancellation(pending.request)
-                and not pending.is_prechecked
-            ):
-                self._start_request(pending.request, pending.reader)
+            if _must_wait_for_credits(pending.request, result.status, has_waited=pending.has_waited):
+                self._start_request(pending.request, pending.reader, is_key_unknown=True)
                 return
         self._answer_request(pending.reader, result)
 
@@ -264,21 +269,26 @@ class Admission:
 
     def _refuse_new_request(self, request: NewStream, reader: Reader, error: RequestError) -> None:
         """A repeat needs neither a slot nor credits, and a refusal would hide a stream that is already billed."""
-        key = request.idempotency_key
-        if key is None or request.replaces_idempotency_key or error.code in ("unavailable", "unauthorized"):
+        if error.code in ("unavailable", "unauthorized"):
             self._fail_request(reader, error)
         else:
-            lookup = FindIdempotencyKey(request.wallet_id, key, request.request_hash)
-            self._context.ledger.reserve(lookup, partial(self._receive_lookup, reader, error))
+            self._find_key(request, reader, partial(self._fail_request, reader, error))
+
+    def _find_key(self, request: NewStream, reader: Reader, handle_unknown_key: Callable[[], None]) -> None:
+        if request.idempotency_key is None or request.replaces_idempotency_key:
+            handle_unknown_key()
+        else:
+            lookup = FindIdempotencyKey(request.wallet_id, request.idempotency_key, request.request_hash)
+            self._context.ledger.reserve(lookup, partial(self._receive_lookup, reader, handle_unknown_key))
 
     def _shed_request(self, request: NewStream, reader: Reader) -> None:
         """Without a lookup, only a request that cannot be a repeat may be told that it has no stream."""
         code: ErrorCode = "unavailable" if request.may_be_repeat else "overloaded"
         self._fail_request(reader, RequestError(code, "the ledger is overloaded"))
 
-    def _receive_lookup(self, reader: Reader, error: RequestError, result: ReserveResult) -> None:
+    def _receive_lookup(self, reader: Reader, handle_unknown_key: Callable[[], None], result: ReserveResult) -> None:
         if result.status == "unknown_key":
-            self._fail_request(reader, error)
+            handle_unknown_key()
         else:
             self._answer_request(reader, result)
 
@@ -291,6 +301,10 @@ class Admission:
     def _fail_request(self, reader: Reader, error: RequestError) -> None:
         increment_count(self._context.metrics.refusal_counts, error.code)
         reader.fail(error)
+
+
+def _must_wait_for_credits(request: NewStream, refusal: ReserveStatus, *, has_waited: bool) -> bool:
+    return request.may_follow_close and not has_waited and refusal != "unauthorized"
 
 
 def _describe_denial(model: str) -> RequestError:

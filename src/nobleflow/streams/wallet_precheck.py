@@ -54,9 +54,9 @@ class WalletPrecheck:
     def get_unchecked_hold_limit(self, stream_count: int, now: float) -> int:
         return int(_UNCHECKED_HOLDS_PER_STREAM * stream_count) + (now > self._last_refusal_at + _CALM_SECONDS)
 
-    def check_request(self, request: NewStream, callback: PrecheckCallback) -> None:
+    def check_request(self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool) -> None:
         """Call back with the refusal that a reservation would get, or None."""
-        deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS
+        deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
         self._queue_checks(request.wallet_id, [_Check(request, callback, deadline)])
 
     def check_timeouts(self, now: float) -> None:
@@ -88,16 +88,10 @@ class WalletPrecheck:
     def _can_wait(self, check: _Check, wallet: WalletInfo) -> bool:
         request = check.request
         return (
-            may_follow_cancellation(request)
-            and wallet.balance >= _get_required_credits(request)
+            wallet.balance >= _get_required_credits(request)
             and self._clock.monotonic() < check.deadline
             and len(self._waiting_checks.get(request.wallet_id, ())) < _MAX_WAITING_REQUESTS_PER_WALLET
         )
-
-
-def may_follow_cancellation(request: NewStream) -> bool:
-    """An SDK's repeat does not count: it must reach its earlier stream before that one is cancelled."""
-    return request.cancels_on_close and not request.may_be_repeat
 
 
 def _get_required_credits(request: NewStream) -> int:

@@ -75,6 +75,7 @@ class CallAttempt:
         request = self._request
         stream_service, headers = request.context.stream_service, request.head.headers
         attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
+        new_stream.may_follow_close = True
         if not new_stream.is_background:
             new_stream.is_buffered = not is_streaming
             new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
