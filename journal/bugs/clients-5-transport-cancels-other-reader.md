@@ -22,8 +22,8 @@ Cancelling at once if there is no other reader would break a resume within the 2
 
 ## Test
 
-`test_close_that_a_transport_reports_has_the_same_effect` in `tests/simulation/test_cancellations.py`, and
-`test_close_spares_a_stream_with_another_reader` in `tests/integration/test_transport_billing.py`.
+`test_close_that_a_transport_reports_has_the_same_effect` in `tests/simulation/test_cancellations.py`, and for both
+languages `test_closing_a_stream_cancels_it_unless_the_caller_can_resume` in `tests/unit/client/test_openai_transport.py`.
 
 ## Cost
 

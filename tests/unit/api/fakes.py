@@ -142,6 +142,7 @@ class FakeStreamService:
 
     def __init__(self) -> None:
         self.streams: list[FakeStream] = []
+        self.closed_receipts: list[str] = []
         self.answer: list[str] = []
         self.end_reason: str | None = None
         self.refusal: RequestError | None = None
@@ -194,7 +195,9 @@ class FakeStreamService:
         if isinstance(stream, RequestError):
             callback(stream, 0)
             return
-        if cancels:
+        if reports_close:
+            self.closed_receipts.append(receipt)
+        if cancels or reports_close:
             stream.finish("cancelled")
         assignments = [Assignment(1, "worker-1", 0, "first", UNIX_TIME)]
         summary = StreamSummary(stream.info, assignments, len(stream.texts), stream.end, False)
