@@ -155,3 +155,49 @@ def test_resume_window_ends_although_leaders_and_members_change_more_often(monke
         cluster.advance_time(3)
 
     assert end.reason == "abandoned" and cluster.events.now > left_at + 60
+
+
+def kill_leader(cluster):
+    [leader] = [process for process in cluster.list_processes() if process.core.get_load().stream_count]
+    leader.router.kill()
+
+
+def measure_resume_window(cluster, client, left_at):
+    cluster.run_until(lambda: cluster.query_stream(client.receipt).end, 120, step_seconds=1)
+    assert cluster.query_stream(client.receipt).end.reason == "abandoned"
+    return cluster.events.now - left_at
+
+
+def test_change_of_leader_does_not_restart_the_resume_window():
+    cluster = SimulatedCluster(config=CoreConfig(resume_window_seconds=30)).start(worker_count=1)
+    client = cluster.open_stream(answer_length=500)
+    cluster.run_until(lambda: client.token_times)
+    client.disconnect()
+    left_at = cluster.events.now
+    cluster.advance_time(22)
+
+    kill_leader(cluster)
+    cluster.advance_time(2)
+
+    assert 30 < measure_resume_window(cluster, client, left_at) < 37
+
+
+def test_reader_that_returned_and_got_no_token_has_a_whole_resume_window_under_a_new_leader():
+    cluster = SimulatedCluster(config=CoreConfig(resume_window_seconds=70)).start()
+    cluster.add_worker(router=cluster.routers[1], slot_count=1, decode_tokens_per_second=10)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=150)
+    cluster.run_until(lambda: client.token_times)
+    client.disconnect()
+    cluster.advance_time(32)
+    cluster.open_stream(router=cluster.routers[1], answer_length=199)
+    cluster.advance_time(1)
+    client.connect(cluster.routers[0])
+    cluster.run_until(lambda: client.response.status == 200, step_seconds=0.001)
+
+    cluster.routers[0].kill()
+    client.disconnect()
+    left_at = cluster.events.now
+    cluster.advance_time(2)
+
+    assert measure_resume_window(cluster, client, left_at) > 70

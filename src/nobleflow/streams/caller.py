@@ -10,16 +10,17 @@ CANCELLATION_DELAY_SECONDS = 2.0
 """How long a caller that closed its request has to resume it."""
 REATTACHMENT_SECONDS = 3.0
 """Longer than a reader searches, so a caller that is still connected can reach a new leader."""
-UNREAD_INTERVAL_SECONDS = 30.0
+UNREAD_INTERVAL_SECONDS = 5.0
 """A change of leader lengthens the resume window by up to this."""
-MIN_INHERITED_WINDOW_SECONDS = 60.0
-"""A return has no record before its first token, so a new leader waits for as long as our clients retry."""
+MIN_INHERITED_WINDOW_SECONDS = 5.0
+"""A client that tried to return while the stream had no leader needs time for its next attempt."""
 
 
 class Caller:
     __slots__ = (
         "_closed_at",
         "_inherited_unread_seconds",
+        "_is_absence_recorded",
         "_is_close_recorded",
         "_lacks_receipt",
         "_lends_slot_at",
@@ -27,6 +28,7 @@ class Caller:
         "_request",
         "_sole_reader_id",
         "_unbilled_since",
+        "_uncommitted_return_count",
         "_unread_since",
         "has_closed",
         "is_acknowledged",
@@ -48,7 +50,10 @@ class Caller:
         self.is_consuming = self.lends_slot = False
         self._unread_since = self._recorded_at = self._closed_at = now
         self._unbilled_since: float | None = now
-        self._inherited_unread_seconds = state.unread_seconds if state.has_lent_slot else 0.0
+        self._inherited_unread_seconds = state.elapsed_window_seconds
+        self._is_absence_recorded = self._inherited_unread_seconds > 0
+        """The last UNREAD, which may be uncommitted, would shorten the resume window at a later leader."""
+        self._uncommitted_return_count = 0
         self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
         """The readers of an inherited stream are still reconnecting."""
 
@@ -72,6 +77,10 @@ class Caller:
     @property
     def awaits_cancellation(self) -> bool:
         return self.has_closed and not self.is_consuming
+
+    @property
+    def awaits_return_record(self) -> bool:
+        return self._is_absence_recorded or self._uncommitted_return_count > 0
 
     def set_sole_reader(self, reader_id: int) -> None:
         self._sole_reader_id = reader_id
@@ -118,7 +127,19 @@ class Caller:
         if not is_news and not (lends_slot and now >= self._recorded_at + UNREAD_INTERVAL_SECONDS):
             return False
         self._recorded_at = now
+        self._is_absence_recorded |= self.get_unread_seconds(now) > 0
         return True
+
+    def record_return(self) -> bool:
+        """Return whether a later leader needs a RESUME to allow the whole resume window."""
+        if not (self.is_consuming and self._is_absence_recorded):
+            return False
+        self._is_absence_recorded = False
+        self._uncommitted_return_count += 1
+        return True
+
+    def handle_committed_return(self) -> None:
+        self._uncommitted_return_count -= 1
 
     def _must_lend_slot(self, now: float, *, is_billable: bool) -> bool:
         """A reader whose client acknowledges nothing is not billed, so it holds the slot only for its verification."""

@@ -19,7 +19,7 @@ from nobleflow.streams.context import LeaderContext, RecordSink
 from nobleflow.streams.messages import Query, QueryResult, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.phases import TRANSITIONS, Event, Phase
-from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Settled, Unread
+from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Resume, Settled, Unread
 from nobleflow.streams.settlement import build_settlement
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.subscriptions import Subscriptions
@@ -155,6 +155,10 @@ class StreamLeader:
             self._caller.handle_committed_acknowledgement()
             self._send_receipt(now)
             self._review_consumers(now)
+        elif type(record) is Resume:
+            self._caller.handle_committed_return()
+            if not self._must_withhold_stream():
+                self._subscriptions.publish_update()
         elif type(record) is Unread:
             self._review_consumers(now)
             self._answer_waiting_queries(now)
@@ -268,8 +272,7 @@ class StreamLeader:
         if self._is_withdrawn:
             self._subscriptions.answer_request(process_id, request, now, is_withheld=self.state.end is None)
             return
-        # Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
-        is_withheld = not (request.is_buffered or self._caller.is_acknowledgement_committed or self.state.end)
+        is_withheld = not request.is_buffered and self._must_withhold_stream()
         is_new = request.reader_id not in self._subscriptions
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
             self._caller.handle_reader(request.reader_id, is_new=is_new)
@@ -281,6 +284,14 @@ class StreamLeader:
                 self._segment.watch_tokens(self)
             self._review_consumers(now)
         self._schedule_checks()
+
+    def _must_withhold_stream(self) -> bool:
+        """Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
+
+        Until RESUME commits, a later leader would not allow the reader a whole resume window.
+        """
+        caller = self._caller
+        return not self.state.end and (caller.awaits_return_record or not caller.is_acknowledgement_committed)
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
         was_attached = request.reader_id in self._subscriptions
@@ -360,6 +371,9 @@ class StreamLeader:
                     caller.get_unread_seconds(now),
                 )
             )
+        if caller.record_return():
+            self._segment.append_record(Resume(self._stream_index))
+            self._context.outbox.request_proposal()
         if caller.lends_slot != had_lent_slot:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if caller.lends_slot else -1)
         is_lent = caller.lends_slot and self.state.has_lent_slot

@@ -66,6 +66,10 @@ class Unread(StreamRecord, tag=11):
     """How much of the resume window has passed. The record is repeated, so a new leader needs no shared clock."""
 
 
+class Resume(StreamRecord, tag=12):
+    """A reader has returned, which resets the `unread_seconds` of the last UNREAD. Since journal format 4."""
+
+
 class TextTokens(StreamRecord, tag=5):
     """Only in journal format 1."""
 
@@ -101,7 +105,7 @@ class Settled(StreamRecord, tag=7):
     is_payment_withheld: bool = False
 
 
-Record = Intent | Open | Accept | Reject | Acknowledge | Assign | Unread | TextTokens | Tokens | End | Settled
+Record = Intent | Open | Accept | Reject | Acknowledge | Assign | Unread | Resume | TextTokens | Tokens | End | Settled
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode

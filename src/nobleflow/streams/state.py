@@ -18,6 +18,7 @@ from nobleflow.streams.records import (
     Open,
     Record,
     Reject,
+    Resume,
     Settled,
     TextTokens,
     Tokens,
@@ -27,7 +28,7 @@ from nobleflow.streams.records import (
 from nobleflow.streams.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
-Transition = Accept | Acknowledge | Assign | Unread | End
+Transition = Accept | Acknowledge | Assign | Unread | Resume | End
 
 
 class StreamListener(Protocol):
@@ -66,9 +67,10 @@ decode_archived_digest = msgspec.msgpack.Decoder(_ArchivedDigest).decode
 
 
 class StreamState:
-    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN, UNREAD and TOKENS, END and SETTLED. REJECT may replace ACCEPT."""
+    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN, UNREAD, RESUME and TOKENS, END and SETTLED. REJECT may replace ACCEPT."""
 
     __slots__ = (
+        "_is_resumed",
         "_unread_at",
         "accepted_at",
         "assignments",
@@ -92,7 +94,7 @@ class StreamState:
         """The records that a snapshot must replay, each after the token count at which it was applied."""
         self.info: StreamInfo | None = None
         self.accepted_at = 0.0
-        self.is_acknowledged = self.is_closed_by_caller = False
+        self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
         self.unread_seconds = 0.0
@@ -111,6 +113,11 @@ class StreamState:
     @property
     def has_lent_slot(self) -> bool:
         return self._unread_at == (self.epoch, self.token_count)
+
+    @property
+    def elapsed_window_seconds(self) -> float:
+        """A lower bound for the part of the resume window that has passed."""
+        return self.unread_seconds if self.has_lent_slot and not self._is_resumed else 0.0
 
     @property
     def awaits_acknowledgement(self) -> bool:
@@ -186,13 +193,15 @@ class StreamState:
         self.token_log.row.token_count = token_count
 
     def _apply_reader_record(self, record: Transition) -> None:
-        """ACKNOWLEDGE and UNREAD can repeat without limit, and the last one of each decides."""
+        """ACKNOWLEDGE, UNREAD and RESUME can repeat without limit, and the last one of each decides."""
         self.history[:-1] = [entry for entry in self.history[:-1] if type(entry[1]) is not type(record)]
         if type(record) is Unread:
             record_reader_departure(self.token_log.row, record)
-            self.unread_seconds = record.unread_seconds
+            self.unread_seconds, self._is_resumed = record.unread_seconds, False
             self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
             self.is_acknowledged &= not self.opening.request.is_background
+        elif type(record) is Resume:
+            self._is_resumed = True
         else:
             self.is_acknowledged = True
 
