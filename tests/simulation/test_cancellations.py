@@ -85,3 +85,24 @@ def test_any_openai_request_waits_for_the_credits_of_a_closed_one(fields, max_to
     cluster.run_until(lambda: client.is_finished)
 
     assert (client.error, client.end) == (None, ("stop", 50))
+
+
+def test_repeat_is_not_told_of_a_lost_quorum_if_the_first_attempt_is_withdrawn(monkeypatch):
+    cluster = create_cluster()
+    process = cluster.routers[0].processes[0]
+    reserve = process.core._ledger.reserve
+
+    def delay_result(operation, callback):
+        reserve(operation, lambda result: process.machine.call_later(0.3, callback, result))
+
+    monkeypatch.setattr(process.core._ledger, "reserve", delay_result)
+    fields = {"answer_length": 5, "idempotency_key": "key"}
+    first_client = cluster.open_stream(router=cluster.routers[0], **fields)
+    cluster.run_until(cluster.ledger.count_open_reservations, step_seconds=0.005)
+    client = cluster.open_stream(router=cluster.routers[1], **fields)
+    cluster.advance_time(0.05)
+
+    first_client.disconnect()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert "withdrawn" in client.responses[0].error.message and client.end == ("stop", 5)

@@ -47,6 +47,9 @@ class EndedStreams:
         elif item_state == "nonexistent":
             message = "the stream's journal has closed without it"
             send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
+        elif self._is_rejected(key):
+            message = "the request of this receipt was withdrawn before its acceptance"
+            send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
         elif item_state == "deleted":
             if not is_deletion(request) or journal.delete_archive_item(*key):
                 send(process_id, build_not_found(request))
@@ -65,6 +68,10 @@ class EndedStreams:
             self._send_answer(process_id, request, copy)
         else:
             self._read_item(key, process_id, request)
+
+    def _is_rejected(self, key: StreamKey) -> bool:
+        segment = self._table.segments.get(key.segment_id)
+        return segment is not None and key.stream_index in segment.rejected_indexes
 
     def _is_serving(self, key: StreamKey) -> bool:
         return self._table.journal.get_phase(key.segment_id) in ("active", "closed")

@@ -56,6 +56,8 @@ class Segment:
         """The leaders that wait for tokens to commit."""
         self.intents: dict[int, Intent] = {}
         """Those without an OPEN or a REJECT."""
+        self.rejected_indexes: set[int] = set()
+        """Those of the REJECT records that this process has applied. A snapshot omits them."""
         self.searcher_ids: set[ProcessId] = set()
         """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
@@ -186,6 +188,9 @@ class Segment:
 
     def remove_intent(self, stream_index: int) -> None:
         self.intents.pop(stream_index, None)
+
+    def record_rejection(self, stream_index: int) -> None:
+        self.rejected_indexes.add(stream_index)
 
     def add_intent(self, intent: Intent) -> None:
         self.intents[intent.stream_index] = intent

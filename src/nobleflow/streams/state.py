@@ -216,6 +216,8 @@ class SegmentObserver(Protocol):
 
     def remove_intent(self, stream_index: int) -> None: ...
 
+    def record_rejection(self, stream_index: int) -> None: ...
+
     def handle_opened_stream(self, stream: StreamState) -> None: ...
 
     def add_stream(self, opening: Open) -> StreamState: ...
@@ -241,6 +243,7 @@ def _apply_opening(streams: dict[int, StreamState], record: Open, observer: Segm
 
 def _apply_rejection(streams: dict[int, StreamState], record: Reject, observer: SegmentObserver) -> None:
     observer.remove_intent(record.stream_index)
+    observer.record_rejection(record.stream_index)
     if rejected := streams.get(record.stream_index):
         assert rejected.info is None, f"{record} follows the stream's acceptance"
         observer.remove_stream(record.stream_index)
