@@ -13,14 +13,14 @@ Routers share no clock, so a new leader dated every inherited epoch 300 s back.
 
 ## Fix
 
-The epoch's age comes from the time in its ASSIGN. That is another router's date, so it is bounded by durations that
-need none. The lower bound is the time that the journaled tokens need at the limit, plus the time without a leader, the
-recorded time without a reader and 3 s. The upper bound adds the resume window to the first of these.
+A member notes on its monotonic clock when it applies an ASSIGN, and as a new leader takes the epoch's age from that. A
+member that has restarted learns of the epoch late, so the age has a lower bound: the time that the journaled tokens
+need at the limit, plus the time without a leader, the recorded time without a reader and 3 s.
 
 ## Failed attempts and rejected options
 
-The date alone would quarantine correct workers when clocks differ. The lower bound alone is too low after several short
-leaderships without a token.
+The first fix took the age from the date in ASSIGN, so a new leader whose date was ahead still allowed the whole resume
+window. The lower bound alone is too low after several short leaderships without a token.
 
 ## Test
 
@@ -33,5 +33,6 @@ Not measured.
 
 ## What remains
 
-Doubt favors the worker. If the new leader's date is ahead, the epoch gains that much, up to the resume window. A leader
-that has heard no other since its own restart cannot bound the outage, so it still allows the whole window.
+A leader that has heard no other since its own restart, as after a restart of all routers, allows the tokens of one
+resume window. Without trusting a date it cannot know how long the outage was, and a correct worker may have decoded
+throughout. A lower allowance would quarantine that worker.

@@ -91,8 +91,10 @@ def test_limit_on_control_tokens_covers_the_whole_epoch(monkeypatch, kills_leade
     assert (client.token_ids == answer) == is_valid
 
 
-def test_speed_limit_applies_after_a_takeover():
+@pytest.mark.parametrize("clock_offset_seconds", [-86_400, 0])
+def test_speed_limit_applies_after_a_takeover(clock_offset_seconds):
     cluster = create_cluster_with_empty_answers(0)
+    cluster.routers[0].processes[0].machine.unix_offset_seconds += clock_offset_seconds
     [worker] = cluster.workers
     client = cluster.open_stream(router=cluster.routers[0], answer_length=30_000, max_tokens=30_000)
     cluster.run_until(lambda: client.token_ids)

@@ -205,6 +205,9 @@ class Segment:
             opening.receipt, opening.request.model, opening.request.vocabulary_digest
         )
 
+    def handle_assignment(self, stream: StreamState) -> None:
+        stream.epoch_known_at = self._table.context.clock.monotonic()
+
     def add_stream(self, opening: Open) -> StreamState:
         index = opening.stream_index
         state = self.streams[index] = StreamState(opening, self._table.context.token_store)

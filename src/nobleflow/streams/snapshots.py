@@ -61,6 +61,7 @@ def restore_parts(parts: Sequence[bytes], segment: SegmentObserver) -> None:
         stream = segment.add_stream(snapshot.opening)
         stream.token_log.load_tokens(snapshot.text_lines, snapshot.token_ids)
         stream.replay_history(snapshot.history)
+        segment.handle_assignment(stream)
         for name, value in zip(_TIMING_FIELDS, snapshot.timing, strict=False):
             setattr(stream.token_log.row, name, value)
         segment.handle_opened_stream(stream)

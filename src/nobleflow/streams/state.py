@@ -77,6 +77,7 @@ class StreamState:
         "end",
         "ended_at",
         "epoch",
+        "epoch_known_at",
         "history",
         "info",
         "is_acknowledged",
@@ -100,6 +101,8 @@ class StreamState:
         self.unread_seconds = 0.0
         self.assignments: list[Assignment] = []
         self.epoch = 0
+        self.epoch_known_at = 0.0
+        """When this process applied the last ASSIGN or a snapshot with it, on its monotonic clock. Not replicated."""
         self.prompt_token_count = 0
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
@@ -220,6 +223,8 @@ class SegmentObserver(Protocol):
 
     def handle_opened_stream(self, stream: StreamState) -> None: ...
 
+    def handle_assignment(self, stream: StreamState) -> None: ...
+
     def add_stream(self, opening: Open) -> StreamState: ...
 
     def remove_stream(self, stream_index: int) -> None: ...
@@ -265,6 +270,11 @@ def _apply_transition(streams: dict[int, StreamState], record: Transition, obser
         stream.listener.handle_committed_record(record)
 
 
+def _apply_assignment(streams: dict[int, StreamState], record: Assign, observer: SegmentObserver) -> None:
+    observer.handle_assignment(streams[record.stream_index])
+    _apply_transition(streams, record, observer)
+
+
 def _apply_settlement(streams: dict[int, StreamState], record: Settled, observer: SegmentObserver) -> None:
     stream = streams[record.stream_index]
     assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
@@ -284,5 +294,6 @@ _APPLY_FUNCTIONS: dict[type, Callable[[dict[int, StreamState], Any, SegmentObser
     TextTokens: _apply_text_tokens,
     Settled: _apply_settlement,
     **dict.fromkeys(get_args(Transition), _apply_transition),
+    Assign: _apply_assignment,
 }
 """Each `isinstance` that fails for a Struct calls its metaclass, so a chain of them is slow."""

@@ -37,17 +37,17 @@ class StreamWriter:
         row.has_epoch_text = bool(state.assignments) and state.token_count > state.assignments[-1].start_offset
         row.max_tokens_per_second = model.max_tokens_per_second
         if state.assignments:
-            row.epoch_started_at = now - self._estimate_epoch_age(context, now - segment.missed_heartbeat_at)
+            row.epoch_started_at = now - self._estimate_epoch_age(context, now - segment.missed_heartbeat_at, now)
         self._set_context_end(state.prompt_token_count)
 
-    def _estimate_epoch_age(self, context: LeaderContext, leaderless_seconds: float) -> float:
-        """`assigned_at` is from another router's clock, so the age is bounded by durations that depend on no date."""
+    def _estimate_epoch_age(self, context: LeaderContext, leaderless_seconds: float, now: float) -> float:
+        """`assigned_at` is from another router's clock, so only this process's durations count."""
         state, assignment = self._state, self._state.assignments[-1]
         journaled_seconds = (state.token_count - assignment.start_offset) / self.row.max_tokens_per_second
         min_backlog_seconds = leaderless_seconds + REATTACHMENT_SECONDS
         if state.has_lent_slot:
             min_backlog_seconds += state.unread_seconds + UNREAD_INTERVAL_SECONDS
-        backlog_seconds = context.clock.time() - assignment.assigned_at - journaled_seconds
+        backlog_seconds = now - state.epoch_known_at - journaled_seconds
         return journaled_seconds + min(max(min_backlog_seconds, backlog_seconds), context.config.resume_window_seconds)
 
     def find_finish_reason(self) -> FinishReason | None:
