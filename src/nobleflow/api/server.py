@@ -49,6 +49,7 @@ class ApiServer:
     def start(self, table: ConnectionTable, listener: socket.socket, max_connections: int) -> None:
         """Serve on `listener`, a bound TCP socket."""
         configure_listener(listener)
+        self._context.stream_service.set_max_connections(max_connections)
         self._table = table
         table.listen(listener, partial(ClientConnection, self), max_connections)
         self._check_connections()

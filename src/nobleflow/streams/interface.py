@@ -47,6 +47,9 @@ class ReaderControl(Protocol):
 class StreamServicePort(Protocol):
     """`wallet_id` None means that the caller is authorized otherwise: by a resume token or the admin token."""
 
+    def set_max_connections(self, max_connections: int) -> None:
+        """Limit each wallet's readers to a share of these."""
+
     def create_stream(self, request: NewStream, sink: StreamSink) -> ReaderControl:
         """Start a stream, or attach from offset 0 to the one that the idempotency key names."""
 

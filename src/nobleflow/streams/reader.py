@@ -1,7 +1,7 @@
 """One client response. It finds the stream's source and asks for what its output lacks."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from nobleflow.cluster.lease import SourceLease
@@ -22,6 +22,7 @@ from nobleflow.streams.messages import (
     Subscribe,
     Unsubscribe,
 )
+from nobleflow.streams.reader_shares import ReaderShares
 from nobleflow.streams.replay_queue import ReplayQueue
 
 KEEPALIVE_CHECK_SECONDS = 0.25
@@ -50,6 +51,7 @@ class ReaderContext:
     """By receipt."""
     pending_closes: dict[int, tuple[SourceLease, Unsubscribe]]
     """By reader id: the cancelling closes that no leader has confirmed."""
+    shares: ReaderShares = field(default_factory=ReaderShares)
 
     def find_exceeded_limit(self, receipt: str) -> str | None:
         counts = self.reader_counts
@@ -183,6 +185,11 @@ class Reader:
             if update.end and update.end.is_withdrawn:
                 self.fail(RequestError("unavailable", "the stream of an earlier attempt is being withdrawn"))
                 return
+            # A new stream's caller was checked before its reservation.
+            if not self.is_caller and (error := self._context.shares.check_wallet(update.info.wallet_id)):
+                self.fail(error)
+                return
+            self._context.shares.count_reader(update.info.wallet_id, 1)
             self.is_started = True
             self._owner_wallet_id = update.info.wallet_id
             del self._context.start_deadlines[self]
@@ -315,6 +322,8 @@ class Reader:
             self._context.reader_counts[self._receipt] -= 1
             if self._context.reader_counts[self._receipt] == 0:
                 del self._context.reader_counts[self._receipt]
+        if self.is_started and not self.is_closed:
+            self._context.shares.count_reader(self._owner_wallet_id, -1)
         self.is_closed = True
         self._context.start_deadlines.pop(self, None)
         self._context.readers.pop(self.reader_id, None)

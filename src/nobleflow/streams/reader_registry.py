@@ -81,6 +81,7 @@ class ReaderRegistry:
             Counter(),
             {},
         )
+        self.shares = self._context.shares
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
         self._request_ids = count(-1 - random.getrandbits(62), -1)

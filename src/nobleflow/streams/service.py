@@ -34,11 +34,15 @@ class StreamService:
         }
         self.admission = Admission(context, holds, allocator, check_process, self._attach_reader)
 
+    def set_max_connections(self, max_connections: int) -> None:
+        self._reader_registry.shares.max_connections = max_connections
+
     def create_stream(self, request: NewStream, sink: StreamSink) -> Reader:
         request.vocabulary_digest = self._context.vocabularies.get_digest(request.model)
         request.fingerprint_digest, request.context_tokens = self._model_fields[request.model]
         reader = self._create_caller_reader(request, sink)
-        self.admission.admit_request(request, reader)
+        if not reader.is_closed:
+            self.admission.admit_request(request, reader)
         return reader
 
     def rejoin_stream(self, receipt: str, request: NewStream, sink: StreamSink) -> Reader:
@@ -88,6 +92,8 @@ class StreamService:
         reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)
         reader.is_caller = True
         reader.is_buffered, reader.cancels_on_close = request.is_buffered, request.cancels_on_close
+        if error := self._reader_registry.shares.check_wallet(request.wallet_id):
+            reader.fail(error)
         return reader
 
     def _attach_reader(self, reader: Reader, receipt: str) -> None:

@@ -174,6 +174,9 @@ class FakeStreamService:
             return _refuse_reader(sink, stream)
         return FakeReader(stream, sink, next_offset, self.max_run_length)
 
+    def set_max_connections(self, max_connections: int) -> None:
+        pass
+
     def count_workers(self, model: str) -> int:
         return 1
 

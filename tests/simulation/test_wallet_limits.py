@@ -1,0 +1,34 @@
+"""One wallet takes neither all connections of a process nor the fleet without paying."""
+
+from tests.simulation.cluster.client_sockets import SimulatedSocket
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+def create_cluster():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=40, slot_count=8)
+    cluster.ledger.create_wallet("other", 1000)
+    cluster.advance_time(1.5)
+    return cluster
+
+
+def test_readers_of_one_wallet_leave_connections_for_others():
+    cluster = create_cluster()
+    router = cluster.routers[0]
+    router.processes[0].server.start(router.processes[0].client_table, SimulatedSocket(cluster.events), 10)
+    caller = cluster.open_stream(router=router, answer_length=199)
+    cluster.run_until(lambda: caller.receipt)
+    readers = [Client(cluster, caller.request, caller.receipt) for _ in range(9)]
+    for reader in readers:
+        reader.connect(router)
+    cluster.advance_time(0.05)
+
+    refused_client = cluster.open_stream(router=router, answer_length=5)
+    other_client = cluster.open_stream(router=router, answer_length=5, wallet_id="other")
+    cluster.run_until(lambda: other_client.is_finished)
+
+    assert sorted(reader.responses[0].status for reader in readers) == [200] * 8 + [503]
+    assert [client.responses[0].status for client in (refused_client, other_client)] == [503, 200]
+    cluster.run_until(lambda: all(client.is_finished for client in (caller, refused_client, *readers)))
+    assert not router.processes[0].core._reader_registry.shares._counts
