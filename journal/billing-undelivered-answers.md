@@ -39,7 +39,7 @@ a charge for an answer that is stored and that a repeat with its key gets, in pl
 A retry needs no special case. Its first attempt either is still open and shares the key, or is free.
 
 The price is that a caller can occupy a worker for nothing by leaving before the end, and that worker earns nothing.
-[The wallet's share](admission.md) bounds the harm to others.
+[The wallet's share](admission.md) bounds the harm to others, and a [limit on unpaid work](bugs/known-13-unpaid-work.md) its repetition.
 
 ## Requests without a receipt
 

@@ -1,5 +1,8 @@
 """One wallet takes neither all connections of a process nor the fleet without paying."""
 
+import pytest
+
+from nobleflow.streams.unpaid_work import UNPAID_TOKEN_ALLOWANCE
 from tests.simulation.cluster.client_sockets import SimulatedSocket
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -32,3 +35,22 @@ def test_readers_of_one_wallet_leave_connections_for_others():
     assert [client.responses[0].status for client in (refused_client, other_client)] == [503, 200]
     cluster.run_until(lambda: all(client.is_finished for client in (caller, refused_client, *readers)))
     assert not router.processes[0].core._reader_registry.shares._counts
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them(is_streaming):
+    cluster = create_cluster()
+    fields = {"router": cluster.routers[0], "api": "chat", "answer_length": 900, "max_tokens": 1000}
+    clients = [cluster.open_stream(is_streaming=is_streaming, **fields) for _ in range(6)]
+    cluster.advance_time(UNPAID_TOKEN_ALLOWANCE / (6 * 40) + 3)
+    for client in clients:
+        client.disconnect()
+    cluster.advance_time(3)
+
+    fields["answer_length"] = 40
+    clients = [cluster.open_stream(is_streaming=False, **fields) for _ in range(3)]
+    clients += [cluster.open_stream(**fields), cluster.open_stream(is_streaming=False, wallet_id="other", **fields)]
+    cluster.run_until(lambda: all(client.is_finished for client in clients))
+
+    statuses = [client.response.status for client in clients]
+    assert (sorted(statuses[:3]), statuses[3:]) == ([200] * 3 if is_streaming else [200, 429, 429], [200, 200])

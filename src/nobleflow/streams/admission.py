@@ -102,6 +102,7 @@ class Admission:
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
         self._context.prompt_quota.remove_expired_prompts(now)
+        self._context.unpaid_work.decay_counts(now)
         for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
             self._abort_request(pending)
         self._window_claims.remove_expired(now)
@@ -169,7 +170,8 @@ class Admission:
 
     def _hold_slot(self, request: NewStream, reader: Reader, *, has_waited: bool) -> None:
         now = self._context.clock.monotonic()
-        if error := self._check_process() or self._context.prompt_quota.check_request(request):
+        quota, unpaid_work = self._context.prompt_quota, self._context.unpaid_work
+        if error := self._check_process() or quota.check_request(request) or unpaid_work.check_request(request):
             self._refuse_new_request(request, reader, error)
         elif self._holds.is_denial_certain(request, now):
             self._refuse_new_request(request, reader, _describe_denial(request.model))
@@ -244,6 +246,9 @@ class Admission:
         context, receipt = self._context, pending.intent.receipt
         if pending.reader.is_closed:
             self._abort_request(pending)
+        elif error := context.unpaid_work.check_request(pending.request):  # A concurrent request was accepted first.
+            self._abort_request(pending)
+            self._fail_request(pending.reader, error)
         elif slot := self._holds.take_slot(receipt):
             del self.pending_requests[receipt]
             opening = Open(

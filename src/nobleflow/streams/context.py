@@ -15,6 +15,7 @@ from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.prompt_quota import PromptQuota
 from nobleflow.streams.records import Record
+from nobleflow.streams.unpaid_work import UnpaidWork
 from nobleflow.streams.vocabularies import VocabularyCatalog
 
 if TYPE_CHECKING:
@@ -57,6 +58,7 @@ class LeaderContext:
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"
     prompt_quota: PromptQuota
+    unpaid_work: UnpaidWork = field(default_factory=UnpaidWork)
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""

@@ -73,6 +73,8 @@ class StreamLeader:
         self._paid_amount: int | None = None
         self._is_settlement_refused = self._is_payment_withheld = False
         context.streams[self.receipt] = self
+        if state.end is None:
+            context.unpaid_work.count_open_stream(self.request, 1)
         state.set_listener(self)
         self._load_vocabulary()
 
@@ -118,6 +120,8 @@ class StreamLeader:
         self._apply_event(Event.RELEASED, now)
         del self._context.streams[self.receipt]
         self._context.handoff_deadlines.pop(self, None)
+        if self.state.end is None:
+            self._context.unpaid_work.count_open_stream(self.request, -1)
         self._release_unread_quota()
         self.state.set_listener(None)
         self._handoff.release_jobs(now)
@@ -140,6 +144,7 @@ class StreamLeader:
             self.advance_handoff(now)
         elif type(record) is End:
             metrics.record_end(state)
+            self._record_unpaid_work(record)
             self._release_unread_quota()
             if self.request.keeps_prompt:
                 self._context.prompt_quota.add_stored_prompt(self.request, state.token_count, now)
@@ -247,6 +252,14 @@ class StreamLeader:
         ledger = self._context.ledger
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
         self._segment.append_record(End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at))
+
+    def _record_unpaid_work(self, end: End) -> None:
+        """The wallet is not held responsible for an interruption, or for a caller whose router failed."""
+        unpaid_work, charged_count = self._context.unpaid_work, self.state.token_count
+        has_left = end.reason in ("cancelled", "abandoned") and self._subscriptions.lost_at is None
+        discarded_count = self._writer.row.next_offset - charged_count if has_left or end.is_requested else 0
+        unpaid_work.count_open_stream(self.request, -1)
+        unpaid_work.record_end(self.request.wallet_id, charged_count, discarded_count)
 
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)

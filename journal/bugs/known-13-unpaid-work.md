@@ -1,0 +1,40 @@
+# known-13: a wallet whose non-streaming requests timed out occupied the fleet for free
+
+Status: open
+
+Found as known-13 by the independent tester of known and suspected bugs (a model).
+
+## How it showed
+
+A wallet sent 32 long non-streaming requests and closed them after 60 s. It used 97% of the fleet for no credits, and
+could repeat that without end.
+
+## Cause
+
+An undelivered answer is free, and nothing counted a wallet's unpaid tokens.
+
+## Fix
+
+Each process counts a wallet's discarded tokens minus its charged ones, and halves that every 10 minutes. Above 4,096,
+the wallet gets only one non-streaming request at a time there. Streaming requests are not limited, and repay the
+difference. An interruption or a failed router is not counted.
+
+## Failed attempts and rejected options
+
+Charging for the discarded tokens would break the promise that a caller without text or a receipt pays nothing. A fixed
+share for non-streaming requests would keep a paying batch job from using an idle fleet.
+
+## Test
+
+`test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them` in `tests/simulation/test_wallet_limits.py`.
+
+## Cost
+
+A client that closes more non-streaming output than it pays for gets 429 for concurrent requests. A restart of the
+process forgets the count.
+
+## What remains
+
+The first round is as it was reported. Until a request is closed, it cannot be told from one that will be paid, so a
+wallet can still hold its share of the fleet for as long as its reservations last. It can do that again once its count
+has decayed.
