@@ -170,3 +170,18 @@ def test_half_closed_caller_gets_a_whole_response_if_its_stream_ends_while_the_r
     cluster.advance_time(0.2)
 
     assert (client.response.status, client.end) == (200, ("cancelled", 0))
+
+
+@pytest.mark.parametrize("fields", [{}, {"idempotency_key": "key"}])
+def test_whole_answer_is_free_if_its_caller_vanishes_shortly_before_the_end(fields):
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], api="chat", is_streaming=False, answer_length=20, **fields)
+    cluster.advance_time(0.8)
+
+    client.disconnect(is_half_open=True)
+    cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster)[0] == 0
+    client.connect(cluster.routers[1])
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (20, 0))
+    assert client.end == ("stop", 20)

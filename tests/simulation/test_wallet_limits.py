@@ -3,7 +3,6 @@
 import pytest
 
 from nobleflow.streams.unpaid_work import UNPAID_TOKEN_ALLOWANCE
-from tests.simulation.cluster.client_sockets import SimulatedSocket
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 
@@ -19,7 +18,8 @@ def create_cluster():
 def test_readers_of_one_wallet_leave_connections_for_others():
     cluster = create_cluster()
     router = cluster.routers[0]
-    router.processes[0].server.start(router.processes[0].client_table, SimulatedSocket(cluster.events), 10)
+    shares = router.processes[0].core._reader_registry.shares
+    shares.max_connections = 10
     caller = cluster.open_stream(router=router, answer_length=199)
     cluster.run_until(lambda: caller.receipt)
     readers = [Client(cluster, caller.request, caller.receipt) for _ in range(9)]
@@ -34,7 +34,7 @@ def test_readers_of_one_wallet_leave_connections_for_others():
     assert sorted(reader.responses[0].status for reader in readers) == [200] * 8 + [503]
     assert [client.responses[0].status for client in (refused_client, other_client)] == [503, 200]
     cluster.run_until(lambda: all(client.is_finished for client in (caller, refused_client, *readers)))
-    assert not router.processes[0].core._reader_registry.shares._counts
+    assert not shares._counts
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Protocol, cast
 
 from nobleflow.api.http.messages import Response
+from nobleflow.api.http.verification import ClientVerification
 from nobleflow.api.replies import add_common_headers, convert_exception, send_response
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.readers import TokenOutput
@@ -25,10 +26,6 @@ _EVENT_STREAM_HEADERS = {
     "X-Accel-Buffering": "no",
 }
 _LAST_CHUNK = b"0\r\n\r\n"
-_MIN_POLL_SECONDS = 0.001
-_MAX_POLL_SECONDS = 0.25
-_POLL_BACKOFF_FACTOR = 1.5
-"""The kernel signals no acknowledgement, so it is polled."""
 
 EventWriter = Callable[[bytes], None]
 
@@ -52,11 +49,12 @@ class EventEncoder(Protocol):
 class _ConnectionSink:
     """Passes a connection's flow control and its loss on to the reader."""
 
-    __slots__ = ("_reader", "_request")
+    __slots__ = ("_reader", "_request", "_verification")
 
     def __init__(self, request: Request) -> None:
         self._request = request
         self._reader: ReaderControl | None = None
+        self._verification: ClientVerification | None = None
 
     def attach_reader(self, open_reader: ReaderOpener) -> None:
         """Raise ConnectionError if the client has left."""
@@ -74,7 +72,17 @@ class _ConnectionSink:
         return self._reader is not None and self._reader.is_started
 
     def verify_client(self, callback: Callable[[], None]) -> None:
-        """A client to which nothing is written acknowledges nothing."""
+        """No token may be charged for a sink that delivers none."""
+
+    def _start_verification(self, callback: Callable[[], None]) -> None:
+        self._cancel_verification()
+        if not self._request.connection.transport.is_closing():
+            self._verification = ClientVerification(self._request.connection, callback)
+
+    def _cancel_verification(self) -> None:
+        if self._verification is not None:
+            self._verification.cancel()
+            self._verification = None
 
     def handle_silence(self) -> None:
         if self._reader is not None:
@@ -100,6 +108,7 @@ class _ConnectionSink:
     def _detach_reader(self) -> None:
         if self._request.connection.observer is self:
             self._request.connection.observer = None
+        self._cancel_verification()
         # Dropping the reader breaks the reference cycle, so a finished request needs no garbage collection.
         reader, self._reader = self._reader, None
         if reader is not None:
@@ -163,7 +172,15 @@ class AcceptanceSink(RequestSink):
 class EventStreamSink(_ConnectionSink):
     """Sends the whole response, without a task. It writes to the transport, as the data plane does for tokens."""
 
-    __slots__ = ("_delayed_start", "_encoder", "_is_chunked", "_is_started", "_loop", "_row", "_timer", "is_resumable")
+    __slots__ = (
+        "_delayed_start",
+        "_delayed_verification",
+        "_encoder",
+        "_is_chunked",
+        "_is_started",
+        "_row",
+        "is_resumable",
+    )
 
     def __init__(self, request: Request, encoder: EventEncoder) -> None:
         super().__init__(request)
@@ -171,10 +188,8 @@ class EventStreamSink(_ConnectionSink):
         self._is_chunked = request.head.is_http_1_1
         self._is_started = False
         self.is_resumable = encoder.is_resumable
-        self._loop = asyncio.get_running_loop()
-        self._timer: asyncio.TimerHandle | None = None
-        """For the next poll of the client's acknowledgement."""
         self._delayed_start: tuple[StreamInfo, TokenOutput] | None = None
+        self._delayed_verification: Callable[[], None] | None = None
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self._row = output.row
@@ -186,14 +201,17 @@ class EventStreamSink(_ConnectionSink):
         elif self._request.head.method == "POST" and (seconds := self._request.connection.compute_reset_wait_seconds()):
             self._delayed_start = info, output
             self.pause_writing()
-            self._loop.call_later(seconds, self._finish_delayed_start)
+            self._request.connection.loop.call_later(seconds, self._finish_delayed_start)
         else:
             self._send_receipt(info, output)
 
     def _finish_delayed_start(self) -> None:
         arguments, self._delayed_start = self._delayed_start, None
+        callback, self._delayed_verification = self._delayed_verification, None
         if arguments and self._reader:
             self._send_receipt(*arguments)
+            if callback:
+                self._start_verification(callback)
             if not self._request.connection.is_writing_paused:
                 self.resume_writing()
 
@@ -202,29 +220,10 @@ class EventStreamSink(_ConnectionSink):
             super().resume_writing()
 
     def verify_client(self, callback: Callable[[], None]) -> None:
-        transport = self._request.connection.transport
-        if self._timer:
-            self._timer.cancel()
-        if not transport.is_closing():
-            self._schedule_poll(transport.count_written_bytes(), _MIN_POLL_SECONDS, callback)
-            if self._is_started:
-                _write_events(transport.write, self._is_chunked, self._encoder.keepalive)
-
-    def _schedule_poll(self, written_bytes: int, delay_seconds: float, callback: Callable[[], None]) -> None:
-        self._timer = self._loop.call_later(delay_seconds, self._poll_client, written_bytes, delay_seconds, callback)
-
-    def _poll_client(self, written_bytes: int, delay_seconds: float, callback: Callable[[], None]) -> None:
-        connection, self._timer = self._request.connection, None
-        if self._reader is None or connection.transport.is_closing():
-            return
-        # A TCP proxy still acknowledges data after it has passed on its client's close.
-        if (
-            connection.transport.count_acknowledged_bytes() > written_bytes
-            and not connection.compute_reset_wait_seconds()
-        ):
-            callback()
+        if self._delayed_start is None:
+            self._start_verification(callback)
         else:
-            self._schedule_poll(written_bytes, min(_POLL_BACKOFF_FACTOR * delay_seconds, _MAX_POLL_SECONDS), callback)
+            self._delayed_verification = callback
 
     def _has_sent_receipt(self) -> bool:
         return self._is_started

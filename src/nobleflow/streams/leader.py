@@ -224,7 +224,7 @@ class StreamLeader:
     def cancel_stream(self, now: float) -> None:
         """End the stream on a request, after which a repeat of its creation must not start another."""
         if self._apply_event(Event.END_PROPOSED, now):
-            self._propose_end(End(self._stream_index, "cancelled", 0, self._is_withdrawn, is_requested=True))
+            self._propose_end("cancelled", is_withdrawn=self._is_withdrawn, is_requested=True)
 
     def handle_committed_tokens(self) -> None:
         if not self._finish_reason:
@@ -234,24 +234,28 @@ class StreamLeader:
             self._segment.unwatch_tokens(self)
             self._deliver_whole_answer(self._context.clock.monotonic())
 
-    def _deliver_whole_answer(self, now: float, remote_offset: int | None = None) -> None:
-        """Charge a buffered answer only when a reader holds all of it. The response follows the commit of END.
-
-        A remote reader's process may be dead, so it counts only as it renews its lease at `remote_offset`.
-        """
-        state = self.state
+    def _deliver_whole_answer(self, now: float, request: Subscribe | None = None) -> None:
+        """Charge a buffered answer only when a verified reader holds all of it. The response follows END."""
+        state, subscriptions = self.state, self._subscriptions
         if not self._finish_reason or state.token_count < self._writer.row.next_offset:
             return
-        has_reader = remote_offset == state.token_count or self._subscriptions.has_live_local_reader
-        if has_reader and self._apply_event(Event.END_PROPOSED, now):
+        subscriptions.announce_complete_answer(now)
+        if request and subscriptions.holds_all_tokens(request) and self._apply_event(Event.END_PROPOSED, now):
             self._propose_end(self._finish_reason)
 
     def _propose_end(
-        self, reason: DoneReason | InterruptionReason, prompt_token_count: int = 0, *, is_withdrawn: bool = False
+        self,
+        reason: DoneReason | InterruptionReason,
+        prompt_token_count: int = 0,
+        *,
+        is_withdrawn: bool = False,
+        is_requested: bool = False,
     ) -> None:
         ledger = self._context.ledger
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
-        self._segment.append_record(End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at))
+        self._segment.append_record(
+            End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested)
+        )
 
     def _record_unpaid_work(self, end: End) -> None:
         """The wallet is not held responsible for an interruption, or for a caller whose router failed."""
@@ -292,7 +296,7 @@ class StreamLeader:
             if not request.is_searching or process_id == self._context.outbox.local_id:
                 if self.state.info and not request.is_buffered:
                     self._acknowledge_receipt(now)
-                self._deliver_whole_answer(now, request.next_offset)
+                self._deliver_whole_answer(now, request)
             if self._phase is Phase.PAUSED:
                 self._segment.watch_tokens(self)
             self._review_consumers(now)

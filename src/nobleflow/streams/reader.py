@@ -215,11 +215,11 @@ class Reader:
             self._request_remainder(update, now)
 
     def _receive_challenge(self, update: ReaderUpdate) -> None:
-        """A buffered response has no data to acknowledge, and is charged only at its end."""
+        """A buffered response is charged only at its end, so its client is not verified before."""
         if update.challenge is None or update.challenge == self._challenge or update.end:
             return
         self._challenge = update.challenge
-        if self.is_buffered:
+        if self.is_buffered and not update.is_answer_complete:
             self._answer_challenge(update.challenge)
         else:
             self.sink.verify_client(partial(self._answer_challenge, update.challenge))

@@ -1,4 +1,4 @@
-"""Keeps one wallet from taking all connections of a process. A full port evicts no connection with a started reader."""
+"""Keeps one wallet from taking all connections of a process. A full port evicts none that has a started reader."""
 
 from collections import Counter
 from math import inf

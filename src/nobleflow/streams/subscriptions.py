@@ -1,7 +1,7 @@
 """The source's side of reading: answers to `Subscribe`, and the readers attached to a stream that is led here."""
 
 from dataclasses import dataclass
-from math import inf
+from math import inf, nextafter
 
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.dataplane.token_store import TokenStore
@@ -55,7 +55,7 @@ class _Subscription:
     token_count: int
     """The stream's, at the last individual renewal."""
     challenge: float
-    """The time of its creation, which no delayed request can contain."""
+    """The time of its creation or of the complete answer, which no delayed request can contain."""
     is_verified: bool = False
 
     def get_open_challenge(self) -> float | None:
@@ -75,6 +75,7 @@ class _Subscription:
 class Subscriptions:
     __slots__ = (
         "_context",
+        "_is_answer_complete",
         "_live_readers",
         "_outbox",
         "_state",
@@ -91,7 +92,7 @@ class Subscriptions:
         self._subscriptions: dict[int, _Subscription] = {}
         self._live_readers: list[tuple[ProcessId, int]] = []
         """As the token store has them."""
-        self.has_leases = False
+        self.has_leases = self._is_answer_complete = False
         """Whether a reader is in another process."""
         self.lost_at = context.clock.monotonic() if state.info else None
         """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
@@ -116,9 +117,23 @@ class Subscriptions:
         """A local reader may have closed while its `Unsubscribe` is still queued."""
         return self.has_leases or any(map(self._context.local_readers.__contains__, self._subscriptions))
 
-    @property
-    def has_live_local_reader(self) -> bool:
-        return any(reader_id in self._context.local_readers for _, reader_id in self._list_live_readers())
+    def holds_all_tokens(self, request: Subscribe) -> bool:
+        """Return whether the sender of `request`, which has been answered, is verified and has no backlog."""
+        subscription = self._subscriptions.get(request.reader_id)
+        if subscription is None or not subscription.is_verified:
+            return False
+        if subscription.process_id != self._outbox.local_id:
+            return request.next_offset == self._state.token_count
+        # A local reader may have closed while its `Unsubscribe` is still queued.
+        return subscription.is_live and request.reader_id in self._context.local_readers
+
+    def announce_complete_answer(self, now: float) -> None:
+        """A buffered response has carried no data so far, so its client must now be verified."""
+        if not self._is_answer_complete:
+            self._is_answer_complete = True
+            for subscription in self._subscriptions.values():
+                subscription.challenge, subscription.is_verified = nextafter(now, inf), False
+            self.publish_update()
 
     def set_vocabulary(self, vocabulary: Vocabulary) -> None:
         self.vocabulary = vocabulary
@@ -162,7 +177,7 @@ class Subscriptions:
         previous = self._subscriptions.get(reader_id)
         challenge = previous.challenge if previous else now
         is_verified = request.answered_challenge == challenge
-        update.challenge = None if is_verified else challenge
+        update.challenge, update.is_answer_complete = None if is_verified else challenge, self._is_answer_complete
         self._outbox.send(process_id, update)
         if previous:
             previous.revoke_grant()
@@ -197,7 +212,7 @@ class Subscriptions:
         for reader_id, subscription in self._subscriptions.items():
             subscription.revoke_grant()
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
-            update.challenge = subscription.get_open_challenge()
+            update.challenge, update.is_answer_complete = subscription.get_open_challenge(), self._is_answer_complete
             self._outbox.send(subscription.process_id, update)
 
     def flush_first_tokens(self) -> bool:

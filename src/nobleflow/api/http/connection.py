@@ -24,7 +24,7 @@ MAX_ALERT_DELAY_SECONDS = 0.1
 _PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0, 20.0)
 """A TCP proxy passes a reset on only after further writes."""
 _RESPONSE_PREFIX = b"HTTP/1."
-"""One byte for each probe that precedes the response."""
+"""One byte for each probe that precedes the response. Every status line starts with these."""
 _MAX_WAITING_BYTES = 64 << 10
 """Reading pauses at this much unparsed input, and parsing at this much unsent output."""
 _UNKNOWN_SIZE = sys.maxsize
@@ -76,13 +76,13 @@ class ClientConnection:
         "_is_resumable",
         "_keepalive",
         "_keeps_connection",
-        "_loop",
         "_owner",
         "_sent_prefix_bytes",
         "_task",
         "_unread_body_bytes",
         "credential",
         "is_writing_paused",
+        "loop",
         "next_check_at",
         "observer",
         "transport",
@@ -91,7 +91,7 @@ class ClientConnection:
     def __init__(self, owner: ConnectionOwner, transport: Connection) -> None:
         self.transport = transport
         self._owner = owner
-        self._loop = asyncio.get_running_loop()
+        self.loop = asyncio.get_running_loop()
         self._input = b""
         self._input_ended_at: float | None = None
         self._input_waiter: asyncio.Future[None] | None = None
@@ -109,7 +109,7 @@ class ClientConnection:
         self.observer: ConnectionObserver | None = None
         self.credential: ApiKey | ResumeGrant | None = None
         """What authorized the latest request."""
-        self.next_check_at = self._loop.time() + owner.request_timeout_seconds
+        self.next_check_at = self.loop.time() + owner.request_timeout_seconds
         """The time for `check_timeout`. Between requests it is a deadline."""
         transport.max_unsent_bytes = WRITE_BUFFER_BYTES
         owner.connections[self] = None
@@ -139,7 +139,7 @@ class ClientConnection:
     def eof_received(self, *, is_tls_alert: bool) -> None:
         """A half-close is no disconnect (RFC 9112, section 9.6). See journal/half-closed-clients.md."""
         self._is_input_ended, self._awaits_fin = True, is_tls_alert
-        self._input_ended_at = self._loop.time()
+        self._input_ended_at = self.loop.time()
         if self._head is not None:
             self._probe_client(self._head, 0)
         self._process_input()
@@ -186,8 +186,19 @@ class ClientConnection:
         if self._input_ended_at is None:
             if self.transport.is_established():
                 return 0.0
-            self._input_ended_at = self._loop.time()  # The FIN is behind unread input.
-        return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self._loop.time())
+            self._input_ended_at = self.loop.time()  # The FIN is behind unread input.
+        return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self.loop.time())
+
+    def write_probe(self) -> bool:
+        """Write bytes that do not change the response. Return False if there are none left before its head."""
+        if self._keepalive:
+            self.transport.write(self._keepalive)
+        elif self._sent_prefix_bytes < len(_RESPONSE_PREFIX):
+            self._sent_prefix_bytes += 1
+            self.transport.write(_RESPONSE_PREFIX[self._sent_prefix_bytes - 1 : self._sent_prefix_bytes])
+        else:
+            return False
+        return True
 
     def send_response(self, response: Response) -> None:
         assert self._head is not None
@@ -220,7 +231,7 @@ class ClientConnection:
         if not self._keeps_connection:
             self._close_after_input()
         timeout_seconds = LINGER_SECONDS if self._unread_body_bytes else self._owner.idle_timeout_seconds
-        self.next_check_at = self._loop.time() + timeout_seconds
+        self.next_check_at = self.loop.time() + timeout_seconds
         if self._input or self._is_input_ended:
             self.transport.queue_buffered_input()
 
@@ -267,7 +278,7 @@ class ClientConnection:
         if self._head is None and self._unread_body_bytes:
             self._take_body_bytes()
             if not self._unread_body_bytes:
-                self.next_check_at = self._loop.time() + self._owner.idle_timeout_seconds
+                self.next_check_at = self.loop.time() + self._owner.idle_timeout_seconds
         if self._head is None and self._input and self._can_start_request():
             self._parse_head()
         elif self._input_waiter is not None and not self._input_waiter.done():
@@ -290,7 +301,7 @@ class ClientConnection:
             return
         if head is not None:
             self._start_request(head)
-            self._task = self._loop.create_task(self.transport.charge_coroutine(self._owner.serve_request(self, head)))
+            self._task = self.loop.create_task(self.transport.charge_coroutine(self._owner.serve_request(self, head)))
             if self._is_input_ended:
                 self._probe_client(head, 0)
 
@@ -299,7 +310,7 @@ class ClientConnection:
         self._unread_body_bytes = _UNKNOWN_SIZE if head.content_length is None else head.content_length
         self._keeps_connection &= head.keeps_connection
         self._is_first_request = self._has_credential = False
-        self.next_check_at = self._loop.time()
+        self.next_check_at = self.loop.time()
 
     def _limit_input(self) -> None:
         self.transport.set_reading_paused(len(self._input) >= _MAX_WAITING_BYTES)
@@ -338,7 +349,7 @@ class ClientConnection:
     async def _wait_for_input(self) -> None:
         if self._is_input_ended:
             raise HttpError(400, "the input ended before the body did")
-        self._input_waiter = self._loop.create_future()
+        self._input_waiter = self.loop.create_future()
         await self._input_waiter
 
     def _encode_head(self, response: Response) -> bytes:
@@ -368,13 +379,10 @@ class ClientConnection:
                 self.send_response(self._owner.build_error_response(HttpError(400, _AMBIGUOUS_ALERT_MESSAGE)))
             self._report_disconnect(is_by_client=True)
             self.transport.close()
-        elif self._keepalive:
-            self.transport.write(self._keepalive)
         else:
-            self.transport.write(_RESPONSE_PREFIX[probe_index : probe_index + 1])
-            self._sent_prefix_bytes = probe_index + 1
+            self.write_probe()
         if probe_index < len(_PROBE_DELAYS_SECONDS):
-            self._loop.call_later(_PROBE_DELAYS_SECONDS[probe_index], self._probe_client, head, probe_index + 1)
+            self.loop.call_later(_PROBE_DELAYS_SECONDS[probe_index], self._probe_client, head, probe_index + 1)
 
     def _close_after_input(self) -> None:
         if len(self._input) == self._unread_body_bytes:

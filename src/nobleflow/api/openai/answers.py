@@ -1,5 +1,7 @@
 """What both encodings share: the whole text of a non-streaming request, and the errors of an unfinished answer."""
 
+from collections.abc import Callable
+
 from nobleflow.api.openai.errors import OpenAiError, convert_refusal
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
 from nobleflow.api.routing import Request
@@ -14,7 +16,7 @@ KEEPALIVE = b": keepalive\n"
 
 
 class AnswerSink(RequestSink):
-    """Collects a whole answer. It writes nothing, so a disconnect shows as end of input or as failed TCP keepalives."""
+    """Collects a whole answer. Until that is complete, only the end of input or TCP keepalives show a disconnect."""
 
     __slots__ = ("_output", "_text", "info", "stream_end")
 
@@ -22,6 +24,9 @@ class AnswerSink(RequestSink):
         self.info, self._output = info, output
         output.hide_stop_strings(info.stop)
         output.set_format(TokenFormat(keeps_text=True))
+
+    def verify_client(self, callback: Callable[[], None]) -> None:
+        self._start_verification(callback)
 
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end
