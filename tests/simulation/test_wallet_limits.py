@@ -40,9 +40,10 @@ def test_readers_of_one_wallet_leave_connections_for_others():
 @pytest.mark.parametrize("is_streaming", [False, True])
 def test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them(is_streaming):
     cluster = create_cluster()
-    fields = {"router": cluster.routers[0], "api": "chat", "answer_length": 900, "max_tokens": 1000}
+    fields = {"router": cluster.routers[0], "api": "chat", "answer_length": 2000, "max_tokens": 2000}
     clients = [cluster.open_stream(is_streaming=is_streaming, **fields) for _ in range(6)]
-    cluster.advance_time(UNPAID_TOKEN_ALLOWANCE / (6 * 40) + 3)
+    metrics = cluster.routers[0].processes[0].core._table.context.metrics
+    cluster.run_until(lambda: metrics.delivered_token_count > UNPAID_TOKEN_ALLOWANCE)
     for client in clients:
         client.disconnect()
     cluster.advance_time(3)

@@ -98,7 +98,7 @@ class Response:
     def _receive_http_event(self, event):
         if isinstance(event, h11.Response):
             self.status, self.started_at = event.status_code, self._events.now
-            self.is_event_stream = dict(event.headers)[b"content-type"].startswith(b"text/event-stream")
+            self.is_event_stream = dict(event.headers).get(b"content-type", b"").startswith(b"text/event-stream")
         elif isinstance(event, h11.Data):
             self._body += event.data
             if self.is_event_stream:
@@ -111,7 +111,7 @@ class Response:
                 assert self.end or self.error, f"{self.receipt}: the response has neither an end marker nor an error"
             elif self.status == 200:
                 self._receive_document(json.loads(self._body))
-            else:
+            elif self.status != 204:
                 self._receive_error(json.loads(self._body)["error"])
 
     def _receive_block(self, block):
