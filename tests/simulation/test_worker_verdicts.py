@@ -91,6 +91,23 @@ def test_limit_on_control_tokens_covers_the_whole_epoch(monkeypatch, kills_leade
     assert (client.token_ids == answer) == is_valid
 
 
+@pytest.mark.parametrize(
+    ("control_offsets", "loss_offset"), [(range(120, 136), 100), ([*range(2, 10), *range(17, 22)], 11)]
+)
+def test_successor_has_its_own_and_the_unused_allowance_of_control_tokens(monkeypatch, control_offsets, loss_offset):
+    answer = [CONTROL_TOKEN_ID if offset in control_offsets else 7 for offset in range(180)]
+    monkeypatch.setattr(simulated, "generate_tokens", lambda _, prefix, nonce, count: answer[len(prefix) :][:count])
+    cluster = create_cluster_with_empty_answers(0)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=len(answer))
+    cluster.run_until(lambda: len(client.token_ids) >= loss_offset, step_seconds=0.01)
+
+    cluster.workers[0].drop()
+    cluster.add_worker()
+    settle_stream(cluster, client)
+
+    assert client.token_ids == answer
+
+
 @pytest.mark.parametrize("clock_offset_seconds", [-86_400, 0])
 def test_speed_limit_applies_after_a_takeover(clock_offset_seconds):
     cluster = create_cluster_with_empty_answers(0)

@@ -416,7 +416,7 @@ class StreamLeader:
                 pass
             case StartEpoch(worker_id, prompt_token_count, cause, decodes_since, credential_id):
                 epoch, unix_time = (
-                    self._writer.start_epoch(prompt_token_count, decodes_since),
+                    self._writer.start_epoch(prompt_token_count, decodes_since, cause),
                     self._context.clock.time(),
                 )
                 record = Assign(

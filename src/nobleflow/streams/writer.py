@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import pairwise
+from math import ceil
 from typing import TYPE_CHECKING
 
 from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
@@ -71,17 +72,25 @@ class StreamWriter:
         state, row, tokens = self._state, self.row, self._state.token_log.get_view()
         offsets = [assignment.start_offset for assignment in state.assignments]
         offsets += [state.token_count] * (1 + row.epoch - state.epoch)  # An ASSIGN may be uncommitted.
-        for start_offset, end_offset in pairwise(offsets):
-            self._reset_epoch_counts()
+        causes = [assignment.cause for assignment in state.assignments] + ["first"] * (row.epoch - state.epoch)
+        for cause, (start_offset, end_offset) in zip(causes, pairwise(offsets), strict=True):
+            self._reset_epoch_counts(cause)
             token_ids = tokens.token_ids[max(start_offset, len(tokens.stored_texts)) : end_offset]
             row.epoch_token_count = end_offset - start_offset
             row.epoch_empty_token_count += self._table.count_empty_tokens(row, token_ids)
 
-    def _reset_epoch_counts(self) -> None:
-        """The excess carries over, or each of many workers could charge a whole allowance of tokens without text."""
+    def _reset_epoch_counts(self, cause: str) -> None:
+        """The unused allowance carries over, so a successor may write whatever its predecessor could have.
+
+        After invalid output the excess does too, or each of many workers could charge a whole allowance.
+        """
         row = self.row
-        excess_count = row.epoch_empty_token_count - row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN
-        row.epoch_token_count, row.epoch_empty_token_count = 0, min(max(excess_count, 0), EMPTY_TOKEN_ALLOWANCE - 2)
+        if cause == "invalid":
+            earned_count, max_excess_count = row.epoch_token_count // TOKENS_PER_EMPTY_TOKEN, EMPTY_TOKEN_ALLOWANCE - 2
+        else:
+            earned_count, max_excess_count = ceil(row.epoch_token_count / TOKENS_PER_EMPTY_TOKEN), 0
+        row.epoch_token_count = 0
+        row.epoch_empty_token_count = min(row.epoch_empty_token_count - earned_count, max_excess_count)
 
     def schedule_checks(self, quiet_until: float, *, may_have_timeouts: bool) -> None:
         self.row.quiet_until, self.row.may_have_timeouts = quiet_until, may_have_timeouts
@@ -93,12 +102,12 @@ class StreamWriter:
         self._is_enabled = is_enabled
         self._update_row()
 
-    def start_epoch(self, prompt_token_count: int, decodes_since: float) -> int:
+    def start_epoch(self, prompt_token_count: int, decodes_since: float, cause: str) -> int:
         """Fence the previous worker, and return the next epoch. From now on, only its runs pass."""
         row = self.row
         row.epoch += 1
         row.epoch_started_at = decodes_since
-        self._reset_epoch_counts()
+        self._reset_epoch_counts(cause)
         self._is_fenced = row.has_epoch_text = False
         self._set_context_end(prompt_token_count)
         self._update_row()
