@@ -110,8 +110,8 @@ the resume window: had it been cancelled, a later repeat would have read an empt
 ledger releases the key too. A repeat that has found the key just before gets 503.
 
 The close can also be in the socket when the receipt is due. A FIN may be a half-close, but not from our clients, so the router then sends
-them no receipt. Any other caller's receipt [waits for a reset](bugs/known-5-close-before-receipt.md). A close that crosses the receipt still keeps the resume window: it looks like that of a server that disconnects right after
-`accepted`, as the manual recommends.
+them no receipt. Any other caller's receipt [waits for a reset](bugs/known-5-close-before-receipt.md). A close that crosses the receipt is
+[recognized by its FIN](bugs/open-13-close-crosses-receipt.md).
 
 **A wrong guess.** Commit f70cef9 also withdrew a stream if the client's TCP had acknowledged no byte of the response. A review then made
 a half-closed client read its receipt and reset before its delayed ACK, and it could not resume. A missing acknowledgement proves nothing.

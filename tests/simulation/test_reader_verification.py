@@ -185,3 +185,18 @@ def test_whole_answer_is_free_if_its_caller_vanishes_shortly_before_the_end(fiel
     client.connect(cluster.routers[1])
     cluster.run_until(lambda: get_wallet_amounts(cluster) == (20, 0))
     assert client.end == ("stop", 20)
+
+
+@pytest.mark.parametrize("numbers_attempts", [False, True])
+def test_reservation_is_released_if_a_close_crosses_the_receipt(monkeypatch, numbers_attempts):
+    monkeypatch.setattr(client_sockets, "UPSTREAM_DELAY_SECONDS", 0.08)
+    cluster = create_cluster()
+    fields = {"answer_length": 5, "idempotency_key": "key", "numbers_attempts": numbers_attempts}
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    client.response.transport.is_established = lambda: True  # The FIN is in flight.
+    cluster.run_until(lambda: get_wallet_amounts(cluster) == (0, 200), step_seconds=0.0005)
+
+    client.disconnect()
+    cluster.advance_time(REATTACHMENT_SECONDS + 1)
+
+    assert (client.receipt, get_wallet_amounts(cluster)) == (None, (0, 0))

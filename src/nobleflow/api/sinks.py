@@ -88,7 +88,7 @@ class _ConnectionSink:
         if self._reader is not None:
             self._reader.report_silence()
 
-    def _has_sent_receipt(self) -> bool:
+    def _may_have_delivered_receipt(self, *, is_by_client: bool) -> bool:
         return False
 
     def pause_writing(self) -> None:
@@ -101,7 +101,9 @@ class _ConnectionSink:
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         if self._reader is not None:
-            has_missed_receipt = self._reader.is_started and not self._has_sent_receipt()
+            has_missed_receipt = self._reader.is_started and not self._may_have_delivered_receipt(
+                is_by_client=is_by_client
+            )
             self._reader.close(is_by_client=is_by_client, has_missed_receipt=has_missed_receipt)
         self._detach_reader()
 
@@ -225,8 +227,8 @@ class EventStreamSink(_ConnectionSink):
         else:
             self._delayed_verification = callback
 
-    def _has_sent_receipt(self) -> bool:
-        return self._is_started
+    def _may_have_delivered_receipt(self, *, is_by_client: bool) -> bool:
+        return self._is_started and not (is_by_client and self._request.connection.has_closed_before_response())
 
     def _send_receipt(self, info: StreamInfo, output: TokenOutput) -> None:
         encoder, transport = self._encoder, self._request.connection.transport

@@ -77,6 +77,7 @@ class ClientConnection:
         "_keepalive",
         "_keeps_connection",
         "_owner",
+        "_response_offset",
         "_sent_prefix_bytes",
         "_task",
         "_unread_body_bytes",
@@ -103,6 +104,8 @@ class ClientConnection:
         self._keepalive = b""
         """Of the response that has been started."""
         self._sent_prefix_bytes = 0
+        self._response_offset: int | None = None
+        """The bytes that precede the response that has been started, unless its client had half-closed by then."""
         self._awaits_fin = self._is_resumable = False
         self._is_first_request = self._keeps_connection = True
         self._is_close_delimited = self._is_input_ended = self._has_credential = self.is_writing_paused = False
@@ -153,6 +156,7 @@ class ClientConnection:
 
     def connection_lost(self, error: OSError | None) -> None:
         del self._owner.connections[self]
+        self._is_input_ended |= isinstance(error, BrokenPipeError)  # A reset after a FIN.
         self._report_disconnect(is_by_client=isinstance(error, ConnectionError))
         if self._is_close_delimited and error is None:
             # The transport has flushed its buffer, and closes the socket after this call.
@@ -189,6 +193,11 @@ class ClientConnection:
             self._input_ended_at = self.loop.time()  # The FIN is behind unread input.
         return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self.loop.time())
 
+    def has_closed_before_response(self) -> bool:
+        """After a reset, return whether the client's FIN crossed the response, of which it then acknowledged no byte."""
+        offset = self._response_offset
+        return offset is not None and self._is_input_ended and self.transport.count_acknowledged_bytes() <= offset
+
     def write_probe(self) -> bool:
         """Write bytes that do not change the response. Return False if there are none left before its head."""
         if self._keepalive:
@@ -217,6 +226,7 @@ class ClientConnection:
             self._set_close_mode(_RESET_ON_CLOSE)
             self._is_close_delimited, self._keeps_connection = True, False
         self._task, self._keepalive = None, keepalive
+        self._response_offset = None if self._is_input_ended else self.transport.count_written_bytes()
         self.transport.write(self._encode_head(response) + response.body)
 
     def finish_response(self, last_data: bytes, *, keeps_connection: bool = True, is_resumable: bool = False) -> None:

@@ -1,0 +1,38 @@
+# open-13: a close that crossed the receipt kept its reservation for 5 minutes
+
+Status: open
+
+Listed as open-13 by a review of the project's journal (a model).
+
+## How it showed
+
+A client closed a hedge while its receipt was on the way. The stream had a key, so its credits stayed reserved for the
+resume window. The restored test of known-5 failed for the same reason on a busy machine.
+
+## Cause
+
+The router had written the receipt, so the close looked like that of a client that disconnects after `accepted`.
+
+## Fix
+
+A FIN acknowledges all that the client's TCP had received. If it arrives after the response has started, acknowledges no
+byte of it and is followed by a reset, the client had closed before the receipt came. The stream is then withdrawn.
+
+## Failed attempts and rejected options
+
+A missing acknowledgement alone proves nothing: a client that had half-closed can read its receipt and reset before its
+delayed ACK. So a FIN that precedes the response does not count. A half-close that itself crosses the receipt, with such
+a reset, is still taken for a close; that stream is free, and cannot be resumed.
+
+## Test
+
+`test_reservation_is_released_if_a_close_crosses_the_receipt` in `tests/simulation/test_reader_verification.py`.
+
+## Cost
+
+Two system calls for each streamed response.
+
+## What remains
+
+A hedge whose receipt has reached the client's kernel, but not its program, still keeps its reservation. So does one
+that is reset without a FIN. The router cannot tell those from a client that has read the receipt.
