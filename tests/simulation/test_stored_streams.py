@@ -3,10 +3,13 @@
 import pytest
 
 from nobleflow.dataplane.token_store import LogRow
+from nobleflow.protocol.credentials import sign_api_key, sign_resume_token, verify_api_key
 from nobleflow.streams.vocabularies import VocabularyCatalog
 from tests.simulation.cluster.attrition import add_router_of_another_model
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.requests import SECRETS
+from tests.simulation.cluster.responses import NativeResponse
 
 
 def count_missing_items(cluster):
@@ -104,3 +107,22 @@ def test_stream_that_is_deleted_before_its_settlement_is_still_billed_and_never_
     assert (record.charged, record.paid) == (20, 20)
     assert cluster.workers[0].claim_results[-1][2] in ("paid", "expired")
     assert not any(client.receipt.encode() in data for item in cluster.routers for data in item.disks[0].files.values())
+
+
+def test_resume_token_does_not_find_a_deleted_stream():
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(answer_length=20)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.run_until(lambda: client.is_finished)
+    request, receipt, processes = client.request, client.receipt, cluster.list_processes()
+    processes[0].core.stream_service.query_stream(receipt, request.wallet_id, lambda *_: None, deletes=True)
+    cluster.advance_time(1)
+    api_key = verify_api_key(SECRETS, sign_api_key(SECRETS, request.wallet_id, request.key_id))
+    target = f"/v1/streams/{receipt}/assignments?resume_token={sign_resume_token(SECRETS, api_key, receipt)}"
+
+    data = request.encode_http("GET", target)
+    responses = [NativeResponse(process, data, handle_update=lambda _: None) for process in processes]
+    cluster.advance_time(2)
+
+    assert [response.status for response in responses] == [404] * 3

@@ -344,6 +344,7 @@ async def query_stream(
         includes_prompt=includes_prompt,
         deletes=deletes,
         reports_close=reports_close,
+        has_resume_token="resume_token" in request.head.query,
     )
     result, process_id = await answer
     if isinstance(result, RequestError):

@@ -132,8 +132,7 @@ def is_deletion(request: _Request) -> bool:
 
 
 def is_internal_query(request: _Request) -> bool:
-    """It is for a worker's claim or an operator. Neither may be told that a deleted stream never existed."""
-    return isinstance(request, Query) and request.wallet_id is None
+    return isinstance(request, Query) and request.is_internal
 
 
 def build_not_found(request: _Request) -> Refusal:

@@ -74,6 +74,7 @@ class StreamServicePort(Protocol):
         includes_prompt: bool = False,
         deletes: bool = False,
         reports_close: bool = False,
+        has_resume_token: bool = False,
     ) -> None:
         """Call back with the summary and the id of the process that answered, the leader if the stream is open.
 

@@ -61,6 +61,12 @@ class Query(RelayMessage, tag="r_query"):
     """Only for an ended stream. The answer is `not_found`, once two routers have stored the deletion."""
     reports_close: bool = False
     """It has the effect of `Unsubscribe.cancels`."""
+    has_resume_token: bool = False
+
+    @property
+    def is_internal(self) -> bool:
+        """It is for a worker's claim or an operator. Neither may be told that a deleted stream never existed."""
+        return self.wallet_id is None and not self.has_resume_token
 
 
 class ReaderUpdate(RelayMessage, tag="r_update"):

@@ -106,10 +106,20 @@ class ReaderRegistry:
         includes_prompt: bool,
         deletes: bool,
         reports_close: bool,
+        has_resume_token: bool,
         is_local: bool,
     ) -> None:
         now = self._clock.monotonic()
-        message = Query(receipt, next(self._request_ids), wallet_id, cancels, includes_prompt, deletes, reports_close)
+        message = Query(
+            receipt,
+            next(self._request_ids),
+            wallet_id,
+            cancels,
+            includes_prompt,
+            deletes,
+            reports_close,
+            has_resume_token,
+        )
         query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
         self._queries[message.request_id] = query
         if is_local:
@@ -186,8 +196,8 @@ class ReaderRegistry:
     def _receive_query_result(
         self, query: _PendingQuery, source_id: ProcessId, result: QueryResult, now: float
     ) -> None:
-        """The queries of operators and workers, which have no `wallet_id`, depend on the settlement."""
-        if not result.is_provisional or query.message.wallet_id is not None or query.message.cancels:
+        """The queries of operators and workers depend on the settlement."""
+        if not result.is_provisional or not query.message.is_internal or query.message.cancels:
             del self._queries[result.request_id]
             query.callback(result.summary, source_id)
         elif query.fallback is None:

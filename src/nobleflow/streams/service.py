@@ -71,6 +71,7 @@ class StreamService:
         includes_prompt: bool = False,
         deletes: bool = False,
         reports_close: bool = False,
+        has_resume_token: bool = False,
     ) -> None:
         self._reader_registry.start_query(
             receipt,
@@ -80,6 +81,7 @@ class StreamService:
             includes_prompt=includes_prompt,
             deletes=deletes,
             reports_close=reports_close,
+            has_resume_token=has_resume_token,
             is_local=self._dispatcher.can_answer(receipt),
         )
 

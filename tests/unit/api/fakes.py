@@ -193,6 +193,7 @@ class FakeStreamService:
         includes_prompt: bool = False,
         deletes: bool = False,
         reports_close: bool = False,
+        has_resume_token: bool = False,
     ) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):

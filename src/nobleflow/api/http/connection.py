@@ -194,7 +194,7 @@ class ClientConnection:
         return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self.loop.time())
 
     def has_closed_before_response(self) -> bool:
-        """After a reset, return whether the client's FIN crossed the response, of which it then acknowledged no byte."""
+        """After a reset, return whether the client's FIN crossed the response and acknowledged none of it."""
         offset = self._response_offset
         return offset is not None and self._is_input_ended and self.transport.count_acknowledged_bytes() <= offset
 
