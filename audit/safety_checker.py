@@ -14,6 +14,7 @@ from audit.records import (
     JsonObject,
     Reading,
     Request,
+    ResponseCall,
 )
 from audit.responses_client import extract_text
 from audit.tokens import (
@@ -80,10 +81,17 @@ class SafetyChecker:
             self.check_response_calls(host)
             for receipt in host.final_streams.keys() - self.deleted_receipts:
                 self.check_settlement(receipt, host.final_streams[receipt], host.ledger_receipts.get(receipt))
+            for call in host.response_calls:
+                if call.deletion_status:
+                    self.check_deleted_settlement(call, host.ledger_receipts.get(call.response["id"]))
             self.check_wallets(host)
             self.check_earnings(host)
         receipts_by_prompt = defaultdict(set)
-        for receipt, assignments in self.assignments.items():
+        # A worker can see a receipt that is then withdrawn. It reaches no client, and the ledger does not list it.
+        known_receipts = {receipt for host in self.hosts for receipt in host.ledger_receipts}
+        known_receipts |= {r.receipt for host in self.hosts for request in host.requests for r in request.readings}
+        for receipt in self.assignments.keys() & known_receipts:
+            assignments = self.assignments[receipt]
             # The retry of a ResponseCall may start again, if the first attempt was free.
             if get_answer_length(assignments[0].prompt) != CONTEXT_TOKENS:
                 receipts_by_prompt[tuple(assignments[0].prompt)].add(receipt)
@@ -150,7 +158,7 @@ class SafetyChecker:
             receipt = call.response.get("id", "")
             evidence = {"receipt": receipt, "time": call.end_time, "status": call.status}
             if "no_replacement" in str(call.response.get("error")):
-                continue
+                continue  # `needless_interruption` checks its cause, and `not_received` or `charge` its cost.
             if not self.require("status", call.status == 200, call.prompt, **evidence, response=call.response):
                 continue
             charged = host.ledger_receipts.get(receipt, {}).get("charged")
@@ -220,6 +228,22 @@ class SafetyChecker:
         amount = token_count - last["start_offset"] if last and "reason" in end else 0
         is_right = (row["paid_amount"] or 0) == amount and (not amount or row["paid_worker_id"] == last["worker_id"])
         self.require("payee", is_right, receipt, row=row, last=last, end=end)
+
+    def check_deleted_settlement(self, call: ResponseCall, row: JsonObject | None) -> None:
+        """The journal's assignments are gone, so the workers' records name the payee."""
+        receipt = call.response["id"]
+        if not self.require("settled_once", row and row["state"] == "settled", receipt, row=row):
+            return
+        seen = sorted(self.assignments.get(receipt, []), key=lambda assignment: assignment.epoch)
+        amount, payee_id = row["paid_amount"] or 0, row["paid_worker_id"]
+        if call.response.get("error"):
+            is_right = not amount
+        elif payee_id in self.fingerprints:
+            own_offsets = [assignment.start_offset for assignment in seen if assignment.worker_id == payee_id]
+            is_right = own_offsets and seen[-1].worker_id == payee_id and amount == row["charged"] - own_offsets[0]
+        else:  # The payee is on another host, or the last epoch has no token.
+            is_right = amount or any(assignment.start_offset == row["charged"] for assignment in seen)
+        self.require("payee", is_right, receipt, row=row, workers=[assignment.worker_id for assignment in seen])
 
     def check_wallets(self, host: HostRecord) -> None:
         for wallet in host.wallets:

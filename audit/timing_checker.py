@@ -5,6 +5,7 @@ process itself was stalled for as long, or if the faults are unknown.
 """
 
 import itertools
+import re
 
 from audit.records import (
     MAIN_MODEL,
@@ -16,6 +17,7 @@ from audit.records import (
     Interval,
     JsonObject,
     Request,
+    ResponseCall,
 )
 from audit.safety_checker import Verdict
 from audit.tokens import get_answer_length
@@ -29,6 +31,10 @@ REATTACH_SECONDS = 3
 FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
 UNREACHABLE_KINDS |= {"kill_process", "pause_process", "retire", "replace_dead", "broken_disk"}
+# A reader that is gone is billed for these at most, under any fault.
+CLOSE_SECONDS = 3
+SILENT_ROUTER_SECONDS = 4.5
+HALF_OPEN_SECONDS = 5
 ALWAYS_READ_BEHAVIORS = ("read", "duplicate", "background")
 
 
@@ -54,6 +60,9 @@ class TimingChecker:
 
     def check_all(self) -> None:
         for host in self.hosts:
+            for call in host.response_calls:
+                if "no_replacement" in str(call.response.get("error")):
+                    self.check_interrupted_call(call)
             for request in host.requests:
                 self.check_responsiveness(host, request)
                 final = host.final_streams.get(request.receipt)
@@ -105,8 +114,13 @@ class TimingChecker:
     def check_absence(self, host: HostRecord, request: Request, final: FinalStream) -> None:
         if absence := request.absence:
             is_paused = absence.token_counts[0] == absence.token_counts[1]
-            faults = self.list_faults(absence.start_time, absence.end_time)
-            self.require("billing_pause", is_paused, faults, request.receipt, absence=absence, kind=request.behavior)
+            if is_paused or not self.list_faults(absence.start_time, absence.end_time):
+                self.require("billing_pause", is_paused, False, request.receipt, absence=absence, kind=request.behavior)
+            else:  # A fault can delay the commit of tokens that were generated in time.
+                self.check_billed_tokens(host, request, final, absence.start_time, absence.token_counts[1])
+        if request.behavior == "abandon" and final.reading.end.get("reason") == "abandoned":
+            left_time = max(reading.close_time for reading in request.readings if reading.start_time < request.end_time)
+            self.check_billed_tokens(host, request, final, left_time, final.reading.end["token_count"])
         if final.reading.end.get("reason") == "abandoned":
             # A reading that got the end marker may have attached after the end.
             start_times = [reading.start_time for reading in request.readings if reading.events and not reading.end]
@@ -117,6 +131,33 @@ class TimingChecker:
             if request.behavior != "abandon":
                 faults = self.list_faults(attached_time, request.end_time)
                 self.require("resume_window", False, faults, request.receipt, behavior=request.behavior)
+
+    def check_billed_tokens(
+        self, host: HostRecord, request: Request, final: FinalStream, left_time: float, token_count: int
+    ) -> None:
+        """None of the first `token_count` tokens was generated after the reader's absence must have been detected."""
+        faults = self.list_faults(left_time, left_time + CLOSE_SECONDS)
+        last_reading = [reading for reading in request.readings if reading.start_time < left_time][-1]
+        is_close_lost = any(f"//{fault.host}:" in last_reading.router_url for fault in faults)
+        limit_seconds = SILENT_ROUTER_SECONDS if faults else CLOSE_SECONDS
+        if is_close_lost or request.behavior == "half_open":
+            limit_seconds += HALF_OPEN_SECONDS
+        token_time = self.find_token_time(request.receipt, final, token_count - 1) if token_count else left_time
+        if token_time is not None:  # Otherwise the check of the worker's host decides.
+            excess_seconds = token_time - left_time - limit_seconds
+            is_excused = sum(measure_overlap(host.own_stalls, left_time, token_time)) >= excess_seconds
+            self.require("billing_pause", excess_seconds <= 0, is_excused, request.receipt, excess=excess_seconds)
+
+    def find_token_time(self, receipt: str, final: FinalStream, offset: int) -> float | None:
+        epoch = [entry["epoch"] for entry in final.details["assignments"] if entry["start_offset"] <= offset][-1]
+        seen = self.assignments.get((receipt, epoch))
+        token_times = seen.token_times[: offset + 1 - seen.start_offset] if seen else []
+        return token_times[-1] if token_times else None
+
+    def check_interrupted_call(self, call: ResponseCall) -> None:
+        [receipt] = set(re.findall(r"nf_\w+", str(call.response)))
+        used_worker_ids = {seen.worker_id for seen in self.assignments.values() if seen.receipt == receipt}
+        self.check_idle_workers(receipt, MAIN_MODEL, call.end_time, used_worker_ids)
 
     def find_last_token(self, request: Request, final: FinalStream) -> tuple[Assignment | None, float]:
         """Return the last assignment if it was recorded, and a time that is no later than the loss of its worker."""
@@ -138,16 +179,19 @@ class TimingChecker:
             is_excused = sum(measure_overlap(host.own_stalls, last.fault_time, end_time)) >= excess_seconds
             self.require("latest_interruption", excess_seconds <= 0, is_excused, receipt, excess=excess_seconds)
         used_worker_ids = {assignment["worker_id"] for assignment in final.details["assignments"]}
-        window = (end_time - SEARCH_SECONDS, end_time - 0.5)
-        if last and 0 < last.stop_time < window[0]:
+        if last and 0 < last.stop_time < end_time - SEARCH_SECONDS:
             used_worker_ids.remove(last.worker_id)  # It was preempted, and never replaced.
+        self.check_idle_workers(receipt, request.model, end_time, used_worker_ids)
+
+    def check_idle_workers(self, receipt: str, model: str, end_time: float, used_worker_ids: set[str]) -> None:
+        window = (end_time - SEARCH_SECONDS, end_time - 0.5)
         idle_worker_ids = [
             worker.worker_id
             for worker in self.workers.values()
-            if worker.is_honest and worker.model == request.model and worker.worker_id not in used_worker_ids
+            if worker.is_honest and worker.model == model and worker.worker_id not in used_worker_ids
             if max(measure_overlap(worker.available_intervals, *window), default=0) > 2
         ]
-        evidence = {"end_time": end_time, "model": request.model, "idle_worker_ids": idle_worker_ids[:3]}
+        evidence = {"end_time": end_time, "model": model, "idle_worker_ids": idle_worker_ids[:3]}
         self.require("needless_interruption", not idle_worker_ids, self.list_faults(*window), receipt, **evidence)
 
     def check_preemptions(self, request: Request, final: FinalStream) -> None:
@@ -155,9 +199,12 @@ class TimingChecker:
         for assignment in final.details["assignments"]:
             if assignment["cause"] == "preempted":
                 is_possible = request.behavior not in ALWAYS_READ_BEHAVIORS or assignment["start_offset"] == 0
-                faults = self.list_faults(
-                    request.readings[0].start_time, self.get_assignment_time(request.receipt, assignment)
+                start_time, assigned_time = (
+                    request.readings[0].start_time,
+                    self.get_assignment_time(request.receipt, assignment),
                 )
+                # A time before the request is from a wrong clock.
+                faults = self.list_faults(start_time, assigned_time if assigned_time > start_time else request.end_time)
                 self.require("preemption", is_possible, faults, request.receipt, assignment=assignment)
 
     def check_reattachment(self, request: Request, final: FinalStream) -> None:

@@ -1,0 +1,75 @@
+"""The audit's checkers decide the cases that a fault or a deletion makes harder to see."""
+
+import pytest
+
+from audit.records import (
+    MAIN_MODEL,
+    Absence,
+    Assignment,
+    Fault,
+    FaultRecord,
+    FinalStream,
+    HostRecord,
+    Reading,
+    Request,
+    ResponseCall,
+    WorkerRecord,
+)
+from audit.safety_checker import SafetyChecker, Verdict
+from audit.timing_checker import TimingChecker
+
+RECEIPT = "nf_1"
+LEFT_TIME = 100
+
+
+def build_worker(worker_id="worker", epoch=1, start_offset=0, token_times=()):
+    assignment = Assignment(RECEIPT, worker_id, [0, 0, 50], epoch, start_offset, 0, 90, list(token_times))
+    return WorkerRecord(worker_id, MAIN_MODEL, True, assignments=[assignment])
+
+
+@pytest.mark.parametrize("behavior", ["disconnect", "abandon"])
+@pytest.mark.parametrize(
+    ("fault_host", "delay_seconds", "is_violation"),
+    [("leader", 4, False), ("leader", 4.8, True), ("relay", 9, False), ("relay", 10, True)],
+)
+def test_billing_without_a_reader_is_decided_under_a_fault(behavior, fault_host, delay_seconds, is_violation):
+    reading = Reading("create", "http://relay:8400", 0, 90, close_time=LEFT_TIME)
+    request = Request("wallet", MAIN_MODEL, [], 2, behavior, None, RECEIPT, [reading], end_time=140)
+    if behavior == "disconnect":
+        request.absence = Absence(LEFT_TIME, LEFT_TIME + 11, [1, 2])
+    end = {"reason": "abandoned" if behavior == "abandon" else "length", "token_count": 2}
+    final = FinalStream(Reading("final", "", 0, 200, end=end), {"assignments": [{"epoch": 1, "start_offset": 0}]})
+    host = HostRecord(30, workers=[build_worker(token_times=[95, LEFT_TIME + delay_seconds])])
+    faults, verdict = FaultRecord([Fault("pause", "router-0", fault_host, "intact", 99, 110)]), Verdict()
+
+    TimingChecker([host], faults, verdict).check_absence(host, request, final)
+
+    assert (list(verdict.violations), verdict.inconclusive) == (["billing_pause"] * is_violation, {})
+
+
+def test_interrupted_response_beside_an_idle_worker_is_a_violation():
+    error = {"code": "no_replacement", "message": f"receipt={RECEIPT} is charged for token_count=0"}
+    call = ResponseCall("question", 16, False, 502, {"error": error}, end_time=120)
+    idle_worker = WorkerRecord("idle", MAIN_MODEL, True, available_intervals=[(0, 200)])
+    verdict = Verdict()
+
+    TimingChecker([HostRecord(30, response_calls=[call], workers=[idle_worker])], FaultRecord(), verdict).check_all()
+
+    assert list(verdict.violations) == ["needless_interruption"]
+
+
+@pytest.mark.parametrize(
+    ("payee_id", "amount", "is_violation"),
+    [("second", 6, False), ("second", 16, True), ("first", 16, True), (None, 0, True)],
+)
+def test_payment_for_a_deleted_response_is_checked(payee_id, amount, is_violation):
+    call = ResponseCall("question", 16, False, 200, {"id": RECEIPT}, deletion_status=200)
+    row = {"wallet_id": "wallet", "state": "settled", "charged": 16, "paid_worker_id": payee_id, "paid_amount": amount}
+    host = HostRecord(30, response_calls=[call], workers=[build_worker("first"), build_worker("second", 2, 10)])
+    host.ledger_receipts[RECEIPT] = row
+    host.final_streams[RECEIPT] = FinalStream(Reading("final", "", 0, 200, status=404), None)
+    verdict = Verdict()
+
+    SafetyChecker([host], None, verdict).check_all()
+
+    assert ("payee" in verdict.violations) == is_violation
