@@ -176,7 +176,7 @@ def test_close_beside_another_reader_cancels_nothing_when_that_reader_leaves_lat
     reader.connect(cluster.routers[0])
     cluster.advance_time(0.5)
     client.disconnect()
-    cluster.advance_time(0.5)
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 0.1)
     reader.disconnect()
     cluster.advance_time(CANCELLATION_DELAY_SECONDS + 1)
     reader.connect(cluster.routers[0])
