@@ -40,6 +40,8 @@ from nobleflow.streams.replay_queue import ReplayQueue
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
 _QUERY_RETRY_SECONDS = 0.15
+_MAX_QUERY_SECONDS = START_TIMEOUT_SECONDS
+"""Its timeout grows while messages are late, but a request is still answered in time."""
 _CLOSE_SEARCH_SECONDS = 10.0
 _PAUSE_SECONDS = 1.0
 
@@ -48,7 +50,7 @@ _PAUSE_SECONDS = 1.0
 class _PendingQuery:
     message: Query
     callback: QueryCallback
-    deadline: float
+    started_at: float
     retry_at: float
     fallback: tuple[StreamSummary, ProcessId] | None = None
     """A provisional answer, for the case that no leader gives one."""
@@ -120,7 +122,7 @@ class ReaderRegistry:
             reports_close,
             has_resume_token,
         )
-        query = _PendingQuery(message, callback, now + SEARCH_TIMEOUT_SECONDS, now + _QUERY_RETRY_SECONDS)
+        query = _PendingQuery(message, callback, now, now + _QUERY_RETRY_SECONDS)
         self._queries[message.request_id] = query
         if is_local:
             self._outbox.send(self._outbox.local_id, message)
@@ -182,8 +184,9 @@ class ReaderRegistry:
             self._context.outputs.send_keepalives(is_late=is_late)
             for reader, _ in list(takewhile(lambda item: now > item[1], self._context.start_deadlines.items())):
                 reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
+        timeout_seconds = min(SEARCH_TIMEOUT_SECONDS * self._outbox.timeout_factor, _MAX_QUERY_SECONDS)
         for query in list(self._queries.values()):
-            if now > query.deadline:
+            if now > query.started_at + timeout_seconds:
                 del self._queries[query.message.request_id]
                 message = "this router cannot reach the stream's quorum; ask another"
                 error = self._context.build_unavailable_error(query.message.receipt, message)
