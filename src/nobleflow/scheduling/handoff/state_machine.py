@@ -38,6 +38,8 @@ _LOSS_FENCE_FACTOR = 0.9
 """While the fleet loses workers, a silent one is less likely to return."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
+_MAX_REFUND_SECONDS = 2.0
+"""After a reader's absence, the worker or the search gets at least that absence or this to answer."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
@@ -71,12 +73,14 @@ class Handoff:
         "_last_writer",
         "_needed_since",
         "_pool_size",
+        "_paused_at",
         "_primary",
         "_replaced",
         "_reviewed_offset",
         "_search_seconds",
         "_slot_priority",
         "_stream",
+        "_waited_seconds",
         "deadline",
         "has_timeouts",
         "quiet_until",
@@ -97,6 +101,8 @@ class Handoff:
         self._has_released_first_slot = stream.is_accepted
         """The reader or the leader left before the first assignment, so the admission's slot went back to its pool."""
         self._needed_since: float | None = None
+        self._paused_at, self._waited_seconds = now, 0.0
+        """When the last reader left, and for how long it had then waited for a token."""
         self._reviewed_offset = stream.next_offset
         self._slot_priority = Priority.HANDOFF
         self._search_seconds = 0.0
@@ -114,7 +120,14 @@ class Handoff:
     # Events from the stream.
 
     def set_needs_tokens(self, needs_tokens: bool, now: float) -> None:
-        self._needed_since = now if needs_tokens else None
+        """A reader's absence stops the timeouts. If it restarted them, one that reconnects often would wait forever."""
+        if needs_tokens:
+            refund_seconds = min(now - self._paused_at, _MAX_REFUND_SECONDS)
+            self._needed_since = now - max(0.0, self._waited_seconds - refund_seconds)
+            self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - refund_seconds)
+        else:
+            self._paused_at, self._waited_seconds = now, now - self._get_progress_time()
+            self._needed_since = None
         self._has_released_first_slot |= not needs_tokens and self._primary is None
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
@@ -542,6 +555,9 @@ class Handoff:
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
         """Only time in which this process ran and no worker had accepted counts toward an interruption."""
+        if self._needed_since is None:
+            self._counted_at = None
+            return None
         if (
             not rule.is_timed
             or self._is_committing
