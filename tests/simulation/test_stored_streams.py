@@ -55,7 +55,7 @@ def test_reader_gets_an_archived_answer_from_a_peer_while_its_own_routers_disk_h
 def describe_streams(segment):
     """Return every field of every stream, except those that only concern this process."""
     local_names = {"listener", "token_log", "handle", "start", "capacity", "first_subscription_index"}
-    local_names |= {"first_entry", "first_decoded_offset", "unread_since"}
+    local_names |= {"first_entry", "first_decoded_offset", "unread_since", "epoch_known_at"}
     return [
         [getattr(stream, name) for name in stream.__slots__ if name not in local_names]
         + [getattr(stream.token_log.row, name) for name in LogRow.dtype.names if name not in local_names]

@@ -129,7 +129,7 @@ class CallAttempt:
             if summary.end is None or not _is_cut_short(summary.end):
                 return sink.info.receipt
             # A generated key belongs to one call. A derived key may name an identical request that was cancelled.
-            if summary.end.is_requested and new_stream.transport_attempt:
+            if summary.end.is_requested and self._retry_count is None:
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
             if outcomes.completed_receipt and received_at < outcomes.completed_at:
