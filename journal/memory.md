@@ -40,7 +40,7 @@ Each new leader started the 5 minutes of the resume window again, and the soak p
 | Each member notes on its monotonic clock when it applied `UNREAD` | Built in 768cdca, and useless in the soak: a pause of 8 s replaces a member, so none lasted 5 minutes. |
 | **`UNREAD` has the elapsed time, and is repeated every 30 s** | Chosen. An abandoned stream costs ten more records. Open segments stay near 110. |
 
-A reader's return has no record before its first token. If the leader fails in between, the next one counts the earlier absence too, so it always waits at least 60 s.
+The interval [is now 5 s](bugs/record-13-resume-window-restarts.md), and a reader's return [has a record](bugs/known-14-abandoned-within-window.md).
 
 ## Holes in the heap
 
