@@ -31,6 +31,7 @@ SEARCH_TIMEOUT_SECONDS = 1.3
 """Longer than an election. After it the client is sent to another router."""
 START_TIMEOUT_SECONDS = 4.0
 """Longer than a failover of the ledger."""
+_CONGESTED_TIMEOUT_FACTOR = 2.0
 GUARANTEED_READERS_PER_RECEIPT = 4
 MAX_EXTRA_READERS = 256
 """Beyond the first of each stream, in one process. Each costs nearly as much as a stream, and nobody pays for it."""
@@ -291,8 +292,13 @@ class Reader:
             self._send_to_other_router()
 
     def _is_cut_off(self) -> bool:
-        """A client that cannot resume waits for the partition to heal."""
+        """A client that cannot resume waits for the partition to heal.
+
+        While messages are late, lost probes suggest congestion, to which each reconnection would add.
+        """
         assert self.lease is not None
+        if self._context.outbox.timeout_factor > _CONGESTED_TIMEOUT_FACTOR:
+            return False
         is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
         return is_cut_off and self.sink.is_resumable
 

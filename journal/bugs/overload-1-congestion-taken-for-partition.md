@@ -1,0 +1,32 @@
+# overload-1: a congestion was taken for a partition, and the reconnections kept the cluster down
+
+Status: open
+
+Found when `test_cluster_recovers_from_congestion` failed after an unrelated change. Commit ddaedb2 fails its scenario
+too, with two of three other seeds.
+
+## How it showed
+
+In the simulator, all networks had a quarter of their capacity for 6 s. No token was delivered afterwards.
+
+## Cause
+
+Lost probes made a router send its readers away at once, although late frames showed a congestion. Their reconnections
+filled the network, which lost further probes.
+
+## Fix
+
+While the factor of its timeouts is above 2, a router sends a reader away only when its search times out.
+
+## Test
+
+`test_cluster_recovers_from_congestion` in `tests/simulation/test_overload_recovery.py`.
+
+## Cost
+
+A client leaves a partition that directly follows late frames after 2.3 s times that factor, instead of 1 s times it.
+
+## What remains
+
+One of four seeds still collapses. Several routers there receive no frame at all, so nothing tells them of the
+congestion. [Earlier attempts](../overload.md#failures-and-wrong-guesses) at that case failed.
