@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from collections import Counter
 from collections.abc import Sequence
 
 from aiohappyeyeballs import AddrInfoType, start_connection
@@ -14,6 +15,7 @@ LOOKUP_TIMEOUT_SECONDS = 0.25
 _Addresses = Sequence[AddrInfoType]
 
 _previous_addresses: dict[str, _Addresses] = {}
+_dial_counts: Counter[tuple[str, int]] = Counter()
 _running_lookups: dict[tuple[asyncio.AbstractEventLoop, str], asyncio.Task[_Addresses]] = {}
 
 
@@ -24,6 +26,10 @@ async def connect_socket(host: str, port: int) -> socket.socket:
     the event loop still polls it. The next socket inherits that reader, and libuv can abort the process.
     """
     addresses = [(*info[:4], (info[4][0], port, *info[4][2:])) for info in await _resolve_host(host)]
+    # The kernel of a hung process still accepts connections, so no address may always be the first.
+    index = _dial_counts[host, port] % len(addresses)
+    _dial_counts[host, port] += 1
+    addresses = addresses[index:] + addresses[:index]
     return await start_connection(addresses, happy_eyeballs_delay=ADDRESS_ATTEMPT_DELAY_SECONDS)
 
 

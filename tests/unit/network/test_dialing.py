@@ -93,3 +93,17 @@ async def test_second_address_is_tried_while_the_first_drops_packets(monkeypatch
         socket.create_connection(full_listener.getsockname()),
     ):
         await assert_connection("two-addresses.test", listener)
+
+
+async def test_next_dial_starts_at_the_next_address(monkeypatch):
+    async def look_up_host(host, port, **_):
+        return build_addresses(port, "127.0.0.2", "127.0.0.1")
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", look_up_host)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_server(("127.0.0.2", listener.getsockname()[1])) as hung_listener,
+    ):
+        await assert_connection("hung-router.test", hung_listener)
+        with await connect_socket("hung-router.test", listener.getsockname()[1]) as connection:
+            assert connection.getpeername() == listener.getsockname()

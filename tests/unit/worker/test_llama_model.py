@@ -1,11 +1,13 @@
 """The fingerprint, vocabulary and reasoning format that `nobleflow fingerprint` takes from llama-server."""
 
 import asyncio
+import os
 import subprocess
 import sys
 import tomllib
 
 import msgspec
+import psutil
 import pytest
 
 from nobleflow.protocol.generation import ModelConfig
@@ -26,7 +28,17 @@ async def test_fingerprint_is_that_of_release_0_2_0(client):
     assert await get_fingerprint(client) == "287d804b6d45a1c4ae906d73acd4d24a"
 
 
-async def test_model_file_that_was_replaced_under_a_running_server_is_refused(client, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_other_user", [False, True])
+async def test_model_file_that_was_replaced_under_a_running_server_is_refused(
+    client, tmp_path, monkeypatch, is_other_user
+):
+    def list_connections(process, kind):
+        if is_other_user and process.ppid() == os.getpid():
+            raise psutil.AccessDenied
+        return list_own_connections(process, kind)
+
+    list_own_connections = psutil.Process.net_connections
+    monkeypatch.setattr(psutil.Process, "net_connections", list_connections)
     program = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
     (tmp_path / "llama-server").symlink_to(sys.executable)
     command = [tmp_path / "llama-server", "-u", "-c", program]
