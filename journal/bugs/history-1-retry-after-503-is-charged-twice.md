@@ -18,6 +18,8 @@ A stream with a derived key stores when its request arrived, and a 503 is record
 retry leaves a settled stream only if that is older than the call's first 503. Later refusals of the same call pass that
 time on.
 
+[history-7](history-7-stale-refusal.md) later replaced the counts with that time alone.
+
 ## Failed attempts and rejected options
 
 Not recording a 503 at all would bring known-1 back for every ledger outage. `created_at` has whole seconds, which

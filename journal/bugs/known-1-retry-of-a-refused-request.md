@@ -16,11 +16,10 @@ accepted. After a refusal, the key still named the earlier stream.
 
 ## Fix
 
-A router that answers 429 or 503 to a call that has no stream tells three processes, chosen by rendezvous hashing of the
-key and the attempt's index. A retry asks them first, on whichever router it arrives. If it finds a refusal, it uses
-that up, and starts a new stream if the key's stream has ended. An error after the acceptance is not recorded, because
-that call has a stream, which may be charged. Testers then found [history-1](history-1-retry-after-503-is-charged-twice.md)
-and [history-4](history-4-retry-returns-unsettled-answer.md) in this fix.
+A router that answers a first attempt with 429 or 503 tells three processes when it arrived. They are chosen by rendezvous
+hashing of the key. A retry asks them first, on whichever router it arrives, and starts a new stream if the key's stream
+has ended and is older than that attempt. The first design counted refusals instead; [history-7](history-7-stale-refusal.md)
+says why that failed.
 
 One case cannot be fixed. If a first attempt never reaches a router, the routers see exactly what they see when the
 earlier call's response was lost: one answered first attempt, then a retry. A new answer would charge the second history

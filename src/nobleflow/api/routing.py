@@ -21,8 +21,8 @@ class Request:
     path_parameters: dict[str, str]
     body_bytes: int = 0
     """Set once the body is read."""
-    record_refusal: Callable[[int], None] | None = None
-    """Called with the status before a response that the OpenAI SDKs retry."""
+    record_refusal: Callable[[], None] | None = None
+    """Called before a response with a status that the OpenAI SDKs retry."""
 
 
 Handler = Callable[[Request], Awaitable[Response | None]]

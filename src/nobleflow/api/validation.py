@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -97,7 +98,7 @@ class ParsedRequest:
         is_background: bool = False,
         idempotency_key: str | None,
         attributes: bytes = b"",
-        other_fields: tuple[object, ...] = (),
+        other_fields: Sequence[object] = (),
     ) -> None:
         """`other_fields` are whatever else distinguishes two requests."""
         packed_token_ids, token_id_count = _pack_prompt_token_ids(prompt_token_ids)

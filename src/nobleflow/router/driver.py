@@ -70,7 +70,7 @@ class Driver:
             client_options=LinkOptions(PEER_SERVICE, security.secrets, security.link_client_context),
         )
         self.caller = PeerCaller(info.process_id, self._send_frame, answer_request)
-        self.attempt_outcomes = OutcomeDirectory(info.process_id, self.membership, time, self._send_frame)
+        self.attempt_outcomes = OutcomeDirectory(info.process_id, self.membership, self._send_frame)
         core = RouterCore(
             config=config,
             info=info,

@@ -129,7 +129,7 @@ class RouterProcess:
             ledger=ledger,
             host=self,
         )
-        self._outcomes = OutcomeDirectory(process_id, self._membership, self.machine, self.send_membership_message)
+        self._outcomes = OutcomeDirectory(process_id, self._membership, self.send_membership_message)
         api_context = ApiContext(
             attempt_outcomes=self._outcomes,
             stream_service=self.core.stream_service,

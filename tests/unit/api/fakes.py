@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import socket
-import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
@@ -298,7 +297,7 @@ async def serve_api(
         membership=FakeMembership(),
         process=PROCESSES[0],
         ledger=FakeLedger(),
-        attempt_outcomes=OutcomeDirectory(PROCESSES[0].process_id, FakeMembership(), time, None),
+        attempt_outcomes=OutcomeDirectory(PROCESSES[0].process_id, FakeMembership(), None),
         secrets=SECRETS,
         models=[MODEL],
         **options,

@@ -1,5 +1,6 @@
 """A request's identity is what its client sent, and a known key is resolved before anything that may have changed."""
 
+import asyncio
 import json
 from unittest.mock import Mock
 
@@ -9,6 +10,7 @@ import pytest
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import CreateWallets, Reserve
 from nobleflow.protocol.reasoning import ReasoningFormat
+from tests.support import wait_until
 from tests.unit.api.fakes import MODEL, REQUEST
 
 KEY_HEADERS = {"Idempotency-Key": "key"}
@@ -146,3 +148,50 @@ async def test_retry_of_a_cancelled_stream_does_not_get_the_answer_that_ended_ju
     service.set_answer("b")
 
     assert await send_sdk_attempt(api, 1) == (200, service.streams[2].info.receipt)
+
+
+async def refuse_first_attempt(api, **fields):
+    api.stream_service.refusal = RequestError("overloaded", "no free slot")
+    assert await send_sdk_attempt(api, 0, **fields) == (429, None)
+    api.stream_service.refusal = None
+
+
+@pytest.mark.parametrize("retry_count", [1, 2])
+@pytest.mark.parametrize("earlier_call_count", [0, 1])
+async def test_any_retry_of_a_refused_call_starts_exactly_one_stream(api, earlier_call_count, retry_count):
+    api.stream_service.set_answer("a")
+    settle_all_streams(api.stream_service)
+    for _ in range(earlier_call_count):
+        await send_sdk_attempt(api, 0, background=True)
+    await refuse_first_attempt(api, background=True)
+
+    results = {await send_sdk_attempt(api, count, background=True) for count in (retry_count, retry_count + 1)}
+    assert [*results] == [(200, stream.info.receipt) for stream in api.stream_service.streams[earlier_call_count:]]
+
+
+async def test_refusal_that_was_not_retried_does_not_affect_the_next_call(api):
+    api.stream_service.set_answer("a")
+    await refuse_first_attempt(api)
+    lost_result = await send_sdk_attempt(api, 0)
+    assert await send_sdk_attempt(api, 1) == lost_result
+
+
+async def test_refusal_of_an_identical_call_during_an_answer_does_not_make_its_retry_pay_twice(api):
+    call = asyncio.create_task(send_sdk_attempt(api, 0))
+    [stream] = await wait_until(lambda: api.stream_service.streams)
+    await refuse_first_attempt(api)
+    now = api.context.ledger.get_receipt_time() + 1
+    api.context.ledger.get_receipt_time = lambda: now
+    stream.append_tokens("a")
+    stream.finish()
+    lost_result = await call
+    api.stream_service.set_answer("b")
+    assert await send_sdk_attempt(api, 1) == lost_result
+
+
+@pytest.mark.parametrize("feature", [{"n": 2}, {"logprobs": True}, {"tools": [{}]}, {"functions": [{}]}])
+async def test_known_key_does_not_excuse_an_unsupported_feature(api, feature):
+    api.stream_service.set_answer("a")
+    await send_request(api, "/v1/chat/completions", REQUEST)
+    await bind_last_key(api)
+    assert (await send_request(api, "/v1/chat/completions", REQUEST | feature))[0] == 400

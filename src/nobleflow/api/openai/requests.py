@@ -95,10 +95,19 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     service_tier: str | None = None
     user: str | None = None
 
-    def validate_features(self, model: ModelConfig) -> None:
+    def validate_features(self) -> None:
         _refuse_if(self.tool_choice not in (None, "none", "auto"), "tool_choice", _NOT_CONTINUABLE)
-        _refuse_optional_tools_if(bool(self.tools) and self.tool_choice != "none", "tools", model)
         _refuse_if(bool(self.top_logprobs), "top_logprobs", "workers do not report probabilities")
+
+    def list_tool_parameters(self) -> list[str]:
+        """Return the parameters that offer the model optional tools."""
+        return ["tools"] if self.tools and self.tool_choice != "none" else []
+
+    def validate_tools(self, model: ModelConfig) -> None:
+        advice = "For an answer without tools, remove them, or set ignore_optional_tools = true in the routers' entry"
+        for parameter in self.list_tool_parameters():
+            reason = f"{_NOT_CONTINUABLE}. {advice} of model={model.name!r}"
+            _refuse_if(not model.ignore_optional_tools, parameter, reason)
 
 
 class ChatCompletionBody(OpenAiBody, kw_only=True):
@@ -119,13 +128,17 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
     reasoning_effort: str | None = None
     verbosity: str | None = None
 
-    def validate_features(self, model: ModelConfig) -> None:
-        super().validate_features(model)
+    def validate_features(self) -> None:
+        super().validate_features()
         _refuse_if(self.n not in (None, 1), "n", "a stream holds one answer, so send one request for each")
-        _refuse_optional_tools_if(bool(self.functions) and self.function_call != "none", "functions", model)
         _refuse_if(_is_guided(self.response_format), "response_format", _NOT_TEXT)
         _refuse_if(bool(self.logit_bias), "logit_bias", "workers do not apply it")
         _refuse_if(bool(self.logprobs), "logprobs", "workers do not report probabilities")
+
+    def list_tool_parameters(self) -> list[str]:
+        return super().list_tool_parameters() + (
+            ["functions"] if self.functions and self.function_call != "none" else []
+        )
 
     def list_messages(self) -> list[ChatMessage]:
         return [message.to_chat_message() for message in self.messages]
@@ -146,8 +159,8 @@ class ResponseBody(OpenAiBody, kw_only=True):
     reasoning: dict[str, Any] | None = None
     truncation: Literal["auto", "disabled"] | None = None
 
-    def validate_features(self, model: ModelConfig) -> None:
-        super().validate_features(model)
+    def validate_features(self) -> None:
+        super().validate_features()
         is_guided = self.text is not None and _is_guided(self.text.format)
         _refuse_if(is_guided, "text.format", _NOT_TEXT)
         _refuse_if(_LOGPROBS_INCLUDE in (self.include or ()), "include", "workers do not report probabilities")
@@ -170,12 +183,6 @@ class OpenAiBodyDecoder(Generic[BodyT]):
 
 def _is_guided(output_format: OutputFormat | None) -> bool:
     return output_format is not None and output_format.type != "text"
-
-
-def _refuse_optional_tools_if(are_offered: bool, parameter: str, model: ModelConfig) -> None:
-    advice = "For an answer without tools, remove them, or set ignore_optional_tools = true in the routers' entry"
-    reason = f"{_NOT_CONTINUABLE}. {advice} of model={model.name!r}"
-    _refuse_if(are_offered and not model.ignore_optional_tools, parameter, reason)
 
 
 def _refuse_if(is_requested: bool, parameter: str, reason: str) -> None:

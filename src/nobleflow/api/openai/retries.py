@@ -1,8 +1,8 @@
 """Makes the official SDKs' automatic retries idempotent, although they send no idempotency key.
 
 The key is derived from the request's body. A first attempt always starts a stream and takes the key over, so a
-deliberate repeat gets a new answer. A retry attaches to the stream that holds the key, unless the outcome of the
-previous attempt shows that this is another call's stream.
+deliberate repeat gets a new answer. A retry attaches to the stream that holds the key, unless the outcomes of
+earlier attempts show that this is another call's stream.
 
 Our transports generate a key for each call, and number its attempts in ATTEMPT_HEADER. The application never sees that
 key, so such a request is treated like one without a key.
@@ -14,19 +14,19 @@ from functools import partial
 
 import msgspec
 
-from nobleflow.api.attempt_outcomes import AttemptOutcomes, OutcomeDirectory
+from nobleflow.api.attempt_outcomes import AttemptOutcomes
 from nobleflow.api.openai.attributes import StreamAttributes, decode_attributes, encode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
 from nobleflow.api.validation import find_accepted_stream, get_idempotency_key, parse_offset
-from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
-from nobleflow.streams.interface import StreamSink
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
+_CLOCK_ERROR_SECONDS = 0.1
+"""Between two routers' estimates of the ledger's clock."""
 
 
 class CallAttempt:
@@ -46,23 +46,16 @@ class CallAttempt:
             digest = hashlib.sha256(f"{api_key.key_id} {request.head.path} ".encode())
             digest.update(msgspec.json.encode(body))
             self.idempotency_key = f"sdk-{digest.hexdigest()[:32]}"
+        self._outcome_key = f"{self.idempotency_key} {self._wallet_id}"
 
     async def find_previous_attempt(self) -> None:
         """Call it before any step that may refuse the request for a passing reason."""
-        if self._retry_count is None:
-            return
         directory = self._request.context.attempt_outcomes
         if self._retry_count:
-            self._previous_outcomes = await directory.take_outcomes(self._format_attempt_id(self._retry_count - 1))
-        if not self._retry_count or self._previous_outcomes.refusal_count:
-            # A bound method would make a reference cycle with the request.
-            self._request.record_refusal = partial(
-                _record_refusal,
-                directory,
-                self._format_attempt_id(self._retry_count),
-                self._received_at,
-                self._previous_outcomes.unconfirmed_since,
-            )
+            self._previous_outcomes = await directory.read_outcomes(self._outcome_key)
+        elif self._retry_count == 0:
+            refusal = AttemptOutcomes(refused_at=self._received_at)
+            self._request.record_refusal = partial(directory.add_outcomes, self._outcome_key, refusal)
 
     async def choose_reader_opener(
         self, new_stream: NewStream, complete_request: Callable[[], Awaitable[StreamAttributes]], *, is_streaming: bool
@@ -88,7 +81,7 @@ class CallAttempt:
                 receipt = await self._find_usable_stream(partial(stream_service.rejoin_stream, receipt, new_stream))
             if receipt is None:
                 raise
-            return self._rejoin_stream(receipt, new_stream)
+            return partial(stream_service.rejoin_stream, receipt, new_stream)
         if self._retry_count is not None:
             attributes.received_at = self._received_at
         new_stream.attributes = encode_attributes(attributes)
@@ -96,24 +89,27 @@ class CallAttempt:
         if attempt_index is None:
             return create_stream
         if attempt_index != "0" and (receipt := await self._find_usable_stream(create_stream)):
-            return self._rejoin_stream(receipt, new_stream)
+            return partial(stream_service.rejoin_stream, receipt, new_stream)
         # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
         replaces_key = new_stream.transport_attempt != "first"
         new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)
-        return lambda sink: stream_service.create_stream(new_stream, _AcceptanceObserver(request, sink))
+        return partial(stream_service.create_stream, new_stream)
 
     def record_whole_answer(self, receipt: str, end: StreamEnd) -> None:
         context = self._request.context
         if self._retry_count is not None and not _is_cut_short(end):
             outcomes = AttemptOutcomes(completed_receipt=receipt, completed_at=context.ledger.get_receipt_time())
-            context.attempt_outcomes.add_outcomes(self._format_attempt_id(self._retry_count), outcomes)
+            context.attempt_outcomes.add_outcomes(self._outcome_key, outcomes)
 
-    def _format_attempt_id(self, retry_count: int) -> str:
-        return f"{self.idempotency_key} {retry_count} {self._wallet_id}"
-
-    def _rejoin_stream(self, receipt: str, new_stream: NewStream) -> ReaderOpener:
-        self._request.record_refusal = None
-        return partial(self._request.context.stream_service.rejoin_stream, receipt, new_stream)
+    def _is_of_earlier_call(self, info: StreamInfo) -> bool:
+        """Return whether a first attempt was refused after this stream, which has ended, was complete."""
+        outcomes = self._previous_outcomes
+        # Otherwise this attempt may be the retry of the stream's own call, which would pay twice.
+        overlaps_refusal = (
+            outcomes.completed_receipt == info.receipt
+            and outcomes.completed_at > outcomes.refused_at + _CLOCK_ERROR_SECONDS
+        )
+        return _get_arrival_time(info) < outcomes.refused_at < self._received_at and not overlaps_refusal
 
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
@@ -122,9 +118,7 @@ class CallAttempt:
         try:
             await sink.run_reader(open_reader)
             summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
-            received_at = decode_attributes(sink.info).received_at or sink.info.created_at
-            # An open stream is still joined: the refusal may be another call's, and this one would then pay twice.
-            if outcomes.refusal_count and summary.end and received_at < outcomes.unconfirmed_since:
+            if summary.end and self._is_of_earlier_call(sink.info):
                 return None
             if summary.end is None or not _is_cut_short(summary.end):
                 return sink.info.receipt
@@ -132,7 +126,7 @@ class CallAttempt:
             if summary.end.is_requested and self._retry_count is None:
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
-            if outcomes.completed_receipt and received_at < outcomes.completed_at:
+            if outcomes.completed_receipt and _get_arrival_time(sink.info) < outcomes.completed_at:
                 await query_stream(request, outcomes.completed_receipt, self._wallet_id)
                 return outcomes.completed_receipt
         except RequestError as error:
@@ -141,28 +135,8 @@ class CallAttempt:
         return None
 
 
-class _AcceptanceObserver:
-    """Implements StreamSink. An error that follows the acceptance is no refusal, because the call has a stream."""
-
-    __slots__ = ("_request", "_sink", "end", "fail", "is_resumable", "verify_client")
-
-    def __init__(self, request: Request, sink: StreamSink) -> None:
-        self._request, self._sink = request, sink
-        self.end, self.fail, self.is_resumable = sink.end, sink.fail, sink.is_resumable
-        self.verify_client = sink.verify_client
-
-    def start(self, info: StreamInfo, output: TokenOutput) -> None:
-        self._request.record_refusal = None
-        self._sink.start(info, output)
-
-
-def _record_refusal(
-    directory: OutcomeDirectory, attempt_id: str, received_at: float, unconfirmed_since: float, status: int
-) -> None:
-    """Only a 429 proves that the attempt started no stream."""
-    if status != 429:
-        unconfirmed_since = min(unconfirmed_since, received_at)
-    directory.add_outcomes(attempt_id, AttemptOutcomes(refusal_count=1, unconfirmed_since=unconfirmed_since))
+def _get_arrival_time(info: StreamInfo) -> float:
+    return decode_attributes(info).received_at or info.created_at
 
 
 def _is_cut_short(end: StreamEnd) -> bool:

@@ -38,6 +38,7 @@ routes = RouteList()
 async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
+    body.validate_features()
     attempt = CallAttempt(request, api_key, body)
     await attempt.find_previous_attempt()
     messages = body.list_messages()
@@ -47,12 +48,13 @@ async def create_chat_completion(request: Request) -> Response | None:
         messages=messages,
         max_tokens=body.max_completion_tokens or body.max_tokens,
         idempotency_key=attempt.idempotency_key,
+        other_fields=body.list_tool_parameters(),
     )
     new_stream = parsed_request.new_stream
 
     async def complete_request() -> StreamAttributes:
         model = get_model(request.context, body.model)
-        body.validate_features(model)
+        body.validate_tools(model)
         parsed_request.apply_model(model)
         return StreamAttributes(reasoning=choose_reasoning_format(model, messages))
 
@@ -87,11 +89,11 @@ async def resume_chat_completion(request: Request) -> None:
 async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
+    body.validate_features()
     attempt = CallAttempt(request, api_key, body)
     await attempt.find_previous_attempt()
     metadata = body.metadata and dict(sorted(body.metadata.items()))
     attributes = StreamAttributes(body.temperature, body.top_p, metadata, has_instructions=bool(body.instructions))
-    references = list_references(body)
     keeps_prompt = body.store is not False
     parsed_request = ParsedRequest(
         api_key,
@@ -101,14 +103,14 @@ async def create_response(request: Request) -> Response | None:
         is_background=bool(body.background),
         idempotency_key=attempt.idempotency_key,
         attributes=msgspec.msgpack.encode(attributes),
-        other_fields=(references, keeps_prompt) if references or not keeps_prompt else (),
+        other_fields=[*list_references(body), *body.list_tool_parameters(), *([] if keeps_prompt else ["store"])],
     )
     new_stream = parsed_request.new_stream
     new_stream.keeps_prompt = keeps_prompt
 
     async def complete_request() -> StreamAttributes:
         model = get_model(request.context, body.model)
-        body.validate_features(model)
+        body.validate_tools(model)
         messages = await build_messages(request, api_key.wallet_id, body)
         parsed_request.replace_messages(messages)
         parsed_request.apply_model(model)
