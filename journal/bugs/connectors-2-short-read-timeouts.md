@@ -13,12 +13,13 @@ the same router.
 
 ## Fix
 
-The failover adds up the silence of cancelled reads, and moves to the next router when it reaches the hedge's delay.
+See [connectors-13](connectors-13-short-reads-never-reconnect.md): a polled stream's read now outlives its cancellation.
 JavaScript cannot cancel a single read.
 
 ## Failed attempts and rejected options
 
-Keeping the connection across a cancelled read would keep billing a caller that has left (clients-2).
+The first fix added up the silence of cancelled reads, and moved to the next router. Its tester found connectors-12 and
+connectors-13.
 
 ## Test
 

@@ -65,7 +65,6 @@ class Failover:
         """The routers whose hedges got no answer during the current wait. If that wait fails, so have they."""
         self._wait_started_at = time.monotonic()
         self._failed_urls: set[str] = set()
-        self._cancelled_wait_seconds = 0.0
         self._round_count = 0
         self._first_failure_time: float | None = None
         self._last_failure_time = self._wait_started_at
@@ -96,17 +95,8 @@ class Failover:
 
     def record_data(self) -> None:
         """Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses."""
-        self._cancelled_wait_seconds = 0.0
         if time.monotonic() - self._last_failure_time > RESPONSE_TIMEOUT_SECONDS:
             self.forget_failures()
-
-    def record_cancelled_wait(self) -> None:
-        """Reads that the application cancels before any hedge or timeout must not stay on a silent router."""
-        self._cancelled_wait_seconds += time.monotonic() - self._wait_started_at
-        if self._cancelled_wait_seconds >= (self.hedge_after_seconds or self.response_timeout_seconds):
-            self._cancelled_wait_seconds = 0.0
-            urls = self.pool.urls
-            self.router_url = urls[(urls.index(self.router_url) + 1) % len(urls)]
 
     def forget_failures(self) -> None:
         self._failed_urls.clear()

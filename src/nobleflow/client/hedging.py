@@ -31,7 +31,7 @@ class _Read(Generic[ValueT]):
         self.router_url = router_url
         self.task = asyncio.create_task(attempt.read())
         # Retrieves the error of an attempt that lost, which asyncio would otherwise log.
-        self.task.add_done_callback(_has_succeeded)
+        self.task.add_done_callback(has_succeeded)
 
     @property
     def error_status(self) -> int | None:
@@ -115,9 +115,7 @@ class HedgedReader(Generic[ValueT]):
                 self._current = _Read(self._create_attempt(url), url)
                 await send_hedges_of_repeat(self._current)
             value = await self._current.task
-        except BaseException as error:
-            if isinstance(error, asyncio.CancelledError):
-                self._failover.record_cancelled_wait()
+        except BaseException:
             await self.aclose()
             raise
         self._failover.record_data()
@@ -139,6 +137,7 @@ class HedgedReader(Generic[ValueT]):
 
     async def _rotate_hedges(self, interval_seconds: float, read: _Read[ValueT]) -> None:
         next_round_at = time.monotonic() + interval_seconds
+        overloaded_since: float | None = None
         while not (await asyncio.wait([read.task], timeout=next_round_at - time.monotonic()))[0]:
             next_round_at = time.monotonic() + interval_seconds
             self._failover.forget_failures()
@@ -150,13 +149,18 @@ class HedgedReader(Generic[ValueT]):
                 if await self._race_attempts(interval_seconds, timeout_after_refusal_seconds=interval_seconds):
                     return
                 await self._discard_hedges(self._hedges)
-                # A router may answer 429 before it has read the body, so that says nothing about the first attempt.
-                is_final = hedge.is_refused and hedge.error_status != 429
+                # A router may answer 429 before it has read the body, so only a lasting overload ends the call.
+                now = time.monotonic()
+                overloaded_since = (overloaded_since or now) if hedge.error_status == 429 else None
+                is_final = hedge.is_refused and (
+                    overloaded_since is None or now - overloaded_since >= self._failover.pool.retry_timeout_seconds
+                )
                 if is_final and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
                     self._failover.router_url = url
                     await hedge.task  # Raises the refusal.
             # An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
-            interval_seconds *= 2
+            if overloaded_since is None:
+                interval_seconds *= 2
 
     async def _race_attempts(
         self, timeout_seconds: float | None, *, timeout_after_refusal_seconds: float | None = None
@@ -167,11 +171,11 @@ class HedgedReader(Generic[ValueT]):
             return False
         tasks = [hedge.task for hedge in hedges]
         await asyncio.wait([first.task, *tasks], timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
-        if _has_succeeded(first.task):
+        if has_succeeded(first.task):
             return False
         if first.task.done():
             await _wait_for_success(tasks, timeout_after_refusal_seconds if first.is_refused else timeout_seconds)
-        if winner := next((hedge for hedge in self._hedges if _has_succeeded(hedge.task)), None):
+        if winner := next((hedge for hedge in self._hedges if has_succeeded(hedge.task)), None):
             hedges[hedges.index(winner)], self._current = first, winner
             self._failover.router_url = winner.router_url
             self.switch_count += 1
@@ -197,9 +201,9 @@ async def _wait_for_success(tasks: list[asyncio.Task[Any]], timeout_seconds: flo
     """Return when one of `tasks` has succeeded, when all have failed, or after `timeout_seconds`."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds):
-            while not any(map(_has_succeeded, tasks)) and (pending := [task for task in tasks if not task.done()]):
+            while not any(map(has_succeeded, tasks)) and (pending := [task for task in tasks if not task.done()]):
                 await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
 
 
-def _has_succeeded(task: asyncio.Task[Any]) -> bool:
+def has_succeeded(task: asyncio.Task[Any]) -> bool:
     return task.done() and not task.cancelled() and task.exception() is None

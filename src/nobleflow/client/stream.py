@@ -18,6 +18,7 @@ from nobleflow.client.attempts import ATTEMPT_ERRORS, EventAttempt, Request, han
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader
+from nobleflow.client.polled_read import PolledRead
 from nobleflow.protocol.client_api import Accepted, Done, ErrorDocument, Interrupted, Tokens
 
 
@@ -51,6 +52,7 @@ class AsyncStream:
         self._failover = Failover(pool, len(request_body or b""))
         # A bound method would make a reference cycle, in which a dropped stream stays connected.
         self._reader = HedgedReader(self._failover, partial(AsyncStream._create_attempt, weakref.proxy(self)))
+        self._polled_read: PolledRead[Tokens | None] = PolledRead(self._reader.start_closing)
         self._request_body = request_body
         self._idempotency_key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         self._attempt_indexes = count() if idempotency_key is None else None
@@ -85,11 +87,11 @@ class AsyncStream:
             if not self._is_closed:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(None) as self._read_scope:
-                        if tokens := await self._read_tokens():
+                        if tokens := await self._polled_read.read(self._read_tokens):
                             return tokens
         finally:
             self._read_scope = None
-        await self._reader.aclose()
+        await self._close_connections()
         if self.done is None:
             raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")
         raise StopAsyncIteration
@@ -104,7 +106,7 @@ class AsyncStream:
         """Disconnect for good. A read that is in progress raises."""
         self._is_closed = True
         if self._read_scope is None:
-            await self._reader.aclose()
+            await self._close_connections()
         elif not self._read_scope.expired():
             self._read_scope.reschedule(0)
 
@@ -121,8 +123,14 @@ class AsyncStream:
         texts, self._unreturned_texts = self._unreturned_texts, []
         return "".join(texts)
 
+    async def _close_connections(self) -> None:
+        closure = self._reader.start_closing()
+        self._polled_read.stop()
+        await self._polled_read.wait_until_stopped()
+        await closure
+
     def _disconnect_if_idle(self) -> None:
-        if self._read_scope is None:
+        if self._read_scope is None and not self._polled_read.is_lingering:
             self._reader.start_closing()
 
     async def _read_tokens(self) -> Tokens | None:

@@ -6,16 +6,26 @@ import gc
 import pickle
 import subprocess
 import sys
+from functools import partial
 from unittest.mock import Mock
 
 import anyio
 import pytest
 
-from nobleflow.client import ApiError, AsyncClient, Client, NobleflowError, StreamInterruptedError, failover
+from nobleflow.client import (
+    ApiError,
+    AsyncClient,
+    Client,
+    ClusterUnreachableError,
+    NobleflowError,
+    StreamInterruptedError,
+    failover,
+)
 from tests.javascript import SCRIPT_DIRECTORY, run_script
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, serve_api
 from tests.unit.client.test_openai_transport import create_sdk, serve_truncating_proxy
+from tests.unit.client.test_slow_requests import delay_acceptance
 
 FORKING_PROGRAM = """
 import os, signal, sys
@@ -180,6 +190,38 @@ async def test_reads_that_are_cancelled_before_any_hedge_leave_a_silent_router(s
         silent_router.stream_service.create_stream = Mock()
         stream = client.create_stream(**REQUEST)
         assert (await wait_until(read_briefly)).text == "a"
+
+
+async def poll_stream(stream):
+    with contextlib.suppress(TimeoutError):
+        return await asyncio.wait_for(anext(stream), 0.05)
+
+
+async def test_reads_that_are_shorter_than_a_reconnection_get_tokens(stream_service, client):
+    delay_acceptance(stream_service, 0.3)
+    stream = client.create_stream(**REQUEST)
+    assert (await wait_until(partial(poll_stream, stream))).text == "a"
+
+
+async def test_polled_stream_gives_up_while_all_routers_are_silent(stream_service, routers):
+    stream_service.create_stream = Mock()
+    async with AsyncClient(routers[0].url, API_KEY, retry_timeout_seconds=1) as client:
+        with pytest.raises(ClusterUnreachableError):
+            await wait_until(partial(poll_stream, client.create_stream(**REQUEST)))
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_stream_that_is_no_longer_polled_disconnects_and_loses_no_token(stream_service, client, is_closed):
+    stream = client.create_stream(**REQUEST)
+    await anext(stream)
+    assert [await poll_stream(stream) for _ in range(5)] == [None] * 5
+    stream_service.streams[0].append_tokens("b")
+    if is_closed:
+        await stream.aclose()
+    await wait_for_reader_count(stream_service, 0)
+    if not is_closed:
+        stream_service.streams[0].finish()
+        assert await stream.read_text() == "b"
 
 
 def test_read_after_the_retry_timeout_tries_every_router_again():

@@ -77,3 +77,13 @@ async def test_connection_without_a_socket_is_a_failure_of_its_router(stream_ser
     stream_service.set_answer("a")
     urls = [router.url for router in routers]
     assert await run_calls("python", urls, API_KEY, MODEL.name, Call(stream=True, max_retries=0)) == ["a"]
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+async def test_lasting_429_ends_a_whole_answer_whose_first_router_is_silent(language):
+    async with serve_api() as silent_router, serve_api() as full_router:
+        silent_router.stream_service.create_stream = Mock()
+        full_router.stream_service.refusal = RequestError("overloaded", "no free slot")
+        urls = [silent_router.url, full_router.url]
+        calls = run_calls(language, urls, API_KEY, MODEL.name, Call(max_retries=0), retry_timeout_seconds=1)
+        assert await calls == ["RateLimitError"]

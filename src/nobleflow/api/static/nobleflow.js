@@ -472,8 +472,8 @@ export class HedgedReader {
   }
 
   async #rotateHedges(read, intervalMs) {
-    // An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
-    for (let roundTime = performance.now() + intervalMs; !(await waitForAnyRead([read], roundTime - performance.now())); intervalMs *= 2) {
+    let overloadStartTime = null;
+    for (let roundTime = performance.now() + intervalMs; !(await waitForAnyRead([read], roundTime - performance.now())); ) {
       roundTime = performance.now() + intervalMs;
       this.#failover.forgetFailures();
       for (const routerUrl of this.#failover.listHedgeUrls()) {
@@ -482,12 +482,16 @@ export class HedgedReader {
         // These attempts have no response timeout, so the interval also bounds the wait after a refusal.
         if (await this.#raceAttempts(read, intervalMs, intervalMs)) return hedge;
         this.#discardHedges(this.#hedges);
-        // A router may answer 429 before it has read the body, so that says nothing about the first attempt.
-        if (hedge.isRefused && hedge.error.status !== 429 && !(await waitForAnyRead([read], intervalMs))) {
+        // A router may answer 429 before it has read the body, so only a lasting overload ends the call.
+        overloadStartTime = hedge.error?.status === 429 ? (overloadStartTime ?? performance.now()) : null;
+        const isFinal = overloadStartTime === null || performance.now() - overloadStartTime >= this.#failover.pool.retryTimeoutMs;
+        if (hedge.isRefused && isFinal && !(await waitForAnyRead([read], intervalMs))) {
           this.#failover.routerUrl = routerUrl;
           throw hedge.error;
         }
       }
+      // An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
+      if (overloadStartTime === null) intervalMs *= 2;
     }
     return null;
   }
