@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import NativeResponse
 from tests.simulation.test_billing_readers import WHOLE_ANSWER, create_cluster
 from tests.simulation.test_undelivered_answers import get_wallet_amounts
@@ -106,3 +107,40 @@ def test_repeat_is_not_told_of_a_lost_quorum_if_the_first_attempt_is_withdrawn(m
     cluster.run_until(lambda: client.is_finished)
 
     assert "withdrawn" in client.responses[0].error.message and client.end == ("stop", 5)
+
+
+def test_hedge_of_a_request_that_waits_for_credits_reserves_no_part_of_them():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("small", 110)
+    fields = {"api": "responses", "wallet_id": "small", "answer_length": 50}
+    first_client = cluster.open_stream(router=cluster.routers[0], max_tokens=100, **fields)
+    cluster.run_until(lambda: first_client.token_times)
+    first_client.disconnect()
+    client = cluster.open_stream(router=cluster.routers[0], max_tokens=None, **fields, **TRANSPORT_FIELDS)
+    cluster.advance_time(1.2)
+
+    data = client.request.encode_creation(retry_count=1)
+    type(client.response)(cluster.routers[1].select_process(), data, handle_update=lambda _: None)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 50)
+
+
+def test_request_that_waits_for_credits_and_then_for_a_slot_gets_429():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0], slot_count=2, decode_tokens_per_second=10)
+    cluster.ledger.create_wallet("small", 110)
+    cluster.advance_time(1.5)
+    fields = {"router": cluster.routers[0], "api": "chat", "answer_length": 100}
+    cluster.open_stream(**fields)
+    cluster.advance_time(3)
+    cluster.open_stream(wallet_id="small", max_tokens=100, **fields)
+    cluster.advance_time(0.5)
+    cluster.routers[0].processes[0].core.stream_service.admission._precheck.record_refusal(
+        "small", cluster.routers[0].processes[0].machine.monotonic()
+    )
+
+    client = cluster.open_stream(wallet_id="small", max_tokens=None, **fields)
+    cluster.run_until(lambda: client.responses[0].status)
+
+    assert client.responses[0].status == 429

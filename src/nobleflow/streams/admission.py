@@ -30,6 +30,8 @@ from nobleflow.streams.wallet_precheck import WalletPrecheck
 _SLOW_LEDGER_SECONDS = 0.3
 """A higher latency causes hedges and keeps more requests pending. Neither may lead to further calls."""
 _MAX_REPEAT_DELAY_SECONDS = 1.2
+_REFUSAL_SECONDS = 0.4
+"""The waits for credits and for a slot can exceed a request's timeout, so the second ends this long before it."""
 _WINDOW_CLAIM_SECONDS = 0.3
 """A request that needs longer to reach its reservation waits for a slot or the journal, and must not block others."""
 
@@ -103,8 +105,15 @@ class Admission:
         self._precheck.check_timeouts(now)
         self._context.prompt_quota.remove_expired_prompts(now)
         self._context.unpaid_work.decay_counts(now)
-        for pending in [pending for pending in self.pending_requests.values() if pending.reader.is_closed]:
-            self._abort_request(pending)
+        for pending in list(self.pending_requests.values()):
+            if pending.reader.is_closed:
+                self._abort_request(pending)
+            elif (
+                pending.has_waited
+                and pending.step is _Step.HOLDING
+                and now > pending.reader.get_start_deadline() - _REFUSAL_SECONDS
+            ):
+                self.handle_denial(pending.intent.receipt)
         self._window_claims.remove_expired(now)
         while self._delayed_repeats and self._delayed_repeats[0][0] <= now:
             _, request, reader = self._delayed_repeats.popleft()

@@ -112,6 +112,9 @@ class Reader:
     def _next_offset(self) -> int:
         return self._output.row.next_offset
 
+    def get_start_deadline(self) -> float:
+        return self._context.start_deadlines[self]
+
     def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
         """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
         self._receipt = receipt
