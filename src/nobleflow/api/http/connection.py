@@ -53,7 +53,7 @@ class ConnectionObserver(Protocol):
     def has_started_reader(self) -> bool: ...
 
     def handle_silence(self) -> None:
-        """The client has sent no packet for seconds. Its receive window is full, so it may only be slow."""
+        """The client has acknowledged nothing for seconds, but may only be slow or congested."""
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         """`is_by_client` is False if the connection timed out, or this server closed it."""

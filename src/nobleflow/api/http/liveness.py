@@ -15,12 +15,14 @@ _SILENCE_MILLISECONDS = 4_000
 """With the check interval, a half-open connection is detected within 5 s."""
 _MIN_UNANSWERED_PROBES = 2
 """Of retransmissions, one is enough: on a congested path, the second comes only after three timeouts of seconds."""
+_SILENT_RTO_MICROSECONDS = 2_500_000
+"""The retransmission timeout doubles, so it is about as long as the oldest data has been unacknowledged."""
 _STALLED_READER_TIMEOUT_MILLISECONDS = 300_000
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. The socket module lacks it if Python was built against old headers, as conda-forge's is."""
 
-# The fields tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv of Linux's struct tcp_info.
-_TCP_INFO = struct.Struct("2xBB52xI")
+# The fields tcpi_retransmits, tcpi_probes, tcpi_rto and tcpi_last_ack_recv of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("2xBB4xI44xI")
 
 
 def configure_listener(listener: socket.socket) -> None:
@@ -37,10 +39,13 @@ def compute_recheck_delay(client_socket: socket.socket) -> float | None:
     """Return the seconds before which the connection cannot count as half-open, or None if it does now.
 
     It does if the client's kernel has stopped answering. That of a slow reader answers every window probe.
+    The result is 0 for a client that may still be there, but must not be billed.
     """
     tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    retransmission_count, probe_count, silence_milliseconds = _TCP_INFO.unpack(tcp_info)
+    retransmission_count, probe_count, rto_microseconds, silence_milliseconds = _TCP_INFO.unpack(tcp_info)
     remaining_milliseconds: int = _SILENCE_MILLISECONDS - silence_milliseconds
     if remaining_milliseconds <= 0 and (retransmission_count or probe_count >= _MIN_UNANSWERED_PROBES):
         return None
+    if retransmission_count:  # Any packet of the client ends its silence, even one that acknowledges nothing new.
+        return 0.0 if rto_microseconds >= _SILENT_RTO_MICROSECONDS else CHECK_INTERVAL_SECONDS / 2
     return max(remaining_milliseconds, 0) / 1000
