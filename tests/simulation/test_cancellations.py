@@ -128,17 +128,14 @@ def test_hedge_of_a_request_that_waits_for_credits_reserves_no_part_of_them():
 
 def test_request_that_waits_for_credits_and_then_for_a_slot_gets_429():
     cluster = SimulatedCluster().start()
-    cluster.add_worker(router=cluster.routers[0], slot_count=2, decode_tokens_per_second=10)
+    cluster.add_worker(router=cluster.routers[0], slot_count=4, decode_tokens_per_second=10)
     cluster.ledger.create_wallet("small", 110)
     cluster.advance_time(1.5)
     fields = {"router": cluster.routers[0], "api": "chat", "answer_length": 100}
-    cluster.open_stream(**fields)
-    cluster.advance_time(3)
-    cluster.open_stream(wallet_id="small", max_tokens=100, **fields)
-    cluster.advance_time(0.5)
-    cluster.routers[0].processes[0].core.stream_service.admission._precheck.record_refusal(
-        "small", cluster.routers[0].processes[0].machine.monotonic()
-    )
+    small_fields = [{"wallet_id": "small", "max_tokens": max_tokens} for max_tokens in (100, 500)]
+    for other_fields in [*small_fields, {}, {}, {}]:  # The second gets 402, so the wallet's next request is prechecked.
+        cluster.open_stream(**fields, **other_fields)
+        cluster.advance_time(0.2)
 
     client = cluster.open_stream(wallet_id="small", max_tokens=None, **fields)
     cluster.run_until(lambda: client.responses[0].status)

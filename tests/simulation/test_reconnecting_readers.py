@@ -33,11 +33,10 @@ def test_stream_without_a_worker_is_interrupted(connection_seconds):
     assert client.end.reason == "no_replacement" and client.ended_at > lost_at + 10
 
 
-def test_worker_that_withholds_its_tokens_is_replaced():
+def test_stream_whose_only_worker_withholds_its_tokens_is_interrupted():
     cluster, client = start_stream()
     cluster.workers[0].behavior = [WithholdTokens(0)]
-    cluster.add_worker()
 
-    reconnect_periodically(cluster, client, 4, 30)
+    reconnect_periodically(cluster, client, 7, 60)
 
-    assert client.end == ("stop", 150)
+    assert client.end.reason == "no_replacement"
