@@ -36,8 +36,15 @@ async def open_operator_session(ledger_secrets: Sequence[str]) -> AsyncIterator[
 
 @contextlib.asynccontextmanager
 async def serve_status(member: Member, tls: TlsFiles, status: NodeStatus) -> AsyncIterator[None]:
+    has_ended = False
+
     async def get_status(_: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(status))
+        if not has_ended:
+            return web.json_response(body=msgspec.json.encode(status))
+        # The cleanup misses a connection that is in its TLS handshake. A peer would reuse it without end.
+        response = web.Response(status=503)
+        response.force_close()
+        return response
 
     application = web.Application()
     application.router.add_get("/status", get_status)
@@ -48,6 +55,7 @@ async def serve_status(member: Member, tls: TlsFiles, status: NodeStatus) -> Asy
         await web.TCPSite(runner, member.host, member.status_port, ssl_context=context).start()
         yield
     finally:
+        has_ended = True
         await runner.cleanup()
 
 

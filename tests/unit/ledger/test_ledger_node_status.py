@@ -1,0 +1,26 @@
+"""The status endpoint of a ledger node."""
+
+import asyncio
+import contextlib
+import ssl
+from pathlib import Path
+
+from nobleflow.ledger.node.certificates import write_certificates
+from nobleflow.ledger.node.config import PORT_COUNT, Member
+from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.status import create_session, fetch_statuses, serve_status
+
+
+async def test_connection_that_outlives_an_attempt_never_gets_its_status(tmp_path: Path, allocate_port) -> None:
+    member = Member("127.0.0.1", allocate_port(PORT_COUNT))
+    tls = write_certificates(tmp_path, ["s" * 64], member.host)
+    async with serve_status(member, tls, NodeStatus(attempt_id="ended")), create_session(tls) as session:
+        reader, writer = await asyncio.open_connection(member.host, member.status_port)
+        assert await fetch_statuses(session, [member], 60)  # So the server has accepted the earlier connection.
+    response = b""
+    with contextlib.closing(writer), contextlib.suppress(OSError):
+        await writer.start_tls(tls.create_context(ssl.Purpose.SERVER_AUTH), server_hostname=member.host)
+        writer.write(b"GET /status HTTP/1.1\r\nHost: node\r\n\r\n")
+        response = await reader.read(1 << 16)
+        assert b"ended" not in response and not response.startswith(b"HTTP/1.1 200")
+        await reader.read()  # The server closes the connection, so the client cannot reuse it.
