@@ -258,3 +258,31 @@ async def test_invalid_option_is_explained(arguments, credential, message, start
     _, error = await worker.communicate()
     assert worker.returncode == 2
     assert message in error.decode()
+
+
+@pytest.mark.parametrize("fault", ["closed_output", "blocked_lookup"])
+async def test_signal_ends_the_worker_with_0(fault, tmp_path) -> None:
+    """The lookup signals the worker, so the signal surely arrives during it."""
+    program = (
+        "import os, runpy, signal, socket, time\n"
+        "def look_up_host(*_):\n"
+        "    os.kill(os.getpid(), signal.SIGINT)\n"
+        f"    time.sleep({600 * (fault == 'blocked_lookup')})\n"
+        "    raise socket.gaierror()\n"
+        "socket.getaddrinfo = look_up_host\n"
+        "runpy.run_module('nobleflow', run_name='__main__')\n"
+    )
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-c", program, "worker", "--simulate", "--router", "ws://localhost:1"),
+        env=os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": CREDENTIAL, "NOBLEFLOW_PAUSE_DIR": str(tmp_path)},
+        stdout=write_descriptor if fault == "closed_output" else asyncio.subprocess.DEVNULL,
+    )
+    os.close(write_descriptor)
+    try:
+        assert await asyncio.wait_for(process.wait(), 60) == 0
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.wait()

@@ -91,6 +91,9 @@ class Process:
         processes = self._fleet.processes
         return [processes[(self.local_id + offset) % len(processes)] for offset in NEIGHBOR_OFFSETS]
 
+    def list_serving_peers(self, pool_key):
+        return [peer for peer in self._fleet.processes if peer is not self]
+
     def list_peers_with_slots(self, pool_key):
         return [
             peer for peer in self._fleet.processes if peer is not self and peer.load.pools[pool_key].free_slot_count

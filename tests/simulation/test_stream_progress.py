@@ -66,7 +66,11 @@ def prefill_slowly(worker):
             job.prefill_position += 1
         worker.machine.call_later(1, advance_prefills)
 
-    worker.generator.prepare_job = lambda job: worker.agent._link.send(Accepted(job.receipt, job.handle, 4000))
+    def accept_job(job):
+        job.is_accepted = True
+        worker.agent._link.send(Accepted(job.receipt, job.handle, 4000))
+
+    worker.generator.prepare_job = accept_job
     worker.generator.update_job = worker.generator.remove_job = lambda _: None
     advance_prefills()
 

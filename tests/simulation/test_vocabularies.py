@@ -19,8 +19,6 @@ def test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a
     cluster.run_until(lambda: len(client.token_ids) >= 20)
 
     leader.kill()
-    cluster.advance_time(1)
-    leader.start()  # No other router has the worker's version of the model.
     cluster.run_until(lambda: client.is_finished)
 
     vocabulary = get_simulated_vocabulary()

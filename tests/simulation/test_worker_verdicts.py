@@ -50,19 +50,43 @@ def test_earlier_empty_answers_do_not_end_an_answer_whose_worker_is_lost(empty_a
     assert client.end == (("stop", 100) if has_replacement else ("no_replacement", len(client.token_ids)))
 
 
-def test_empty_answer_reaches_few_workers():
+def mark_workers_as_proven(cluster):
+    for process in cluster.list_processes():
+        for session in process.core.get_worker_sessions().values():
+            session.worker.history.is_proven = True
+
+
+@pytest.mark.parametrize(("are_proven", "max_worker_count"), [(True, 8), (False, 32)])
+def test_empty_answer_reaches_few_workers(are_proven, max_worker_count):
     cluster = SimulatedCluster().start(60)
+    if are_proven:
+        mark_workers_as_proven(cluster)
     client = cluster.open_stream(answer_length=0)
 
     settle_stream(cluster, client)
 
     assert client.end == ("stop", 0)
-    assert 4 <= sum(bool(worker.list_jobs()) for worker in cluster.workers) <= 8
+    assert 4 <= sum(bool(worker.list_jobs()) for worker in cluster.workers) <= max_worker_count
+
+
+@pytest.mark.parametrize("defective_count", [3, 12, 40])
+def test_workers_whose_answers_are_always_empty_empty_none_and_are_quarantined(defective_count):
+    cluster = create_cluster_with_empty_answers(defective_count)
+    if defective_count > 32:
+        settle_stream(cluster, cluster.open_stream(router=cluster.routers[1], answer_length=5))
+    for wallet_id in ("first", "second", "third"):
+        cluster.ledger.create_wallet(wallet_id, 1000)
+        client = cluster.open_stream(router=cluster.routers[0], wallet_id=wallet_id, answer_length=5)
+        settle_stream(cluster, client)
+        assert client.end == ("stop", 5)
+
+    assert list_quarantined_ids(cluster)
 
 
 def test_workers_that_agree_on_an_empty_answer_are_not_quarantined():
     cluster = create_cluster_with_empty_answers(2)
     for wallet_id in ("first", "second"):
+        mark_workers_as_proven(cluster)
         cluster.ledger.create_wallet(wallet_id, 1000)
         client = cluster.open_stream(router=cluster.routers[0], wallet_id=wallet_id, answer_length=30)
         settle_stream(cluster, client)

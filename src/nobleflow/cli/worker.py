@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import os
+import sys
 import time
 from collections.abc import Awaitable, Iterator
 from contextlib import aclosing
@@ -37,6 +38,7 @@ from nobleflow.worker.pause import PauseRequests
 from nobleflow.worker.runner import WorkerRunner, find_first_error
 from nobleflow.worker.simulated import SimulatedBackEnd, SimulatedGenerator
 from nobleflow.worker.status import Event
+from nobleflow.worker.threads import DaemonExecutor
 
 CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
 
@@ -94,7 +96,11 @@ def run_worker(
 
     def print_event(event: Event) -> None:
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
-        print(line if as_json else escape_control_characters(line), flush=True)
+        try:
+            print(line if as_json else escape_control_characters(line), flush=True)
+        except OSError:  # A closed pipe or a full disk must not cost the running answers, or change the exit code.
+            with open(os.devnull, "wb") as null_file:
+                os.dup2(null_file.fileno(), sys.stdout.fileno())
 
     create_runner = partial(
         WorkerRunner,
@@ -186,6 +192,7 @@ def _format_toml_fields(record: msgspec.Struct, prefix: str = "") -> Iterator[st
 
 
 async def _report_errors(work: Awaitable[None]) -> None:
+    asyncio.get_running_loop().set_default_executor(DaemonExecutor())
     try:
         await work
     except* WorkerError as group:

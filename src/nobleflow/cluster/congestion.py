@@ -43,6 +43,8 @@ class CongestionMonitor:
     def __init__(self) -> None:
         self.timeout_factor = 1.0
         """For every wait for a peer. It follows the latest frames of any peer, and this process's own stalls."""
+        self.delayed_at = -inf
+        """When the last frame arrived that was late, for any reason."""
         self.frame_intervals: dict[ProcessId, float] = {}
         """The least seconds between two frames to each peer whose own frames are late."""
         self._links: dict[ProcessId, _Link] = {}
@@ -67,6 +69,7 @@ class CongestionMonitor:
         link.received_at = now
         if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
             return
+        self.delayed_at = now
         network_seconds = delay_seconds - (now - read_at)
         is_late = network_seconds > NORMAL_DELAY_SECONDS
         # TCP doubles its delay with each loss, so the timeouts must be ahead of it from the first one on.

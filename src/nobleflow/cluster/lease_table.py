@@ -87,6 +87,12 @@ class LeaseTable(Generic[Holder]):
         members = (*self.ungrouped.items(), *(group.members.values() if group else ()))
         return [holder for lease, holder in members if lease.source_id == source_id]
 
+    def list_silent_holders(self, since: float) -> list[Holder]:
+        """Return those whose source has not answered after `since`."""
+        groups = (group for group in self._groups.values() if group.confirmed_at < since)
+        members = (*self.ungrouped.items(), *(member for group in groups for member in group.members.values()))
+        return [holder for lease, holder in members if lease.source_id is not None and lease.confirmed_at < since]
+
     def list_searching_holders(self, segment_id: SegmentId) -> list[Holder]:
         return [
             holder

@@ -23,7 +23,8 @@ class AdvertisedUrls(NamedTuple):
 
 
 class RouterUrls:
-    def __init__(self, info: ProcessInfo, membership: MembershipView, model: str, random: Random) -> None:
+    def __init__(self, info: ProcessInfo, membership: MembershipView, model: str | None, random: Random) -> None:
+        """With None as `model`, they are all routers that accept any worker."""
         self.other_urls: list[str] = []
         """Of the other routers that accept these workers. Those for spare connections come first."""
         self._info = info

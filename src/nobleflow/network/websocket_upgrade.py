@@ -8,12 +8,16 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from picows import WSAutoPingStrategy, WSListener
 from picows.picows import WSProtocol  # type: ignore[attr-defined]
 from picows.url import parse_url
 
 from nobleflow.network.dialing import connect_socket
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
 
 AUTHENTICATION_CHALLENGE = 'Bearer realm="nobleflow"'
 """Tells a router's 401 from that of a proxy or a captive portal."""
@@ -30,8 +34,12 @@ async def connect_websocket(
     ssl_context: ssl.SSLContext | None,
     max_frame_bytes: int,
     handle_tcp_connected: Callable[[], None],
+    handle_read: Callable[[], None],
 ) -> None:
-    """Like `picows.ws_connect`, without redirects, which could send a credential to another host or without TLS."""
+    """Like `picows.ws_connect`, without redirects, which could send a credential to another host or without TLS.
+
+    `handle_read` is called after `listener` has got the frames that a read completed, if any.
+    """
     parsed_url = parse_url(url)
     protocol = WSProtocol(
         host_port=parsed_url.netloc,
@@ -53,7 +61,7 @@ async def connect_websocket(
     tcp_socket = await connect_socket(parsed_url.host, parsed_url.port)
     handle_tcp_connected()
     await asyncio.get_running_loop().create_connection(
-        lambda: _UpgradeResponseFilter(protocol),
+        lambda: _UpgradeResponseFilter(_ReadObserver(protocol, handle_read)),
         sock=tcp_socket,
         ssl=(ssl_context or True) if parsed_url.is_secure else None,
         server_hostname=parsed_url.host if parsed_url.is_secure else None,
@@ -61,6 +69,34 @@ async def connect_websocket(
     await protocol.wait_until_handshake_complete()
     if protocol.listener is None:
         raise ConnectionResetError("the connection was closed before the upgrade response")
+
+
+class _ReadObserver(asyncio.BufferedProtocol):
+    def __init__(self, protocol: asyncio.BufferedProtocol, handle_read: Callable[[], None]) -> None:
+        self._protocol = protocol
+        self._handle_read = handle_read
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def get_buffer(self, sizehint: int) -> "ReadableBuffer":
+        return self._protocol.get_buffer(sizehint)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._protocol.buffer_updated(nbytes)
+        self._handle_read()
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def eof_received(self) -> bool | None:
+        return self._protocol.eof_received()
 
 
 class _UpgradeResponseFilter(asyncio.Protocol):

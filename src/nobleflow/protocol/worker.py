@@ -31,6 +31,7 @@ ROUTER_TIMEOUT_SECONDS = 1.2
 """A worker that receives no frame for this long connects to another router."""
 REPORT_INTERVAL_SECONDS = 0.1
 """The longest time between two reports of a worker that has an unfinished job."""
+PREPARING_INTERVAL_SECONDS = 0.2
 SPARE_FRAME = msgspec.msgpack.encode(["spare"])
 """Keeps a connection open without Hello, until the worker's router fails."""
 SPARE_INTERVAL_SECONDS = 15.0
@@ -78,6 +79,8 @@ class Hello(Frame, tag="hello"):
     jobs: Annotated[list[JobStatus], Meta(max_length=MAX_JOBS)]
     standby_slot_count: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
     """Further slots that only warm standbys may take."""
+    outlasts_refusals: bool = False
+    """One router's permanent refusal does not end it, so it may be told of routers that lack its model."""
 
 
 class Accepted(Frame, tag="accepted"):
@@ -96,6 +99,12 @@ class Refused(Frame, tag="refused"):
     receipt: Name
     reason: RefusalReason
     prompt_token_count: Count = 0
+    is_harmful: bool = False
+    """With `failed`: the back end crashed while it worked on this job, or tokenizing exceeded its timeout."""
+
+
+class Preparing(Frame, tag="preparing"):
+    """The worker is receiving a long frame or tokenizing, so its answer to `Prepare` will be late."""
 
 
 class JobRun(Frame):
@@ -151,7 +160,7 @@ class Claim(Frame, tag="claim"):
     epoch: Count
 
 
-ControlFrame = Hello | Accepted | Refused | Notice | Moved | Claim
+ControlFrame = Hello | Accepted | Refused | Preparing | Notice | Moved | Claim
 WorkerFrame = ControlFrame | Report
 
 
@@ -165,6 +174,8 @@ class Welcome(Frame, tag="welcome"):
     """Worker endpoints of the live routers, for reconnection."""
     spare_url: str | None = None
     """Another router, to which the worker may keep an idle connection."""
+    reads_preparing: bool = False
+    """A router of an earlier release would close the connection for a `Preparing`."""
 
 
 class Ping(Frame, tag="ping"):
@@ -286,6 +297,11 @@ decode_router_frame = msgspec.msgpack.Decoder(RouterFrame).decode
 
 def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
+
+
+def compute_tokenization_timeout(request_bytes: int) -> float:
+    """Return the seconds after which a worker refuses a job that its generator has not accepted."""
+    return min(2.5 + request_bytes / 20_000, 20.0)
 
 
 def check_model(hello: Hello, models: Sequence[ModelConfig]) -> Rejected | None:

@@ -20,8 +20,11 @@ lost      Its connection closed, or it has no such job.
 invalid   Its tokens have reached or broken a limit, or it reported an impossible context.
 """
 
-JobRefusal = RefusalReason | Literal["preempted"]
-"""Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot."""
+JobRefusal = RefusalReason | Literal["preempted", "harmful"]
+"""Why a job is lost although its worker is connected: the worker refused it, or its registry took the slot.
+
+`harmful` is a refusal with `is_harmful`.
+"""
 
 
 Denial = Literal["full", "unsuitable", "above_share", "below_share", "contended", "suspected"]
@@ -73,6 +76,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """Equal for all turns of a conversation; 0 if the request is not one."""
     is_last_resort: bool = False
     """No pool had a slot for an accepted stream, so it may take one that a worker has declared beyond its limit."""
+    needs_proven_worker: bool = False
+    """Other workers gave empty answers, so the first round asks only for one whose last answer was not empty."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
@@ -85,6 +90,8 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     first_token_seconds: float = 0.0
     denial: Denial = "full"
     credential_id: str | None = None
+    is_proven: bool = False
+    """The worker's last answer was not empty."""
 
 
 class JobMessage(RelayMessage):
@@ -177,7 +184,9 @@ class JobReport(JobMessage, tag="s_report"):
     is_restored: bool = False
     """The job began on an earlier connection."""
     is_confirmed: bool = True
-    """False until the registry has heard from the leader after suspecting the worker: its own input may be cut off."""
+    """False until the registry has heard the leader and another worker since a suspicion: its input may be cut off."""
+    is_preparing: bool = False
+    """The worker has said that it is still receiving or tokenizing the prompt."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

@@ -30,6 +30,7 @@ from nobleflow.worker.claims import ClaimTracker
 from nobleflow.worker.interface import Dialer, Generator, Timer, Timers, WorkerObserver
 from nobleflow.worker.job import Job
 from nobleflow.worker.link import RouterLink
+from nobleflow.worker.preparation import PreparationTracker
 from nobleflow.worker.reports import Reporter
 from nobleflow.worker.routers import RouterDirectory
 
@@ -62,6 +63,7 @@ class WorkerAgent:
         self._link = RouterLink(self, directory, dialer=dialer, clock=clock, timers=timers, random=random)
         self._reporter = Reporter(self.jobs, generator, self._link, clock=clock, timers=timers)
         self._claims = ClaimTracker(self._link.send, clock=clock, timers=timers, observer=self._observer)
+        self._preparations = PreparationTracker(self._link.send, self.handle_harmful_job, clock, timers)
         self._expiry_timer: Timer | None = None
 
     @property
@@ -101,10 +103,16 @@ class WorkerAgent:
     # GeneratorListener
 
     def handle_job_accepted(self, job: Job) -> None:
+        job.is_accepted = True
+        self._preparations.remove_job(job)
         self._link.send(Accepted(job.receipt, job.handle, job.prompt_token_count, job.prefill_position))
 
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None:
         self._link.send(Refused(job.receipt, reason, job.prompt_token_count))
+        self._remove_job(job)
+
+    def handle_harmful_job(self, job: Job) -> None:
+        self._link.send(Refused(job.receipt, "failed", job.prompt_token_count, is_harmful=True))
         self._remove_job(job)
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
@@ -128,10 +136,12 @@ class WorkerAgent:
             connection_number,
             [job.get_status() for job in self.jobs.values()],
             profile.standby_slot_count,
+            outlasts_refusals=True,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._cancel_expiry()
+        self._preparations.router_reads_preparing = welcome.reads_preparing
         if self.is_departing:
             self._link.send(Notice())
         self._reporter.start_connection()
@@ -145,6 +155,10 @@ class WorkerAgent:
     def handle_rejected(self, message: str) -> None:
         self.close()
         self._observer.handle_rejected(message)
+
+    def handle_partial_frame(self) -> None:
+        self._preparations.report_progress()
+        self._reporter.expect_job()
 
     def handle_frame(self, frame: RouterFrame) -> None:
         if isinstance(frame, Ping):
@@ -183,6 +197,8 @@ class WorkerAgent:
             job.is_standby = job.may_use_standby_slot = frame.is_standby
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)
+            if job.receipt in self.jobs and not job.is_accepted:
+                self._preparations.add_job(job, len(frame.request))
             self._reporter.advance_heartbeat()
 
     def _has_free_slot(self, *, is_standby: bool) -> bool:
@@ -223,6 +239,7 @@ class WorkerAgent:
 
     def _remove_job(self, job: Job) -> None:
         del self.jobs[job.receipt]
+        self._preparations.remove_job(job)
         self._generator.remove_job(job)
         if job.epoch:
             self._claims.add_claim(job.receipt, job.epoch)

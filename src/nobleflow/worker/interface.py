@@ -13,7 +13,7 @@ TIMER_RESOLUTION_SECONDS = 0.002
 
 
 class WorkerError(Exception):
-    """The worker cannot continue: a router rejected it permanently, or its generator is unusable."""
+    """The worker cannot continue: the routers rejected it permanently, or its generator is unusable."""
 
 
 class BackEndUnavailableError(WorkerError):
@@ -48,6 +48,9 @@ class ConnectionListener(Protocol):
 
     def handle_data(self, data: bytes) -> None: ...
 
+    def handle_partial_data(self) -> None:
+        """Bytes have arrived that complete no message."""
+
     def handle_close(self, reason: str, is_permanent: bool = False) -> None:
         """The dial failed or the connection ended. `is_permanent` means that the credential was refused."""
 
@@ -73,6 +76,9 @@ class GeneratorListener(Protocol):
         """`job.prompt_token_count` is known."""
 
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None: ...
+
+    def handle_harmful_job(self, job: Job) -> None:
+        """The back end crashed or is blocked, and `job` may be the cause."""
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         """A step ended, started, or both, and the generator has updated its jobs.
@@ -128,7 +134,7 @@ class WorkerObserver:
         """Precedes a router's rejection. The list is empty unless the worker's model is the cause."""
 
     def handle_rejected(self, message: str) -> None:
-        """A router refused this worker permanently, and the agent has closed."""
+        """The routers refused this worker permanently, and the agent has closed."""
 
     def handle_job_removed(self, job: Job) -> None:
         pass

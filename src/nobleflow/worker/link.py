@@ -25,6 +25,7 @@ from nobleflow.protocol.worker import (
     encode_frame,
 )
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Dialer, Timer, Timers
+from nobleflow.worker.refusals import RefusalTracker
 from nobleflow.worker.routers import RouterDirectory
 from nobleflow.worker.spare import SpareKeeper
 
@@ -49,6 +50,8 @@ class LinkListener(Protocol):
     def handle_connected(self, url: str, welcome: Welcome) -> None: ...
 
     def handle_frame(self, frame: RouterFrame) -> None: ...
+
+    def handle_partial_frame(self) -> None: ...
 
     def handle_disconnected(self, reason: str) -> None: ...
 
@@ -81,6 +84,9 @@ class _Channel:
             self.link.handle_failure(self, f"malformed frame: {error}")
         else:
             self.link.handle_frame(self, frame)
+
+    def handle_partial_data(self) -> None:
+        self.link.handle_partial_frame(self)
 
     def handle_close(self, reason: str, is_permanent: bool = False) -> None:
         self.is_open = False
@@ -116,6 +122,9 @@ class RouterLink:
         self._timers = timers
         self._random = random
         self._spares = SpareKeeper(directory, dialer, timers, random)
+        self._refusals = RefusalTracker()
+        self._has_new_credential = False
+        """The current connection proves nothing about it."""
         self._current: _Channel | None = None
         self._attempts: list[_Channel] = []
         self._candidate: _Channel | None = None
@@ -154,6 +163,7 @@ class RouterLink:
 
     def reconnect(self) -> None:
         """Replace every connection, because the dialer has another credential."""
+        self._has_new_credential = True
         self._spares.stop()
         self._stop_dialing()
         self.move(self._current.url if self._current else None)
@@ -197,10 +207,22 @@ class RouterLink:
         else:
             self.handle_failure(channel, f"expected Welcome, received {type(frame).__name__}")
 
+    def handle_partial_frame(self, channel: _Channel) -> None:
+        """On a slow link, a long frame delays the pings behind it."""
+        if channel is self._current:
+            channel.received_at = self._clock.monotonic()
+            self._listener.handle_partial_frame()
+
     def handle_failure(self, channel: _Channel, reason: str, is_permanent: bool = False) -> None:
-        if is_permanent:
-            self._listener.handle_rejected(reason)
-            return
+        now, urls = self._clock.monotonic(), self._directory.urls
+        if not is_permanent:
+            self._refusals.record_failure(channel.url)
+        else:
+            self._refusals.record_refusal(channel.url, now)
+            is_accepted = self._current not in (None, channel) and not self._has_new_credential
+            if not is_accepted and self._refusals.is_final(urls, now):
+                self._listener.handle_rejected(reason)
+                return
         if channel is self._current:
             channel.close(keeps_jobs=True)
             self._start_dialing()
@@ -209,6 +231,7 @@ class RouterLink:
             self._close_attempt(channel)
             self.send_hello()
             is_retried_at_once = self._attempt_count < IMMEDIATE_ATTEMPT_COUNT and self._listener.has_jobs()
+            is_retried_at_once |= is_permanent and self._refusals.is_in_first_round(urls)
             if self._is_dial_due or (is_retried_at_once and not self._attempts):
                 self._dial_router()
         if self._current is None:
@@ -224,7 +247,8 @@ class RouterLink:
         self._connected_at = channel.received_at = self._clock.monotonic()
         self._handshake_seconds = self._connected_at - channel.dialed_at
         self._timeout_count = 0
-        self.is_superseded = self._is_move_required = False
+        self.is_superseded = self._is_move_required = self._has_new_credential = False
+        self._refusals.record_welcome()
         self._record_routers(channel, welcome)
         self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)
         self._listener.handle_connected(channel.url, welcome)

@@ -14,7 +14,7 @@ import msgspec
 
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
-from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError
+from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_slots import Slot, select_slot
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
@@ -53,6 +53,9 @@ class LlamaGenerator:
         self._jobs: dict[Job, _SlotJob | None] = {}
         """Oldest first. The value is None until the job is accepted."""
         self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
+        self._tokenizations: dict[Job, asyncio.Task[None]] = {}
+        self._stepping_jobs: list[Job] = []
+        """The job that the running step prefills, or else those that it decodes."""
         self._has_work = asyncio.Event()
 
     def start(self, listener: GeneratorListener) -> None:
@@ -78,25 +81,36 @@ class LlamaGenerator:
 
     def remove_job(self, job: Job) -> None:
         self._jobs.pop(job, None)
+        if task := self._tokenizations.pop(job, None):
+            task.cancel()
+
+    def report_crash(self) -> None:
+        """The server is lost. Name the jobs whose input was newest to it, because one of them may be the cause."""
+        jobs = [job for job, state in self._jobs.items() if state is None] or self._stepping_jobs
+        for job in [job for job in jobs if job in self._jobs]:
+            self._listener.handle_harmful_job(job)
 
     async def run(self) -> None:
         """Serve jobs until cancelled. Raise an ExceptionGroup of LlamaServerError if the server is lost."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_steps())
             while True:
-                tasks.create_task(self._accept_job(await self._new_jobs.get()))
+                if (job := await self._new_jobs.get()) in self._jobs:
+                    self._tokenizations[job] = tasks.create_task(self._accept_job(job))
 
     async def _accept_job(self, job: Job) -> None:
         try:
-            prompt_token_ids = await self._client.tokenize_prompt(job.request)
+            prompt_token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)
+        except PromptTooLongError as error:
+            job.prompt_token_count = error.min_token_count
+            self._listener.handle_job_failed(job, "invalid_prompt")
+            return
         except LlamaRequestError as error:
-            if job in self._jobs:
-                # The prompt may be the cause, and `failed` would let it quarantine every worker in turn.
-                is_invalid = error.status == HTTPStatus.BAD_REQUEST
-                self._listener.handle_job_failed(job, "invalid_prompt" if is_invalid else "invalid_request")
+            # The prompt may be the cause, and `failed` would let it quarantine every worker in turn.
+            is_invalid = error.status == HTTPStatus.BAD_REQUEST
+            self._listener.handle_job_failed(job, "invalid_prompt" if is_invalid else "invalid_request")
             return
-        if job not in self._jobs:
-            return
+        del self._tokenizations[job]
         job.prompt_token_count = len(prompt_token_ids)
         if not 0 < job.prompt_token_count < self._context_tokens:
             self._listener.handle_job_failed(job, "invalid_prompt")
@@ -141,6 +155,7 @@ class LlamaGenerator:
         self.step_end_time = time.monotonic() + self._predictor.predict_upper_bound(step)
         self._listener.handle_step(has_tokens, is_urgent or prefilling is not None)
         start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.
+        self._stepping_jobs = [prefilling.job] if prefilling else [state.job for state in decoding]
         async with asyncio.TaskGroup() as tasks:
             for state in decoding:
                 # A job's first token is not delayed by the rest of a step's tokens.
@@ -148,6 +163,7 @@ class LlamaGenerator:
                 tasks.create_task(self._advance_job(state, state.get_context(), token_count))
             if prefilling is not None:
                 tasks.create_task(self._advance_job(prefilling, prefilling.get_context()[: step.chunk.stop], 1))
+        self._stepping_jobs = []
         self.step_count += 1
         self._predictor.record_duration(step, time.perf_counter() - start_time)
 
@@ -162,9 +178,14 @@ class LlamaGenerator:
         """Extend the slot's cache to `context` and sample. Meanwhile the job may get another prefix, or be removed."""
         job, slot = state.job, state.slot
         reuses_cache = slot.scope == state.cache_scope
+        is_whole_cache = reuses_cache and slot.token_ids == context
         slot.token_ids = context[: slot.count_cached_tokens(state.cache_scope, context)]
         slot.last_step_count = self.step_count
         try:
+            if is_whole_cache:
+                # The server would step back by one token, and abort if the model has recurrent layers.
+                await self._client.complete(slot.index, context[:-1] or context, 1, job.request, len(context) > 1)
+                reuses_cache = len(context) > 1
             completion = await self._client.complete(slot.index, context, token_count, job.request, reuses_cache)
         except LlamaRequestError as error:
             slot.scope, slot.token_ids = None, []

@@ -48,6 +48,13 @@ class LlamaBackEnd:
         return self._generator
 
     async def run_generator(self) -> None:
+        try:
+            await self._watch_generator()
+        except* LlamaUnavailableError:
+            self._generator.report_crash()
+            raise
+
+    async def _watch_generator(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._generator.run())
             # Without this, an idle worker would offer slots that it cannot serve.

@@ -11,6 +11,9 @@ from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
 _SAMPLING_FIELDS = ("temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty")
+_PIECE_LENGTH = 8192
+_MAX_TOKENS_PER_CUT = 32
+"""The most tokens that a cut through a word or a special token adds."""
 _RANDOM_SEED = (1 << 32) - 1
 _EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 """The server parses even a raw completion, and its default parser fails on one that starts inside a character."""
@@ -37,6 +40,12 @@ class LlamaRequestError(LlamaServerError):
     def __init__(self, message: str, status: int) -> None:
         super().__init__(message)
         self.status = status
+
+
+class PromptTooLongError(Exception):
+    def __init__(self, min_token_count: int) -> None:
+        super().__init__(f"the prompt has {min_token_count=}")
+        self.min_token_count = min_token_count
 
 
 class _SlotSettings(Struct):
@@ -134,8 +143,20 @@ class LlamaClient:
     async def get_properties(self) -> ServerProperties:
         return await self._send_request("/props", None, ServerProperties)
 
-    async def tokenize_prompt(self, request: GenerationRequest) -> list[int]:
-        return request.prompt_token_ids or await self.tokenize(await self.apply_template(request.messages or []))
+    async def tokenize_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
+        """A call cannot be cancelled, and its time can grow quadratically. So a long prompt is first counted in pieces.
+
+        Raise PromptTooLongError as soon as they fill `context_tokens`.
+        """
+        if request.prompt_token_ids:
+            return request.prompt_token_ids
+        prompt, min_token_count = await self.apply_template(request.messages or []), 0
+        if len(prompt) > _PIECE_LENGTH and len(prompt.encode()) >= context_tokens:
+            for start in range(0, len(prompt), _PIECE_LENGTH):
+                min_token_count += len(await self.tokenize(prompt[start : start + _PIECE_LENGTH])) - _MAX_TOKENS_PER_CUT
+                if min_token_count >= context_tokens:
+                    raise PromptTooLongError(min_token_count)
+        return await self.tokenize(prompt)
 
     async def apply_template(self, messages: list[ChatMessage]) -> str:
         return (await self._send_request("/apply-template", {"messages": messages}, _Prompt)).prompt

@@ -35,11 +35,12 @@ async def create_llama_generator(
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)
     await client.complete(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
-    prefill_seconds = {
-        count: await _time_completion(client, context[:count], 1, reuses_cache=False)
-        for count in (token_count // 3, token_count)
-    }
-    decode_seconds = await _time_completion(client, context, STEP_TOKENS, reuses_cache=True) / STEP_TOKENS
+    prefill_seconds = {count: await _time_prefill(client, context[:count]) for count in (token_count // 3, token_count)}
+    # Each later prompt extends the cache, because a model with recurrent layers cannot step back.
+    context.append(context[0])
+    start_time = time.perf_counter()
+    context += (await client.complete(0, context, STEP_TOKENS, _REQUEST, reuses_cache=True)).tokens
+    decode_seconds = (time.perf_counter() - start_time) / STEP_TOKENS
     predictor = fit_predictor(decode_seconds, prefill_seconds)
 
     if slot_count != 1 and properties.total_slots > 1:
@@ -60,9 +61,9 @@ async def create_llama_generator(
     return LlamaGenerator(client, profile, predictor, properties.context_tokens)
 
 
-async def _time_completion(client: LlamaClient, context: list[int], token_count: int, *, reuses_cache: bool) -> float:
+async def _time_prefill(client: LlamaClient, context: list[int]) -> float:
     start_time = time.perf_counter()
-    await client.complete(0, context, token_count, _REQUEST, reuses_cache)
+    await client.complete(0, context, 1, _REQUEST, reuses_cache=False)
     return time.perf_counter() - start_time
 
 

@@ -9,6 +9,7 @@ from nobleflow.protocol.worker import (
     MAX_RUN_TOKENS,
     MAX_WORKER_FRAME_BYTES,
     REPORT_INTERVAL_SECONDS,
+    ROUTER_TIMEOUT_SECONDS,
     JobRun,
     Ping,
     PrefillProgress,
@@ -40,6 +41,7 @@ class Reporter:
         self._ping_sequence = 0
         self._ping_received_at = 0.0
         self._reported_at = 0.0
+        self._job_expected_until = 0.0
         self._flush_deadline = math.inf
         self._timer: Timer | None = None
         self._timer_due_time = math.inf
@@ -59,6 +61,14 @@ class Reporter:
         idle_interval_seconds = max(REPORT_INTERVAL_SECONDS, ping.idle_report_interval_seconds)
         if idle_interval_seconds != self._idle_interval_seconds:
             self._idle_interval_seconds = idle_interval_seconds
+            self.advance_heartbeat()
+
+    def expect_job(self) -> None:
+        """A long frame is arriving. If it is a `Prepare`, the router already awaits the reports of a busy worker."""
+        now = self._clock.monotonic()
+        was_expected, self._job_expected_until = now < self._job_expected_until, now + ROUTER_TIMEOUT_SECONDS
+        if not was_expected:
+            self.send_report()
             self.advance_heartbeat()
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
@@ -120,7 +130,8 @@ class Reporter:
             # The router counts a job as unfinished until it has the last run.
             if not job.is_finish_sent or not job.epoch:
                 return self._reported_at + REPORT_INTERVAL_SECONDS
-        return self._reported_at + self._idle_interval_seconds
+        expects_job = self._reported_at < self._job_expected_until
+        return self._reported_at + (REPORT_INTERVAL_SECONDS if expects_job else self._idle_interval_seconds)
 
     def _schedule_heartbeat(self, due_time: float) -> None:
         self._timer_due_time = due_time

@@ -26,6 +26,10 @@ class RouterDirectory:
         """No longer advertised, and tried last. A router that has just started may not know its peers yet."""
         self._untried_urls: list[str] = []
 
+    @property
+    def urls(self) -> Sequence[str]:
+        return self._urls
+
     def set_advertised_urls(self, urls: list[str]) -> None:
         known_urls, allowed_urls = self._urls + self._former_urls, filter(self._is_allowed, urls)
         self._urls = list(dict.fromkeys([*map(self._respell_url, allowed_urls), *self._configured_urls]))

@@ -44,6 +44,10 @@ class SpareConnection:
         else:
             self.close()
 
+    def handle_partial_data(self) -> None:
+        if self._listener is not None:
+            self._listener.handle_partial_data()
+
     def handle_close(self, reason: str, is_permanent: bool = False) -> None:
         if self._listener is not None:
             self._listener.handle_close(reason, is_permanent)

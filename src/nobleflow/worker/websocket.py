@@ -21,6 +21,7 @@ class WebSocketConnection(WSListener):
         self.transport: WSTransport | None = None
         self._listener: ConnectionListener | None = listener
         self._fragments = bytearray()
+        self._has_read_message = False
         self._dial_task = asyncio.create_task(self._connect(url, credential, ssl_context))
 
     def send(self, data: bytes) -> None:
@@ -49,13 +50,14 @@ class WebSocketConnection(WSListener):
         if self._listener is None:
             transport.disconnect()
         else:
-            self.transport = transport
+            self.transport, self._has_read_message = transport, True
             self._listener.handle_open()
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         if self._listener is None:
             return
         message_type = frame.msg_type
+        self._has_read_message |= bool(frame.fin)
         if message_type == WSMsgType.BINARY and frame.fin:
             self._listener.handle_data(frame.get_payload_as_bytes())
         elif message_type in (WSMsgType.BINARY, WSMsgType.CONTINUATION):
@@ -78,7 +80,9 @@ class WebSocketConnection(WSListener):
             parts = urlsplit(url)
             url = url if parts.path.strip("/") else parts._replace(path=WORKER_PATH).geturl()
             headers = {"Authorization": f"Bearer {credential}"}
-            await connect_websocket(url, self, headers, ssl_context, MAX_ROUTER_FRAME_BYTES, self._report_tcp_connected)
+            await connect_websocket(
+                url, self, headers, ssl_context, MAX_ROUTER_FRAME_BYTES, self._report_tcp_connected, self._finish_read
+            )
         except WSHandshakeError as error:
             response = error.response
             if response and response.headers.get("WWW-Authenticate") == AUTHENTICATION_CHALLENGE:
@@ -95,6 +99,11 @@ class WebSocketConnection(WSListener):
     def _report_tcp_connected(self) -> None:
         if self._listener is not None:
             self._listener.handle_tcp_connected()
+
+    def _finish_read(self) -> None:
+        if self._listener is not None and self.transport is not None and not self._has_read_message:
+            self._listener.handle_partial_data()
+        self._has_read_message = False
 
     def _fail(self, reason: str, is_permanent: bool = False) -> None:
         listener = self._listener

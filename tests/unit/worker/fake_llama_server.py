@@ -30,6 +30,8 @@ class FakeLlamaServer:
         self.reasoning_format = None
         self.before_completion = lambda body: None
         self.completions = []
+        self.tokenized_texts = []
+        self.crashing_text = None
         self.evaluated_token_count = 0
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self.handle_request)
@@ -37,6 +39,9 @@ class FakeLlamaServer:
 
     async def handle_request(self, request):
         body = await request.json() if request.method == "POST" else None
+        if request.path == "/tokenize":
+            self.tokenized_texts.append(body["content"])
+            self.is_loading |= self.crashing_text is not None and self.crashing_text in body["content"]
         if self.is_loading:
             return web.json_response({"error": {"message": "Loading model"}}, status=503)
         match request.path:
@@ -81,6 +86,8 @@ class FakeLlamaServer:
             return web.json_response({"error": {"message": "Prompt contains invalid tokens"}}, status=400)
         self.completions.append(body)
         cache = self.caches.get(body["id_slot"], []) if body["cache_prompt"] else []
+        if prompt == cache:  # With recurrent layers, the real server aborts.
+            return web.json_response({"error": {"message": "failed to remove sequence"}}, status=502)
         cached_count = next(i for i in range(len(prompt)) if i == len(prompt) - 1 or [prompt[i]] != cache[i : i + 1])
         self.evaluated_token_count += len(prompt) - cached_count
         answer = ANSWER_IDS * 100 if body["ignore_eos"] else [*ANSWER_IDS, END_OF_TEXT]

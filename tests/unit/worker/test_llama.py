@@ -30,7 +30,8 @@ async def create_generator(client, *, slot_count=None, print_event=print):
 @pytest.fixture
 async def router(server, client):
     """The router's end of the connection of a worker on the fake server."""
-    generator = await create_generator(client)
+    back_end = LlamaBackEnd(client, "model", model_file=None, slot_count=None, print_event=print)
+    generator = await back_end.create_generator()
     server.completions, server.evaluated_token_count = [], 0
     time = VirtualTime()
     connections = []
@@ -42,7 +43,7 @@ async def router(server, client):
 
     WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
     connection = connections[0].welcome()
-    connection.generator_task = asyncio.create_task(generator.run())
+    connection.generator_task = asyncio.create_task(back_end.run_generator())
     yield connection
     connection.generator_task.cancel()
 
@@ -250,3 +251,32 @@ async def test_shared_context_that_overflows_ends_the_generator(router, server):
     with pytest.raises(ExceptionGroup) as error:
         await router.generator_task
     assert error.group_contains(LlamaServerError, match="share one context")
+
+
+async def test_crash_is_reported_for_the_prompt_that_was_being_tokenized(router, server):
+    router.prepare("bystander", request=REQUEST)
+    await wait_until(lambda: any(report.prefills for report in router.list_frames(Report)))
+    server.crashing_text = "acgt"
+    router.prepare("harmful", request=GenerationRequest(messages=[ChatMessage("user", "acgt")]))
+
+    with pytest.raises(ExceptionGroup):
+        await router.generator_task
+
+    assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
+
+
+async def test_prompt_beyond_the_context_is_not_tokenized_whole(router, server):
+    server.tokenized_texts.clear()
+    router.prepare("a", request=GenerationRequest(messages=[ChatMessage("user", "<end>" * 200_000)]))
+
+    [refusal] = await wait_until(lambda: router.list_frames(Refused))
+
+    assert refusal.reason == "invalid_prompt" and refusal.prompt_token_count >= CONTEXT_TOKENS
+    assert sum(map(len, server.tokenized_texts)) < 10_000
+
+
+async def test_prompt_that_equals_the_whole_cache_is_answered_without_a_step_back(router):
+    request = GenerationRequest(prompt_token_ids=[7] * 100 + [0])
+    for receipt in "ab":
+        router.start_job(receipt, request=request, max_tokens=1, cache_scope=b"wallet")
+        assert await wait_for_answer(router, receipt) == (ANSWER_IDS[:1], "length")

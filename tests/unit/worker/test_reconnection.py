@@ -13,12 +13,15 @@ from nobleflow.protocol.worker import (
     Move,
     Moved,
     Ping,
+    Preparing,
     Refused,
     Rejected,
+    Report,
     Welcome,
 )
 from nobleflow.worker.link import ATTEMPT_INTERVAL_SECONDS, MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
-from tests.unit.worker.support import FakeWorker
+from nobleflow.worker.refusals import REFUSAL_TIMEOUT_SECONDS
+from tests.unit.worker.support import ROUTER_URLS, FakeWorker
 
 
 @pytest.fixture
@@ -196,12 +199,40 @@ def test_advertised_urls_never_downgrade_tls_and_can_be_ignored(router_url, uses
     assert {connection.url for connection in worker.connections} == expected_urls
 
 
-def test_permanent_rejection_closes_the_agent(worker):
-    worker.connections[0].deliver(Rejected("revoked", is_permanent=True))
-    worker.time.advance(60)
+def refuse_attempts(worker, urls, seconds):
+    """Refuse every connection to one of `urls` permanently, and leave the others unanswered."""
+    for _ in range(int(seconds / 0.05)):
+        while refused := [item for item in worker.connections if item.url in urls and not item.is_closed]:
+            refused[0].deliver(Rejected("revoked", is_permanent=True))
+        worker.time.advance(0.05)
+
+
+@pytest.mark.parametrize("was_connected", [False, True])
+def test_permanent_rejection_by_every_router_closes_the_agent(worker, was_connected):
+    if was_connected:
+        worker.connect()
+    refuse_attempts(worker, ROUTER_URLS, 0.05)
     assert worker.rejections == ["revoked"]
-    assert [connection.is_closed for connection in worker.connections] == [True]
+    worker.time.advance(60)
+    assert all(connection.is_closed for connection in worker.connections)
     assert not worker.time.timers
+
+
+@pytest.mark.parametrize("keeps_connection", [False, True])
+def test_permanent_rejection_by_other_routers_keeps_the_worker_and_its_jobs(worker, keeps_connection):
+    router = worker.connect()
+    router.start_job("a", max_tokens=50_000)
+    router.deliver(Move(None)) if keeps_connection else router.disconnect()
+
+    refuse_attempts(worker, set(ROUTER_URLS) - {router.url}, 60)
+
+    assert not worker.rejections and "a" in worker.agent.jobs
+
+
+def test_unreachable_router_delays_the_exit_of_a_refused_worker_only_until_the_timeout(worker):
+    worker.connect().disconnect()
+    refuse_attempts(worker, ROUTER_URLS[1:], REFUSAL_TIMEOUT_SECONDS + 60)
+    assert worker.rejections == ["revoked"]
 
 
 @pytest.mark.parametrize("seed", range(100))
@@ -263,3 +294,19 @@ def test_router_that_advertises_only_itself_does_not_strand_the_worker():
     assert len(router.list_token_ids("a")) == 50
     router.disconnect()
     assert worker.connections[-1].url == "ws://b"
+
+
+@pytest.mark.parametrize("reads_preparing", [False, True])
+def test_frame_that_arrives_slowly_keeps_the_connection(reads_preparing):
+    worker = FakeWorker()
+    [connection] = worker.connections
+    connection.open()
+    connection.deliver(Welcome("worker-1", "a", [], None, reads_preparing))
+    connection.deliver(Ping(1, 0.0, 1.0))
+    for _ in range(30):
+        connection.listener.handle_partial_data()
+        worker.time.advance(0.15)
+
+    assert worker.connections == [connection]
+    assert len(connection.list_frames(Report)) >= 44
+    assert len(connection.list_frames(Preparing)) == 30 * reads_preparing

@@ -71,7 +71,7 @@ def build_early_end_error(request: Request, info: StreamInfo, end: StreamEnd) ->
     """Return an error that the SDKs do not retry, because the cause is not a router's."""
     context_tokens = next((model.context_tokens for model in request.context.models if model.name == info.model), 0)
     if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens > 0:
-        message = f"the prompt has {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"
+        message = f"the prompt has at least {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"
         return convert_refusal(ContextLengthError("too_large", message, context_tokens))
     status = 502 if end.is_interrupted else 400 if end.is_failed else 409
     return OpenAiError(status, end.reason, describe_early_end(info, end))

@@ -2,11 +2,15 @@
 
 from statistics import median_low
 
+from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
+
 _MAX_PARALLEL_JOBS = 32
 _MAX_PARALLEL_FAILURES = 256
 """Beyond this many failed workers the request is the likelier cause, so it is tried on one worker at a time."""
 _MIN_AGREEING_WORKERS = 2
 _MAX_AGREEING_WORKERS = 4
+_HARMLESS_TOKEN_COUNT = 64
+"""This many tokens disprove the earlier reports of harm. A request may crash each worker after its first tokens."""
 EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 """A prompt can make the model itself produce these."""
 
@@ -16,8 +20,11 @@ class FailedAttempts:
         "_empty_outputs",
         "_failed_worker_ids",
         "_generator_failures",
+        "_harm_offset",
         "_prompt_refusals",
+        "_proven_empty_count",
         "excluded_worker_ids",
+        "harmed_worker_ids",
         "suspects",
     )
 
@@ -33,6 +40,11 @@ class FailedAttempts:
         """By worker id, a failure that the prompt and the sampling can also cause on a correct worker."""
         self._empty_outputs: dict[str, str] = {}
         """By worker id, the violations since the stream's last token. Earlier ones say nothing about its end."""
+        self._proven_empty_count = 0
+        """The empty answers among them whose worker's previous answer was not empty. Others may always be empty."""
+        self.harmed_worker_ids: dict[str, None] = {}
+        """The workers that named this job when their back end crashed or blocked. A vanished one proves nothing."""
+        self._harm_offset = 0
 
     @property
     def failure_count(self) -> int:
@@ -45,6 +57,14 @@ class FailedAttempts:
     @property
     def awaits_progress(self) -> bool:
         return bool(self._failed_worker_ids)
+
+    @property
+    def is_harm_confirmed(self) -> bool:
+        return len(self.harmed_worker_ids) >= MAX_HARMED_WORKERS
+
+    @property
+    def needs_proven_worker(self) -> bool:
+        return self._count_empty_answers() >= _MIN_AGREEING_WORKERS
 
     def record_failure(self, worker_id: str) -> None:
         self._failed_worker_ids.add(worker_id)
@@ -61,8 +81,14 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self._generator_failures.append(worker_id)
 
-    def record_suspect(self, worker_id: str, cause: str) -> None:
+    def record_harm(self, worker_id: str, offset: int) -> None:
+        self.record_failure(worker_id)
+        self.record_suspect(worker_id, "failed")
+        self.harmed_worker_ids[worker_id], self._harm_offset = None, offset
+
+    def record_suspect(self, worker_id: str, cause: str, *, is_proven: bool = False) -> None:
         self.suspects[worker_id] = cause
+        self._proven_empty_count += is_proven and cause == "empty_answer" and worker_id not in self._empty_outputs
         if cause in EMPTY_OUTPUT_VIOLATIONS:
             self._empty_outputs[worker_id] = cause
 
@@ -70,44 +96,58 @@ class FailedAttempts:
         return len(self._empty_outputs)
 
     def is_empty_output_confirmed(self, *, is_search_exhausted: bool) -> bool:
-        """Few prompts yield only control tokens, and those are paid for, so far more workers must agree on them."""
-        empty_answer_count = len(self._list_empty_answer_worker_ids())
+        """Few prompts yield only control tokens, and those are paid for, so far more workers must agree on them.
+
+        So must workers that are not proven, while others are free.
+        """
+        empty_answer_count = self._count_empty_answers() if is_search_exhausted else self._proven_empty_count
         is_answer_empty = is_request_at_fault(empty_answer_count, is_search_exhausted=is_search_exhausted)
         return is_answer_empty or self.count_empty_outputs() >= _MAX_PARALLEL_JOBS
+
+    def _count_empty_answers(self) -> int:
+        return len(self._list_empty_answer_worker_ids())
 
     def _list_empty_answer_worker_ids(self) -> list[str]:
         return [worker_id for worker_id, cause in self._empty_outputs.items() if cause == "empty_answer"]
 
-    def record_progress(self) -> dict[str, str]:
+    def record_progress(self, offset: int) -> dict[str, str]:
         """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.
 
         Two refusals outweigh one worker's tokens, or a worker that accepts any prompt could get others quarantined.
-        So do two empty answers.
+        So do two empty answers of proven workers.
         """
+        if offset >= self._harm_offset + _HARMLESS_TOKEN_COUNT:
+            self.harmed_worker_ids.clear()
         causes = dict.fromkeys(self._generator_failures, "failed")
         if len(self._prompt_refusals) == 1:
             causes |= dict.fromkeys(self._prompt_refusals, "false_refusal")
-        if len(worker_ids := self._list_empty_answer_worker_ids()) >= _MIN_AGREEING_WORKERS:
-            for worker_id in worker_ids:
+        if self._proven_empty_count >= _MIN_AGREEING_WORKERS:
+            for worker_id in self._list_empty_answer_worker_ids():
                 del self.suspects[worker_id]
+        self._proven_empty_count = 0
         for failures in (self._failed_worker_ids, self._prompt_refusals, self._generator_failures, self._empty_outputs):
             failures.clear()
         return causes
 
     def clear_exclusions(self) -> bool:
         """No other worker is free, and a correct one can fail once. Return whether any may now be tried again."""
-        has_exclusions = len(self.excluded_worker_ids) > len(self._prompt_refusals)
-        self.excluded_worker_ids = dict.fromkeys(self._prompt_refusals)
+        kept_ids = dict.fromkeys([*self._prompt_refusals, *self.harmed_worker_ids])
+        has_exclusions = len(self.excluded_worker_ids) > len(kept_ids)
+        self.excluded_worker_ids = kept_ids
         return has_exclusions
 
     def count_parallel_jobs(self) -> int:
-        """Return how many workers to try at once. Rounds that all fail have 1, 1, 3, 9, 27 and then 32."""
+        """Return how many workers to try at once. Rounds that all fail have 1, 1, 3, 9, 27 and then 32.
+
+        A report of harm adds none.
+        """
         if self.failure_count > _MAX_PARALLEL_FAILURES:
             return 1
-        return min(max(1, 2 * self.failure_count - 1), _MAX_PARALLEL_JOBS)
+        failure_count = self.failure_count - sum(id_ in self._failed_worker_ids for id_ in self.harmed_worker_ids)
+        return max(1, min(2 * failure_count - 1, _MAX_PARALLEL_JOBS - self._count_empty_answers()))
 
     def get_prompt_token_count(self) -> int:
-        return median_low(self._prompt_refusals.values())
+        return median_low(self._prompt_refusals.values() or [0])
 
 
 def is_request_at_fault(worker_count: int, *, is_search_exhausted: bool) -> bool:

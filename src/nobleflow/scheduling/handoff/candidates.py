@@ -81,6 +81,8 @@ class Candidates:
         job.mark_failure_recorded()
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
             self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
+        elif refusal == "harmful":
+            self.attempts.record_harm(job.worker_id, self._stream.next_offset)
         elif refusal == "failed":
             self.attempts.record_generator_failure(job.worker_id)
         elif refusal != "preempted":
@@ -144,6 +146,7 @@ class Candidates:
             and self.attempts.failure_count + len(self.attempts.suspects) < _MAX_DEMAND_FAILURES
             and not self._has_only_worker(primary),
             slack_seconds=slack_seconds,
+            needs_proven_worker=is_needed and self.attempts.needs_proven_worker,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:

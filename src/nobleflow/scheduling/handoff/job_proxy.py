@@ -13,7 +13,7 @@ from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import Assignment, NewStream
-from nobleflow.protocol.worker import ClaimResult
+from nobleflow.protocol.worker import ClaimResult, compute_tokenization_timeout
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
@@ -34,6 +34,8 @@ from nobleflow.scheduling.messages import (
 _ACCEPT_SECONDS = 0.5
 """Other workers are tried beside one that has not answered `Prepare` within this time, plus its transfer time."""
 _PREPARE_BYTES_PER_SECOND = 1e6
+_MIN_DOWNLINK_BYTES_PER_SECOND = 100_000
+"""Of a worker that says that it is preparing."""
 _PREDICTION_TOLERANCE = 3
 _DEADLINE_MARGIN_SECONDS = 3.0
 _RESEND_INTERVAL_SECONDS = 0.15
@@ -102,6 +104,7 @@ class JobProxy:
     """When the first token was predicted, at the offer and again at acceptance."""
     was_warm_standby: bool = False
     credential_id: str | None = None
+    is_proven: bool = False
     report: JobReport | None = None
     refusal: JobRefusal | None = None
     condition: Condition = "healthy"
@@ -120,6 +123,8 @@ class JobProxy:
     start_offset: int = 0
     """Of its epoch, once it has one."""
     _accept_deadline: float = inf
+    _preparation_deadline: float = inf
+    """Replaces both deadlines for acceptance once the worker says that it is preparing."""
     _assigned_at: float = -inf
     _assigned_connection_number: int | None = None
     _grant: Grant | None = None
@@ -138,11 +143,25 @@ class JobProxy:
         assert offer.worker_id is not None
         is_standby = offer.priority is Priority.STANDBY
         predicted_at = now + offer.first_token_seconds
-        return cls(outbox, stream, offer.worker_id, registry_id, now, predicted_at, is_standby, offer.credential_id)
+        return cls(
+            outbox,
+            stream,
+            offer.worker_id,
+            registry_id,
+            now,
+            predicted_at,
+            is_standby,
+            offer.credential_id,
+            offer.is_proven,
+        )
 
     @property
     def is_accepted(self) -> bool:
         return self.report is not None and self.report.is_accepted
+
+    @property
+    def is_preparing(self) -> bool:
+        return self.report is not None and self.report.is_preparing and not self.report.is_accepted
 
     @property
     def is_out_of_contact(self) -> bool:
@@ -222,6 +241,8 @@ class JobProxy:
             self.ready_at = now + report.assign_in_seconds
             if not self.is_accepted:
                 self.restart_deadline(now)
+        elif report.is_preparing and not self.is_accepted:
+            self.deadline = self._accept_deadline = max(self.deadline, self._preparation_deadline)
         if report.is_accepted or report.refusal or not self.is_accepted:  # Otherwise a later report overtook it.
             self.report, self.refusal = report, report.refusal
         self.registry_id = registry_id
@@ -244,6 +265,9 @@ class JobProxy:
         self.is_prepared = True
         self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
         self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS
+        download_seconds = (len(request) + 4 * stream.next_offset) / _MIN_DOWNLINK_BYTES_PER_SECOND
+        preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
+        self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
         self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, stream.read_token_ids(0)))
 
     def send_extend(self, now: float, *, decodes: bool) -> None:

@@ -36,7 +36,7 @@ class WarmStandby:
         """Return the context's length if the stream could use a standby of `pool_key` now, and otherwise 0."""
         if self.job or not self._primary or now < self._retry_at or pool_key != self._candidates.pool_key:
             return 0
-        return self._stream.context_token_count
+        return 0 if self._candidates.attempts.harmed_worker_ids else self._stream.context_token_count
 
     def acquire_slot(self, now: float) -> None:
         primary = self._primary
@@ -91,7 +91,9 @@ class WarmStandby:
     def _review_job(self, job: JobProxy, now: float) -> None:
         may_recover = job.condition in ("silent", "overdue") and now < job.condition_since + _SUSPICION_TIMEOUT_SECONDS
         if (job.condition != "healthy" and not may_recover) or (not job.is_accepted and now > job.deadline):
-            if job.refusal != "preempted":
+            if job.refusal == "harmful":
+                self._candidates.record_failure(job, now)
+            elif job.refusal != "preempted":
                 self._candidates.attempts.exclude_worker(job.worker_id)
             job.send_stop()
             self.job, self._retry_at = None, now + _RETRY_SECONDS

@@ -29,7 +29,8 @@ logger = logging.getLogger(__name__)
 _PROGRESS_TIMEOUT_SECONDS = 8.0
 """The longest wait for a token from a connected primary. It allows for another stream's prefill chunk."""
 _USUAL_PREFILL_TOKENS_PER_SECOND = 1200.0
-"""A prefill this fast gets no rival, however long it is. No measured speed is used, because workers control those."""
+_MAX_USUAL_PREFILL_SECONDS = 30.0
+"""A prefill gets no rival while both its predicted and its actual duration are within these two limits."""
 _DETACHED_PROGRESS_TIMEOUT_SECONDS = 4.5
 """The same if the primary has reconnected since its last token. With the search, it ends within 15 s."""
 _BLOCKED_GRACE_SECONDS = 30.0
@@ -43,6 +44,8 @@ _MAX_REFUND_SECONDS = 2.0
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
+_READER_CHANGE_SECONDS = 1.0
+"""A request that may be a repeat reads its stream's state, and then attaches again. Meanwhile it keeps its slot."""
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
 """Nothing is due this soon after a new stream's first `Prepare`, and most workers have answered by then."""
 
@@ -71,6 +74,7 @@ class Handoff:
         "_has_released_first_slot",
         "_is_committing",
         "_last_writer",
+        "_may_change_reader",
         "_needed_since",
         "_paused_at",
         "_pool_size",
@@ -78,6 +82,7 @@ class Handoff:
         "_replaced",
         "_reviewed_offset",
         "_search_seconds",
+        "_slot_kept_until",
         "_slot_priority",
         "_stream",
         "_waited_seconds",
@@ -98,8 +103,10 @@ class Handoff:
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = self._has_full_context_claim = False
-        self._has_released_first_slot = stream.is_accepted
-        """The reader or the leader left before the first assignment, so the admission's slot went back to its pool."""
+        self._has_released_first_slot = False
+        """The reader left before the first assignment, so the admission's slot went back to its pool."""
+        self._may_change_reader = not stream.is_accepted and stream.request.may_be_repeat
+        self._slot_kept_until = -inf
         self._needed_since: float | None = None
         self._paused_at, self._waited_seconds = now, 0.0
         """When the last reader left, and for how long it had then waited for a token."""
@@ -125,15 +132,19 @@ class Handoff:
             refund_seconds = min(now - self._paused_at, _MAX_REFUND_SECONDS)
             self._needed_since = now - max(0.0, self._waited_seconds - refund_seconds)
             self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - refund_seconds)
+            self._slot_kept_until = -inf
         else:
             self._paused_at, self._waited_seconds = now, now - self._get_progress_time()
             self._needed_since = None
-        self._has_released_first_slot |= not needs_tokens and self._primary is None
+            if self._may_change_reader and not self._stream.next_offset:
+                self._may_change_reader, self._slot_kept_until = False, now + _READER_CHANGE_SECONDS
+            else:
+                self._has_released_first_slot |= self._primary is None
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
 
     def set_slot_priority(self, priority: Priority) -> None:
-        if priority != self._slot_priority:
+        if priority != self._slot_priority and self._slot_kept_until == -inf:
             self._slot_priority = priority
             if self._primary:
                 self._primary.send_classify(priority)
@@ -156,7 +167,7 @@ class Handoff:
         assert primary is not None
         self._review_progress(now)  # The tokens before the violation must not count as progress after it.
         if violation in EMPTY_OUTPUT_VIOLATIONS:
-            attempts.record_suspect(primary.worker_id, violation)
+            attempts.record_suspect(primary.worker_id, violation, is_proven=primary.is_proven)
         else:
             self._context.histories.start_quarantine(primary.worker_id, violation, now)
         attempts.record_failure(primary.worker_id)
@@ -171,9 +182,14 @@ class Handoff:
         self._primary.set_condition("invalid", now)
 
     def handle_committed_end(self, now: float) -> None:
+        attempts = self._candidates.attempts
+        self._candidates.stop_all(now)
+        if attempts.harmed_worker_ids and (attempts.is_harm_confirmed or not self._stream.next_offset):
+            harm_limit = self._context.histories.harm_limit
+            harm_limit.record_request(self._stream.request, list(attempts.harmed_worker_ids), now)
         if primary := self._primary:
             primary.send_stop()
-            suspects = self._candidates.attempts.suspects
+            suspects = attempts.suspects
             if primary.has_written and primary.worker_id not in suspects:
                 for worker_id, cause in suspects.items():
                     self._context.histories.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
@@ -238,6 +254,9 @@ class Handoff:
         if report.connection_number < known_number + (primary.condition == "lost"):
             return
         primary.apply_report(registry_id, report, now)
+        is_unread = self._needed_since is None and self._stream.has_lent_slot
+        if is_unread and report.condition == "lost" and report.refusal in (None, "unknown_job"):
+            primary.assume_preemption()  # Without a reader the job had no claim to its slot, however it ended.
         if report.condition not in ("lost", "detached"):
             needs_tokens = self._needed_since is not None
             is_current = not self._is_committing and primary.synchronize_offset(report, now, needs_tokens=needs_tokens)
@@ -253,8 +272,9 @@ class Handoff:
             return False
         if report.epoch:
             return not self._is_committing and report.epoch == len(self._stream.assignments)
-        if primary.has_written:  # They were early tokens, and the worker reconnected before `Assign` reached it.
-            return report.is_restored and report.prefix_token_count == primary.start_offset and not primary.refusal
+        if primary.has_written and (primary.refusal or not report.is_restored):
+            return False
+        # If it has written, the worker sent its `Hello` before `Assign` reached it on the previous connection.
         return report.prefix_token_count <= primary.start_offset
 
     def _has_recent_quorum(self) -> bool:
@@ -311,8 +331,7 @@ class Handoff:
         rule, effect = RULES[state], None
         is_steady = state is State.SERVING or (state is State.STARTING and not self._needs_competitors(now))
         if state is State.PAUSED:
-            self.standby.stop()
-            candidates.stop_all(now)
+            self._pause_jobs(now)
         elif is_steady:
             assert primary is not None
             self.standby.follow_primary(primary, now)
@@ -323,6 +342,15 @@ class Handoff:
             effect = self._replace_primary(seeker, state, rule.priority, now)
         self._schedule_checks(state, now, is_steady=is_steady)
         return effect if isinstance(effect, EndStream) else self._count_search_time(rule, now) or effect
+
+    def _pause_jobs(self, now: float) -> None:
+        self.standby.stop()
+        if now < self._slot_kept_until:
+            self._candidates.cancel_search()
+            return
+        self._has_released_first_slot |= self._primary is None and self._slot_kept_until > -inf
+        self._slot_kept_until = -inf
+        self._candidates.stop_all(now)
 
     def _replace_primary(
         self, seeker: SlotSeeker, state: State, priority: Priority, now: float
@@ -408,7 +436,7 @@ class Handoff:
     def _review_progress(self, now: float) -> None:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
-            for worker_id, cause in self._candidates.attempts.record_progress().items():
+            for worker_id, cause in self._candidates.attempts.record_progress(self._reviewed_offset).items():
                 self._context.histories.start_quarantine(worker_id, cause, now)
 
     def _review_primary(self, state: State, now: float) -> None:
@@ -418,7 +446,7 @@ class Handoff:
         if primary and state is State.FAILED and primary.is_out_of_contact and is_preemptible:
             primary.assume_preemption()  # The only report of that may have been lost, or gone to an earlier leader.
         if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
-            if not primary.has_written:
+            if not primary.has_written or primary.refusal == "harmful":
                 self._candidates.record_failure(primary, now)
             elif primary.refusal == "failed":
                 primary.mark_failure_recorded()
@@ -432,7 +460,10 @@ class Handoff:
 
     def _is_token_late(self, now: float) -> bool:
         prefill_seconds = compute_prefill_work(self._stream.context_token_count) / _USUAL_PREFILL_TOKENS_PER_SECOND
-        return now - self._get_progress_time() > max(_PROGRESS_TIMEOUT_SECONDS, prefill_seconds)
+        primary, progress_at = self._primary, self._get_progress_time()
+        expected_at = max(now, primary.predicted_at) if primary and not primary.has_written else now
+        is_unusual = expected_at - progress_at > min(prefill_seconds, _MAX_USUAL_PREFILL_SECONDS)
+        return is_unusual and now - progress_at > _PROGRESS_TIMEOUT_SECONDS
 
     def _decodes_early(self, rule: Rule, now: float) -> bool:
         """After failures, early tokens are also the only proof that a candidate works."""
@@ -483,8 +514,12 @@ class Handoff:
             successor.credential_id,
         )
 
-    def _is_preempted(self) -> bool:
-        return self._primary.refusal == "preempted" if self._primary else self._has_released_first_slot
+    def _is_slot_lent(self) -> bool:
+        """Whether the stream has no slot because its reader left. Any other loss of a slot is a handoff."""
+        if (primary := self._primary) is None:
+            return self._has_released_first_slot or self._stream.has_lent_slot
+        was_unread = primary.report is not None and primary.report.priority is Priority.UNREAD
+        return primary.refusal == "preempted" and (was_unread or self._stream.has_lent_slot)
 
     def _describe_cause(self, state: State) -> str:
         primary = self._primary
@@ -500,14 +535,14 @@ class Handoff:
         """Return what to search for besides the jobs that may still deliver."""
         attempts = self._candidates.attempts
         jobs = self._candidates.list_responsive_jobs(now)
-        if self._is_preempted():
+        if self._is_slot_lent():
             priority = Priority.RESUMPTION
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
         refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
         if is_request_at_fault(refusal_count, is_search_exhausted=False):
             return None
-        if attempts.is_empty_output_confirmed(is_search_exhausted=False):
+        if attempts.is_harm_confirmed or attempts.is_empty_output_confirmed(is_search_exhausted=False):
             return None
         if len(jobs) < attempts.count_parallel_jobs():
             return SlotQuery(priority)
@@ -542,9 +577,8 @@ class Handoff:
         is_exhausted = candidates.is_search_exhausted(now)
         if state not in (State.UNASSIGNED, State.FAILED) or candidates.list_responsive_jobs(now):
             return None
-        if not self._stream.next_offset and is_request_at_fault(
-            attempts.prompt_refusal_count, is_search_exhausted=is_exhausted
-        ):
+        is_refused = is_request_at_fault(attempts.prompt_refusal_count, is_search_exhausted=is_exhausted)
+        if not self._stream.next_offset and (is_refused or attempts.is_harm_confirmed):
             return EndStream("invalid_prompt", attempts.get_prompt_token_count())
         if attempts.suspects and attempts.is_empty_output_confirmed(is_search_exhausted=is_exhausted):
             return EndStream("stop")
@@ -554,7 +588,7 @@ class Handoff:
         return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
-        """Only time in which this process ran and no worker had accepted counts toward an interruption."""
+        """Only time in which this process ran, and no worker had accepted or was preparing, counts."""
         if self._needed_since is None:
             self._counted_at = None
             return None
@@ -564,11 +598,11 @@ class Handoff:
             or not self._stream.is_accepted
             or any(job.is_accepted for job in self._candidates.jobs)
             # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
-            or (self._is_preempted() and self._context.directory.count_used_slots(self._candidates.pool_key))
+            or (self._is_slot_lent() and self._context.directory.count_used_slots(self._candidates.pool_key))
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None
-        if self._counted_at is not None:
+        if self._counted_at is not None and not any(job.is_preparing for job in self._candidates.jobs):
             self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
         self._counted_at = now
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:

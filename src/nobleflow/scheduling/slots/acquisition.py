@@ -8,6 +8,7 @@ before it, so a round over n pools takes log n round trips. Neighbors come first
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
 from random import Random
 from typing import Protocol
@@ -21,7 +22,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.policy.priorities import POLICIES, SlotPolicy
 from nobleflow.scheduling.slots.allocator import SlotAllocator
-from nobleflow.scheduling.slots.directory import PoolDirectory, read_loads
+from nobleflow.scheduling.slots.directory import PoolDirectory, iterate_loads, read_loads
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 
 _OFFER_TIMEOUT_SECONDS = 0.15
@@ -154,8 +155,9 @@ class SlotAcquirer:
             self._send_wave(acquisition, wave, now)
         elif policy.retry_seconds is not None:
             acquisition.denials, acquisition.awaited_ids = {}, set()
-            acquisition.next_wave_at = now + policy.retry_seconds
-            acquisition.request = replace(request, is_last_resort=policy.limits_admission)
+            acquisition.next_wave_at = now if request.needs_proven_worker else now + policy.retry_seconds
+            is_last_resort = policy.limits_admission and not request.needs_proven_worker
+            acquisition.request = replace(request, is_last_resort=is_last_resort, needs_proven_worker=False)
         elif None in acquisition.denials.values() and now < acquisition.started_at + EXHAUSTION_SECONDS:
             acquisition.next_wave_at = acquisition.started_at + EXHAUSTION_SECONDS
         else:
@@ -175,7 +177,7 @@ class SlotAcquirer:
             self._outbox.send(process_id, acquisition.request)
 
     def _select_wave(self, acquisition: _Acquisition, now: float) -> dict[ProcessId, PoolLoad]:
-        """Return neighbors that advertise a slot, or else other pools that do, or else neighbors that may have one."""
+        """Return neighbors that advertise a slot, or else other pools that do, or else pools that may have one."""
         request, policy, asked_count = acquisition.request, acquisition.policy, len(acquisition.denials)
         width = int(min(max(1, asked_count), policy.max_pool_count - asked_count))
         if width <= 0:
@@ -191,7 +193,22 @@ class SlotAcquirer:
         # Reading a load costs far more than listing its peer.
         peers = self._random.sample(peers, min(len(peers), _COMPARED_POOL_COUNT * (width + 1)))
         distant_loads = read_loads(peers, request.pool_key)
-        return self._sample_pools(distant_loads, request, width) or dict(list((loads | distant_loads).items())[:width])
+        wave = self._sample_pools(distant_loads, request, width) or dict(list((loads | distant_loads).items())[:width])
+        return wave if wave or policy.retry_seconds is not None else self._select_remaining_pools(acquisition, width)
+
+    def _select_remaining_pools(self, acquisition: _Acquisition, count: int) -> dict[ProcessId, PoolLoad]:
+        """An acquisition that is not repeated cannot wait until gossip shows a slot that has just become free."""
+        pool_key = acquisition.request.pool_key
+        peers = [
+            peer
+            for peer in self._directory.list_serving_peers(pool_key)
+            if peer.info.process_id not in acquisition.denials
+        ]
+        start = self._random.randrange(len(peers)) if len(peers) > count else 0
+        peers = peers[start:] + peers[:start]
+        if loads := dict(islice(iterate_loads(peers, pool_key), count)):
+            return loads
+        return {peer.info.process_id: peer.load.pools[pool_key] for peer in peers[:count]}  # A worker may have moved.
 
     def _sample_pools(
         self, loads: dict[ProcessId, PoolLoad], request: RequestSlot, count: int

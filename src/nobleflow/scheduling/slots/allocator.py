@@ -5,6 +5,7 @@ from math import inf
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
@@ -12,7 +13,7 @@ from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.policy import placement
 from nobleflow.scheduling.policy.priorities import POLICIES
-from nobleflow.scheduling.slots.directory import PoolDirectory
+from nobleflow.scheduling.slots.directory import PoolDirectory, iterate_loads
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -22,6 +23,8 @@ UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
 _BUSY_POOL_SLOT_COUNT = 48
+_HEADROOM_REVIEW_SECONDS = 1.0
+"""A review reads the loads of half of all pools."""
 
 _Slot = tuple[WorkerState, Job | None]
 """With the job that must be preempted for it."""
@@ -41,6 +44,7 @@ class SlotAllocator:
         self._directory = directory
         self._sessions = sessions
         self._random = random
+        self._next_headroom_review_at = -inf
         self.is_draining = False
 
     def grant_slot(
@@ -56,10 +60,15 @@ class SlotAllocator:
         pool, max_seconds = self._directory.local_pools.get(request.pool_key), request.max_first_token_seconds
         if pool is None or self.is_draining:
             return OfferSlot(request.receipt, request.priority)
+        limits_admission = POLICIES[request.priority].limits_admission
+        if not limits_admission and (reserved_ids := pool.list_reserved_worker_ids(now)):
+            request = replace(request, excluded_worker_ids=(*request.excluded_worker_ids, *reserved_ids))
         slot = self._select_slot(pool, request, now, may_preempt=may_preempt and max_seconds is None)
         if request.is_stalling and leader_id == self._local_id and (is_starved or not isinstance(slot, str)):
             slot = _find_first_prefill(pool, request, slot, now) or slot
         if isinstance(slot, str):
+            if slot == "unsuitable" and limits_admission and request.expects_success:
+                pool.record_unsuitable_slots(request, now)
             return OfferSlot(request.receipt, request.priority, denial=slot)
         worker, victim = slot
         is_standby = request.priority is Priority.STANDBY
@@ -77,13 +86,24 @@ class SlotAllocator:
         session.hold_slot(request, leader_id, now)
         pool.record_grant(request, worker)
         return OfferSlot(
-            request.receipt, request.priority, worker.worker_id, seconds, credential_id=session.connection.credential_id
+            request.receipt,
+            request.priority,
+            worker.worker_id,
+            seconds,
+            credential_id=session.connection.credential_id,
+            is_proven=worker.history.is_proven,
         )
 
     def review_pools(self, now: float) -> None:
         """Call it a few times a second."""
-        for key, pool in self._directory.local_pools.items():
-            pool.review_fleet(self._directory.sum_peer_loads(key), self._directory.get_neighbor_loads(key), now)
+        directory = self._directory
+        if now >= self._next_headroom_review_at:
+            self._next_headroom_review_at = now + _HEADROOM_REVIEW_SECONDS
+            for key, pool in directory.local_pools.items():
+                pool.set_preceding_slot_count(directory.count_preceding_slots(key, self._local_id))
+        for key, pool in directory.local_pools.items():
+            loads_with_slots = iterate_loads(directory.list_peers_with_slots(key), key)
+            pool.review_fleet(directory.sum_peer_loads(key), directory.get_neighbor_loads(key), loads_with_slots, now)
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)
@@ -166,6 +186,7 @@ def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
         and request.receipt not in worker.jobs
         and not worker.may_answer_earlier_job(request.receipt)
         and worker.worker_id not in request.excluded_worker_ids
+        and (worker.history.is_proven or not request.needs_proven_worker)
         and (request.priority < Priority.OPTIONAL or worker.decodes_quickly)
         and (request.priority is not Priority.STANDBY or worker.history.allows_standby(worker.max_slots))
     )

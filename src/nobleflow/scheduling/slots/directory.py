@@ -1,6 +1,6 @@
 """The pools of all processes. What gossip advertises may be stale, so only a pool's answer is binding."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from nobleflow.cluster.interface import MembershipView, Peer
 from nobleflow.cluster.pool_load import PoolLoad, build_pool_key
@@ -28,6 +28,14 @@ class PoolDirectory:
     def list_peers_with_slots(self, pool_key: str) -> Sequence[Peer]:
         return self._membership.list_peers_with_slots(pool_key)
 
+    def list_serving_peers(self, pool_key: str) -> Sequence[Peer]:
+        return self._membership.list_serving_peers(pool_key)
+
+    def count_preceding_slots(self, pool_key: str, local_id: ProcessId) -> int:
+        """Count those of the pools whose process id is lower than `local_id`."""
+        peers = (peer for peer in self.list_serving_peers(pool_key) if peer.info.process_id < local_id)
+        return sum(load.slot_count for _, load in iterate_loads(peers, pool_key))
+
     def sum_peer_loads(self, pool_key: str) -> PoolLoad:
         return self._membership.sum_peer_loads(pool_key)
 
@@ -54,7 +62,11 @@ class PoolDirectory:
 
 
 def read_loads(peers: Sequence[Peer], pool_key: str) -> dict[ProcessId, PoolLoad]:
+    return dict(iterate_loads(peers, pool_key))
+
+
+def iterate_loads(peers: Iterable[Peer], pool_key: str) -> Iterator[tuple[ProcessId, PoolLoad]]:
     """Leave out the peers that have no such worker."""
-    return {
-        peer.info.process_id: load for peer in peers if (load := peer.load.pools.get(pool_key)) and load.worker_count
-    }
+    for peer in peers:
+        if (load := peer.load.pools.get(pool_key)) and load.worker_count:
+            yield peer.info.process_id, load

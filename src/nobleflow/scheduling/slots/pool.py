@@ -1,6 +1,6 @@
 """The workers of one version of a model that are connected to this process. Only this class writes its fields."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from math import ceil, inf
 from random import Random
 from statistics import median_low
@@ -47,8 +47,14 @@ _QUICK_SHARE = 0.03
 
 class WorkerPool:
     def __init__(
-        self, config: SchedulingConfig, model: ModelConfig, local_id: ProcessId, table: Table[WorkerRow, Any]
+        self,
+        config: SchedulingConfig,
+        model: ModelConfig,
+        local_id: ProcessId,
+        table: Table[WorkerRow, Any],
+        key: str = "",
     ) -> None:
+        self.key = key
         self._table = table
         self._row_indexes: Integers | None = None
         self._config = config
@@ -64,6 +70,10 @@ class WorkerPool:
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
         self.demand: dict[str, float] = {}
         """By receipt, since when a stream of this process has needed a slot that it has not found."""
+        self._unsuitable_requests: dict[str, tuple[tuple[str, ...], float]] = {}
+        """By receipt, the excluded workers of a handoff that can use none of the free slots, and when to forget it."""
+        self._headroom_remainder = 0.0
+        """The fraction of a slot that the pools with lower process ids leave of their headroom."""
         self.shares = WalletShares(config.max_first_token_seconds)
         self.affinity = ConversationAffinity()
         self.is_losing_workers = False
@@ -146,6 +156,7 @@ class WorkerPool:
         self.update_free_slots(worker)
 
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
+        self._unsuitable_requests.pop(request.receipt, None)
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
         if request.priority is Priority.STANDBY:
             self._delay_budget -= worker.stream_count
@@ -169,6 +180,21 @@ class WorkerPool:
     def remove_demand(self, receipt: str) -> None:
         self.demand.pop(receipt, None)
 
+    def record_unsuitable_slots(self, request: RequestSlot, now: float) -> None:
+        self._unsuitable_requests[request.receipt] = request.excluded_worker_ids, now + EXHAUSTION_SECONDS
+
+    def list_reserved_worker_ids(self, now: float) -> list[str]:
+        """Return the workers whose next free slot a handoff awaits. `demand` keeps a slot, but on any worker."""
+        if not self._unsuitable_requests:
+            return []
+        self._unsuitable_requests = {key: item for key, item in self._unsuitable_requests.items() if now < item[1]}
+        exclusions = [worker_ids for worker_ids, _ in self._unsuitable_requests.values()]
+        return [worker.worker_id for worker in self.workers if any(worker.worker_id not in ids for ids in exclusions)]
+
+    def set_preceding_slot_count(self, slot_count: int) -> None:
+        """Carrying the remainders from pool to pool rounds the fleet's headroom once, and not once for each pool."""
+        self._headroom_remainder = slot_count * self._config.headroom_share % 1
+
     def count_available_slots(self, priority: Priority = Priority.ADMISSION) -> int:
         """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
         policy, available_count = (
@@ -180,7 +206,8 @@ class WorkerPool:
         if policy.uses_headroom:
             return available_count
         # Not `slot_count`, which a quarantined worker can inflate until the headroom exceeds all usable slots.
-        return available_count - int((self.free_slot_count + self.used_slot_count) * self._config.headroom_share)
+        headroom = (self.free_slot_count + self.used_slot_count) * self._config.headroom_share
+        return available_count - int(self._headroom_remainder + headroom)
 
     def keeps_new_wallet_slot(self, now: float) -> bool:
         return now - self._last_join_at < self._new_wallet_slot_seconds
@@ -253,20 +280,27 @@ class WorkerPool:
             ceil(AT_RISK_FACTOR * self.count_min_standby_tokens()),
         )
 
-    def review_fleet(self, others: PoolLoad, neighbor_loads: Mapping[ProcessId, PoolLoad], now: float) -> None:
-        """`others` is the sum over all other pools."""
+    def review_fleet(
+        self,
+        others: PoolLoad,
+        neighbor_loads: Mapping[ProcessId, PoolLoad],
+        loads_with_slots: Iterable[tuple[ProcessId, PoolLoad]],
+        now: float,
+    ) -> None:
+        """`others` is the sum over all other pools. `loads_with_slots` is read only as far as needed."""
         load, mode = self.get_load(now), self._config.warm_standbys
         fleet_slot_count = max(1, load.slot_count + others.slot_count)
         self._remote_demand_count = ceil(others.demand_count * load.slot_count / fleet_slot_count)
         self.shares.refresh_heaviest_wallet()
+        self.list_reserved_worker_ids(now)
 
-        # A large enough fleet keeps a slot for a new wallet, in case no stream ends for long. Of neighboring pools, the
-        # largest with a slot does so. A worker may have brought that slot here since that pool's last heartbeat.
+        # A large enough fleet keeps a slot for a new wallet, in case no stream ends for long. The largest pool with a
+        # slot does so. A worker may have brought that slot here since that pool's last heartbeat.
         has_larger_pool = any(
             other.free_slot_count
             and other.available_slot_count
             and (other.slot_count, id_) > (load.slot_count, self._local_id)
-            for id_, other in neighbor_loads.items()
+            for id_, other in loads_with_slots
         )
         is_fleet_large = round(fleet_slot_count * self._config.headroom_share) > 0
         self._new_wallet_slot_seconds = (FAILURE_TIMEOUT_SECONDS if has_larger_pool else inf) if is_fleet_large else 0.0

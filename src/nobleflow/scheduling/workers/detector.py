@@ -75,6 +75,7 @@ class FailureDetector:
         row.step_deadline = inf
         if read_at > row.report_deadline:
             row.report_deadline, row.is_silent = inf, True
+            worker.is_silence_confirmed = False
         elif self._needs_steps():
             worker.is_overdue = True
         else:

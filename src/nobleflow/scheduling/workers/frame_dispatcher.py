@@ -12,6 +12,7 @@ from nobleflow.protocol.worker import (
     Hello,
     Moved,
     Notice,
+    Preparing,
     Refused,
     Rejected,
 )
@@ -88,6 +89,8 @@ class FrameDispatcher:
                 session.receive_accepted(frame, now)
             case Refused():
                 session.receive_refused(frame, now)
+            case Preparing():
+                session.receive_preparing(now)
             case Claim():
                 _check_receipt(frame.receipt)
                 if self._admit_claim(now):

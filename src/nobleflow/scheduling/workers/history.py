@@ -6,15 +6,17 @@ completed. Every process is told of a quarantine, so reconnecting does not end i
 
 import logging
 from collections import Counter, OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from msgspec import msgpack
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
+from nobleflow.scheduling.workers.harm_limit import HarmLimit
 
 logger = logging.getLogger(__name__)
 
@@ -24,12 +26,15 @@ _MIN_QUARANTINE_SECONDS = 2.0
 _MAX_QUARANTINE_SECONDS = 300.0
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
+_SEARCH_MEMORY_SECONDS = 60.0
 MIN_IDLE_CONNECTION_SECONDS = 30.0
 
 
 @dataclass(slots=True)
 class WorkerHistory:
     completed_job_count: int = 0
+    is_proven: bool = False
+    """Its last completed answer was not empty."""
     granted_standby_count: int = 0
     recent_job_count: float = 0.0
     """Jobs of any kind, with a weight that its pool lets decay."""
@@ -42,14 +47,17 @@ class WorkerHistory:
     """The exponent of the next quarantine's length."""
     quarantined_until: float = -inf
     quarantine_cause: str = ""
+    searches: dict[str, tuple[float, float]] = field(default_factory=dict)
+    """By receipt, the first and the last time at which a job's search for its leader called for a move."""
 
     def record_job(self, *, is_standby: bool) -> None:
         self.recent_job_count += 1
         self.granted_standby_count += is_standby
 
-    def record_completed_job(self, now: float) -> None:
+    def record_completed_job(self, now: float, *, is_empty: bool) -> None:
         """A job that ends during a quarantine does not shorten the next, because it may be the one that caused it."""
         self.completed_job_count += 1
+        self.is_proven = not is_empty
         self.first_timeout_at = inf
         if self.doubling_count and now > self.quarantined_until:
             self.doubling_count -= 1
@@ -58,6 +66,16 @@ class WorkerHistory:
         """Return whether it repeats an earlier one. A single outage can make several jobs time out."""
         self.first_timeout_at = min(self.first_timeout_at, now)
         return now - self.first_timeout_at > SILENT_LOSS_SECONDS
+
+    def record_search(self, receipt: str, confirmed_at: float, now: float) -> float:
+        """Return for how long the search has called for a move, on any connection to this process."""
+        started_at, recorded_at = self.searches.pop(receipt, (now, now))
+        if confirmed_at > recorded_at or now - recorded_at > _SEARCH_MEMORY_SECONDS:
+            started_at = now
+        self.searches[receipt] = started_at, now
+        if len(self.searches) > MAX_JOBS:
+            del self.searches[next(iter(self.searches))]
+        return now - started_at
 
     def decay_recent_jobs(self, factor: float) -> None:
         self.recent_job_count *= factor
@@ -84,6 +102,7 @@ class HistoryTable:
         self._histories: OrderedDict[str, WorkerHistory] = OrderedDict()
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
+        self.harm_limit = HarmLimit(membership)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def get_history(self, worker_id: str) -> WorkerHistory:

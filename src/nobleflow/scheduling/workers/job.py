@@ -22,6 +22,8 @@ class Job:
     is_prefilling: bool = True
     """It is in its worker's prefill queue."""
     is_prepared: bool = False
+    is_preparing: bool = False
+    """The worker has sent `Preparing` before accepting it."""
     is_accepted: bool = False
     holds_slot: bool = True
     decodes: bool = False

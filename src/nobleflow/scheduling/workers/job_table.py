@@ -108,6 +108,7 @@ class JobTable:
         condition = condition or worker.get_condition(job)
         if condition in ("silent", "overdue", "lost") and not refusal and self._context.health.is_suspect(now):
             condition = "detached"
+        has_heard_leader = job.lease.is_local or job.lease.confirmed_at > worker.suspected_at
         report = JobReport(
             job.receipt,
             worker.worker_id,
@@ -128,7 +129,8 @@ class JobTable:
             worker.estimates.predict_token_seconds(job.context_token_count),
             self._context.leases.start_renewal(job.lease),
             job.is_restored,
-            job.lease.is_local or job.lease.confirmed_at > worker.suspected_at,
+            has_heard_leader and (worker.is_silence_confirmed or not worker.is_silent),
+            job.is_preparing,
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

@@ -12,6 +12,7 @@ from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
+from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
@@ -32,6 +33,7 @@ from nobleflow.scheduling.messages import (
     ExtendJob,
     JobMessage,
     PrepareJob,
+    Priority,
     QuarantineWorker,
     RegistryMessage,
     RelayRuns,
@@ -47,19 +49,22 @@ from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.evacuation import Evacuation
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
+from nobleflow.scheduling.workers.silence import SilenceReview
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
-_MOVE_AFTER_SEARCH_SECONDS = 0.8
-"""Longer than an election, so a leader that stays unreachable from here is beyond a partition."""
-_MOVE_AFTER_REPLAY_SECONDS = 8.0
-"""The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
 _MOVE_INTERVAL_SECONDS = 1.0
 _MAX_IGNORED_MOVES = 6
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_UNUSABLE_SHARE = 0.1
+_ADMISSION_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
+"""The request may have been accepted while its `PrepareJob` is delayed. By then its search keeps a slot free."""
+_GUEST_IDLE_SECONDS = 1.5
+"""A worker of another model learns its pay in this time."""
+_OTHER_MODEL = ModelConfig("(other)", "", 2)
 
 
 class WorkerRegistry:
@@ -75,19 +80,25 @@ class WorkerRegistry:
         self._context = context
         self._config = context.config
         self._info = info
-        self._membership = membership
-        self._reachability = reachability
         self._random = random
         self._pool_keys = {
             model.name: build_pool_key(model.name, vocabularies[model.name].digest + model.compute_fingerprint_digest())
             for model in self._config.models
         }
         self.pools = {
-            self._pool_keys[model.name]: WorkerPool(self._config, model, info.process_id, context.ingress.workers)
-            for model in self._config.models
+            key: WorkerPool(self._config, model, info.process_id, context.ingress.workers, key)
+            for model, key in zip(self._config.models, self._pool_keys.values(), strict=True)
         }
+        self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
+        """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
+        self._guest_deadlines: dict[WorkerSession, float] = {}
         self.directory = PoolDirectory(self.pools, membership)
-        self._router_urls = {name: RouterUrls(info, membership, key, random) for name, key in self._pool_keys.items()}
+        self._router_urls = {
+            pool: RouterUrls(info, membership, pool.key or None, random)
+            for pool in (*self.pools.values(), self._guest_pool)
+        }
+        self._evacuation = Evacuation(context, membership, reachability, self.move_worker, self._get_session)
+        self._silences = SilenceReview()
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
@@ -98,13 +109,19 @@ class WorkerRegistry:
         return FrameDispatcher(self, self._context, worker_id, connection)
 
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
-        if rejection := self._check_hello(hello):
-            return rejection
+        model_rejection = check_model(hello, self._config.models)
+        if model_rejection and not any(status.epoch for status in hello.jobs):
+            return model_rejection
+        if not self.accepts_workers:
+            return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
         if previous_session := self.sessions.get(worker_id):
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
-        now, pool = self._context.clock.monotonic(), self.pools[self._pool_keys[hello.model]]
+        now = self._context.clock.monotonic()
+        pool = self._guest_pool if model_rejection else self.pools[self._pool_keys[hello.model]]
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
+        if model_rejection:
+            self._guest_deadlines[session] = now + _GUEST_IDLE_SECONDS
         if now < session.worker.history.quarantined_until:
             session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)
@@ -124,6 +141,7 @@ class WorkerRegistry:
         if not keeps_jobs and not self.slots.is_draining:
             session.pool.record_loss(session.worker, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
+        self._guest_deadlines.pop(session, None)
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
 
@@ -137,14 +155,20 @@ class WorkerRegistry:
 
     def has_movable_workers(self) -> bool:
         """Return whether a worker is connected here, and another router would accept it."""
-        return any(pool.workers and self._router_urls[pool.model.name].other_urls for pool in self.pools.values())
+        return any(map(self._list_target_urls, self.sessions.values()))
+
+    def _list_target_urls(self, session: WorkerSession) -> list[str]:
+        """If no other router serves the worker's model, any lets it finish its jobs."""
+        has_epoch = any(job.epoch for job in session.worker.jobs.values())
+        urls = self._router_urls[session.pool].other_urls
+        return urls or (self._router_urls[self._guest_pool].other_urls if has_epoch else [])
 
     def move_workers(self, max_count: int, now: float) -> None:
         """Send workers to other routers. Close the connections of those that have no job to carry along."""
         self.slots.is_draining = True
         due_sessions = (session for session in self.sessions.values() if now >= session.next_move_at)
         for session in list(islice(due_sessions, max_count)):
-            urls = self._router_urls[session.pool.model.name].other_urls
+            urls = self._list_target_urls(session)
             if urls and session.move_count >= _MAX_IGNORED_MOVES:
                 self.close_session(session, keeps_jobs=True)
             elif not session.worker.jobs:
@@ -152,16 +176,21 @@ class WorkerRegistry:
             elif urls:  # Without a target, the worker would be in its longest backoff when this router returns.
                 self.move_worker(session, self._random.choice(urls), now, prefers_spare=True)
 
-    def _send_welcome(self, session: WorkerSession) -> None:
-        urls = session.advertised_urls = self._router_urls[session.pool.model.name].select_urls(session.advertised_urls)
-        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls))
+    def _get_router_urls(self, session: WorkerSession) -> RouterUrls:
+        """If this is the only router of the worker's model, its jobs must outlive it on any other."""
+        urls = self._router_urls[session.pool]
+        return urls if urls.other_urls or not session.outlasts_refusals else self._router_urls[self._guest_pool]
 
-    def _check_hello(self, hello: Hello) -> Rejected | None:
-        if rejection := check_model(hello, self._config.models):
-            return rejection
-        if not self.accepts_workers:
-            return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
-        return None
+    def _send_welcome(self, session: WorkerSession) -> None:
+        urls = session.advertised_urls = self._get_router_urls(session).select_urls(session.advertised_urls)
+        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls, True))
+
+    def _close_idle_guests(self, now: float) -> None:
+        for session, deadline in list(self._guest_deadlines.items()):
+            if session.worker.jobs:
+                self._guest_deadlines[session] = now + _GUEST_IDLE_SECONDS
+            elif now > deadline:
+                self.close_session(session, keeps_jobs=True)
 
     # Slots and jobs.
 
@@ -258,7 +287,7 @@ class WorkerRegistry:
 
     def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
         session.detector.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
-        if self._router_urls[session.pool.model.name].is_outdated(session.advertised_urls):
+        if self._get_router_urls(session).is_outdated(session.advertised_urls):
             self._send_welcome(session)
         row = session.worker.row
         if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
@@ -271,6 +300,7 @@ class WorkerRegistry:
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
         self.parse_reports()
+        self._context.histories.harm_limit.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
         ping_sequence = compute_ping_sequence(now)
         for kind, handle, value in list_events(review_workers(workers.rows, jobs.rows, read_at, now)):
@@ -279,10 +309,17 @@ class WorkerRegistry:
                 session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
             elif kind == ReviewEvent.LATE:
                 session.detector.expire_deadlines(read_at, now)
+                if session.worker.is_silent and session.worker.jobs:
+                    self._silences.add_session(session)
             else:
                 self._review_session(session, value, read_at, now)
         for job in self._context.leases.check_timeouts(now):
             self._renew_lease(self._get_session(job), job, now)
+        self._silences.confirm_silences(self.sessions.values(), now)
+        self._evacuation.review_silent_leaders(read_at, now)
+        if not self.slots.is_draining:
+            self._evacuation.review_quorum(self.sessions.values(), now, has_quorum=self.accepts_workers)
+        self._close_idle_guests(now)
 
     def handle_stall(self, now: float) -> None:
         """This process did not run for a while, so its workers' silence proves nothing."""
@@ -294,27 +331,18 @@ class WorkerRegistry:
             session.jobs.publish_condition(now)
 
     def refresh_router_urls(self) -> None:
-        for pool in self.pools.values():
-            if self._router_urls[pool.model.name].refresh_urls():
+        changed_pools = [pool for pool, router_urls in self._router_urls.items() if router_urls.refresh_urls()]
+        for pool, router_urls in self._router_urls.items():
+            if pool in changed_pools or (changed_pools and not router_urls.other_urls):
                 for worker in pool.workers:
                     worker.row.needs_review = True
 
     def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
-        search_seconds = job.lease.get_search_seconds(now)
-        if search_seconds > _ABANDON_AFTER_SEARCH_SECONDS or (search_seconds and not job.is_prepared):
+        hold_seconds = _ADMISSION_SEARCH_SECONDS if job.priority is Priority.ADMISSION else 0.0
+        if job.lease.get_search_seconds(now) > (_ABANDON_AFTER_SEARCH_SECONDS if job.is_prepared else hold_seconds):
             session.stop_job(job, now)
             return
         if not self._context.leases.skip_renewal(job.lease, now):
             session.jobs.send_report(job, now)
-        if job.lease.source_id is not None:
-            return
-        is_partitioned = self._reachability.has_unreachable_member(job.receipt)
-        timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
-        timeout_seconds *= self._context.outbox.timeout_factor
-        if search_seconds > timeout_seconds or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
-            members = self._reachability.list_serving_routers(job.receipt)
-            url = members[0].worker_url if members else None
-            # A worker that is still re-attaching may have left a partition to the same side, so it is sent to a member.
-            is_reattaching = now - session.worker.connected_at <= REATTACHMENT_TIMEOUT_SECONDS
-            is_spare_cut_off = self._reachability.is_on_same_side(session.advertised_urls.spare_url)
-            self.move_worker(session, url, now, prefers_spare=not (is_reattaching or is_spare_cut_off))
+        if job.lease.source_id is None and job.is_prepared:
+            self._evacuation.review_search(job, now)

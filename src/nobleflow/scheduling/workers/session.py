@@ -40,6 +40,9 @@ from nobleflow.scheduling.workers.worker_state import WorkerState
 INITIAL_HOLD_PERIOD_SECONDS = 30.0
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
+_TLS_RECORD_BYTES = 16 << 10
+"""A worker notices a long `Prepare` once this much has arrived, and then reports."""
+_SLOW_DOWNLINK_BYTES_PER_SECOND = 250_000
 
 
 class ProtocolError(Exception):
@@ -59,6 +62,7 @@ class WorkerSession:
         self.jobs = JobTable(context, pool, self.worker, connection)
         self.detector = FailureDetector(context.config, self.jobs, now)
         self._cache_scopes = CacheScopes(connection.max_slots)
+        self.outlasts_refusals = hello.outlasts_refusals
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
@@ -110,6 +114,14 @@ class WorkerSession:
         expect_report(worker.row)
         self.jobs.send_report(job, now)
 
+    def receive_preparing(self, now: float) -> None:
+        """Each job's leader bounds the time that this can gain."""
+        for job in self.worker.prefilling_jobs:
+            if job.is_prepared and not job.is_accepted:
+                was_preparing, job.is_preparing, job.progress_at = job.is_preparing, True, now
+                if not was_preparing:
+                    self.jobs.send_report(job, now)
+
     def receive_refused(self, refused: Refused, now: float) -> None:
         job = self.worker.jobs.get(refused.receipt)
         if job is None:
@@ -119,7 +131,8 @@ class WorkerSession:
             job.prompt_token_count = refused.prompt_token_count
         else:
             self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
-        self.jobs.send_report(job, now, "lost", refused.reason)
+        is_harmful = refused.is_harmful and refused.reason == "failed"
+        self.jobs.send_report(job, now, "lost", "harmful" if is_harmful else refused.reason)
         self.jobs.remove_job(job)
         # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
         self.connection.send_frame(Stop(job.receipt))
@@ -185,7 +198,8 @@ class WorkerSession:
                 cache_scope=scope,
             )
         )
-        self.detector.expect_reply(now)
+        first_read_bytes = min(len(command.generation_request), _TLS_RECORD_BYTES)
+        self.detector.expect_reply(now + first_read_bytes / _SLOW_DOWNLINK_BYTES_PER_SECOND)
 
     def extend_job(self, job: Job, command: ExtendJob, now: float) -> None:
         token_count = command.prefix_offset + len(command.prefix_token_ids)
@@ -244,7 +258,7 @@ class WorkerSession:
         elif job.is_stalled:
             outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
         elif job.has_sent_last_token:
-            worker.history.record_completed_job(now)
+            worker.history.record_completed_job(now, is_empty=job.next_offset <= job.prefix_token_count)
             self.pool.update_free_slots(worker)
 
     def suspend_offers(self, until: float) -> None:

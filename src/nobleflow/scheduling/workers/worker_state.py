@@ -61,6 +61,8 @@ class WorkerState:
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
         self.suspected_at = -inf
+        self.is_silence_confirmed = False
+        """This process has heard another worker since this one fell silent, or has waited long enough."""
         self.is_overdue = self.has_given_notice = self.has_free_standby_slot = False
         self._withdrawn_at: dict[str, float] = {}
 
@@ -232,7 +234,11 @@ class WorkerState:
     def predict_assign_seconds(self, job: Job, now: float) -> float:
         if not job.is_prefilling:
             return 0.0
-        if job.priority is None:  # A worker can invent hundreds of these, so each must not scan the queue.
+        # A worker can invent hundreds of restored jobs, so only as many as it has slots may scan the queue.
+        if (
+            job.priority is None
+            and job not in self.prefilling_jobs[: min(self._declared_slot_counts[0], self.max_slots)]
+        ):
             return self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
         return self.predict_queue_seconds(now, job) - self.estimates.round_trip_seconds - _COMMIT_SECONDS
 

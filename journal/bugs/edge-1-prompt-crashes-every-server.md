@@ -1,0 +1,39 @@
+# edge-1: one free request crashed the llama-server of every worker
+
+Status: open
+
+Found as edge-1 by the independent tester of edge cases and real back ends (a model).
+
+## How it showed
+
+A message of 60,000 letters without a line break overflows the stack of some of llama.cpp's pre-tokenizers. 40 of 40
+servers exited within 10 s.
+
+## Cause
+
+A worker that was lost after `prepare` was no evidence against the request, and each loss widened the next round.
+
+## Fix
+
+Before it disconnects, a worker refuses with `is_harmful` the jobs whose input was newest to its server. Such a report
+widens no round, and four of them within 64 tokens end the search. Every process learns of the reports when the stream
+ends. While four workers count against a wallet, for 15 minutes, its requests of at least half that size get 429.
+
+## Rejected options, and limits
+
+Counting vanished workers would fail valid prompts in a storm. Cutting long words before the tokenizer would change the
+prompt.
+
+What remains open: requests that one wallet sends at the same time each reach a worker before the first report, and a
+request that is cancelled before its report counts for nothing. Workers of earlier releases send no report. A router
+that starts later does not know the limit.
+
+## Test
+
+`tests/simulation/test_harmful_prompts.py`, and `test_crash_is_reported_for_the_prompt_that_was_being_tokenized` in
+`tests/unit/worker/test_llama.py`.
+
+## Cost
+
+`refused` has one more optional element. Four workers that lie in a row can end a stream, also one with tokens, and
+limit its wallet. Speed was not measured.

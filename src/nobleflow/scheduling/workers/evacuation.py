@@ -1,0 +1,102 @@
+"""Moves workers away from a process that cannot reach their streams' leaders, or that has no quorum."""
+
+from collections.abc import Callable, Collection
+from itertools import islice
+from math import inf
+from typing import Protocol
+
+from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.reachability import Reachability
+from nobleflow.protocol.identifiers import is_same_router
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.session import WorkerSession
+
+_MOVE_AFTER_SEARCH_SECONDS = 0.8
+"""Longer than an election, so a leader that stays unreachable from here is beyond a partition."""
+_MOVE_AFTER_REPLAY_SECONDS = 8.0
+"""The same while every member answers probes. The leader is then replaying, and a move would only cost a handshake."""
+_MAX_LEADER_SILENCE_SECONDS = REATTACHMENT_TIMEOUT_SECONDS / 2
+"""Earlier delays lengthen this process's timeouts, but not the time for which the leader waits."""
+_MAX_MOVING_SECONDS = REATTACHMENT_TIMEOUT_SECONDS + REPLACEMENT_TIMEOUT_SECONDS
+"""By then any leader has replaced the job. Further moves would only keep the worker's other slots unusable."""
+_MOVE_AFTER_QUORUM_LOSS_SECONDS = 3.0
+_IDLE_MOVE_INTERVAL_SECONDS = 5.0
+_IDLE_MOVES_PER_CHECK = 5
+
+
+class WorkerMover(Protocol):
+    def __call__(
+        self, session: WorkerSession, router_url: str | None, now: float, *, prefers_spare: bool = False
+    ) -> None: ...
+
+
+class Evacuation:
+    def __init__(
+        self,
+        context: SessionContext,
+        membership: MembershipView,
+        reachability: Reachability,
+        move_worker: WorkerMover,
+        get_session: Callable[[Job], WorkerSession],
+    ) -> None:
+        self._context = context
+        self._membership = membership
+        self._reachability = reachability
+        self._move_worker = move_worker
+        self._get_session = get_session
+        self._quorum_lost_at = inf
+
+    def review_search(self, job: Job, now: float) -> None:
+        """`job` has no leader."""
+        is_partitioned = self._reachability.has_unreachable_member(job.receipt)
+        timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
+        has_timed_out = job.lease.get_search_seconds(now) > timeout_seconds * self._context.outbox.timeout_factor
+        if has_timed_out or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
+            self._move_job(job, now)
+
+    def review_silent_leaders(self, read_at: float, now: float) -> None:
+        """Unless frames are still arriving late, a long silence is a partition and not congestion."""
+        congestion, silent_since = self._membership.congestion, read_at - _MAX_LEADER_SILENCE_SECONDS
+        if congestion.timeout_factor > 2 and congestion.delayed_at < silent_since:
+            for job in self._context.leases.list_silent_holders(silent_since):
+                if job.epoch:
+                    self._move_job(job, now)
+
+    def review_quorum(self, sessions: Collection[WorkerSession], now: float, *, has_quorum: bool) -> None:
+        """No lease moves a worker without a job. It keeps its connection until another router accepts it."""
+        self._quorum_lost_at = inf if has_quorum else min(self._quorum_lost_at, now)
+        if now - self._quorum_lost_at > _MOVE_AFTER_QUORUM_LOSS_SECONDS * self._context.outbox.timeout_factor:
+            due_sessions = (
+                session
+                for session in sessions
+                if not session.worker.jobs and now >= session.next_move_at + _IDLE_MOVE_INTERVAL_SECONDS
+            )
+            for session in list(islice(due_sessions, _IDLE_MOVES_PER_CHECK)):
+                infos = (peer.info for peer in self._membership.list_peers())
+                if any(self._serves_worker(info, session) for info in infos):
+                    self._move_worker(session, None, now)
+                else:
+                    session.next_move_at = now
+
+    def _move_job(self, job: Job, now: float) -> None:
+        session = self._get_session(job)
+        worker = session.worker
+        confirmed_at = job.lease.confirmed_at if job.lease.confirmed_at > worker.connected_at else -inf
+        if worker.history.record_search(job.receipt, confirmed_at, now) > _MAX_MOVING_SECONDS:
+            return
+        members = self._reachability.list_serving_routers(job.receipt)
+        # A router without the worker's model accepts it only until its jobs have ended.
+        members.sort(key=lambda info: not self._serves_worker(info, session))
+        # A worker that is still re-attaching may have left a partition to the same side, so it is sent to a member.
+        is_reattaching = now - worker.connected_at <= REATTACHMENT_TIMEOUT_SECONDS
+        is_spare_cut_off = self._reachability.is_on_same_side(session.advertised_urls.spare_url)
+        url = members[0].worker_url if members else None
+        self._move_worker(session, url, now, prefers_spare=not (is_reattaching or is_spare_cut_off))
+
+    def _serves_worker(self, info: ProcessInfo, session: WorkerSession) -> bool:
+        """Whether it is another router's process, and had the worker's model when it was last heard."""
+        peer = self._membership.get_peer(info.process_id)
+        is_remote = not is_same_router(info.process_id, self._context.outbox.local_id)
+        return is_remote and peer is not None and session.pool.key in peer.load.pools

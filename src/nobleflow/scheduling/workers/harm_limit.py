@@ -1,0 +1,71 @@
+"""Bounds the workers whose back ends one wallet's requests can crash or block. Every process gets every report."""
+
+from typing import NamedTuple
+
+from msgspec import Struct, msgpack
+
+from nobleflow.cluster.interface import MembershipView
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream
+
+MAX_HARMED_WORKERS = 4
+"""Fewer reports decide nothing, because workers may collude, or stop for reasons of their own."""
+HARM_MEMORY_SECONDS = 900.0
+_MAX_WALLET_COUNT = 10_000
+_TOPIC = "harm"
+
+
+class _Announcement(Struct):
+    wallet_id: str
+    worker_ids: list[str]
+    request_bytes: int
+
+
+class _Harm(NamedTuple):
+    request_bytes: int
+    expires_at: float
+
+
+class HarmLimit:
+    def __init__(self, membership: MembershipView) -> None:
+        self._membership = membership
+        self._harms: dict[str, dict[str, _Harm]] = {}
+        """By wallet id and worker id."""
+        self._announcements: list[_Announcement] = []
+        """Received, but not yet dated."""
+        membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
+
+    def record_request(self, request: NewStream, worker_ids: list[str], now: float) -> None:
+        """The request has ended, and no other worker has disproved that it harmed `worker_ids`."""
+        announcement = _Announcement(request.wallet_id, worker_ids, len(request.generation_request))
+        self._membership.announce_to_peers(_TOPIC, msgpack.encode(announcement))
+        self._announcements.append(announcement)
+        self.apply_announcements(now)
+
+    def check_request(self, request: NewStream, now: float) -> RequestError | None:
+        """A request of less than half the size is spared, because many users may share a wallet."""
+        if (harms := self._harms.get(request.wallet_id)) is None:
+            return None
+        request_bytes = len(request.generation_request)
+        worker_count = sum(now < harm.expires_at and harm.request_bytes <= 2 * request_bytes for harm in harms.values())
+        if worker_count < MAX_HARMED_WORKERS:
+            return None
+        return RequestError(
+            "overloaded",
+            f"this wallet's prompts crashed or blocked {worker_count=} workers in the last {HARM_MEMORY_SECONDS:.0f} s,"
+            f" so one of {request_bytes=} is refused; shorten it or retry later",
+        )
+
+    def apply_announcements(self, now: float) -> None:
+        while self._announcements:
+            announcement = self._announcements.pop()
+            harms = {id_: h for id_, h in self._harms.pop(announcement.wallet_id, {}).items() if now < h.expires_at}
+            for worker_id in announcement.worker_ids:
+                earlier_bytes = harms[worker_id].request_bytes if worker_id in harms else announcement.request_bytes
+                harms[worker_id] = _Harm(min(earlier_bytes, announcement.request_bytes), now + HARM_MEMORY_SECONDS)
+            self._harms[announcement.wallet_id] = harms
+            if len(self._harms) > _MAX_WALLET_COUNT:
+                del self._harms[next(iter(self._harms))]
+
+    def _receive_announcement(self, data: bytes) -> None:
+        self._announcements.append(msgpack.decode(data, type=_Announcement))

@@ -1,0 +1,176 @@
+"""A correct worker keeps its stream and its pay, or gets the stream back, whatever happens to the routers."""
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.worker import Hello
+from tests.simulation.cluster.attrition import drain_router
+from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_invalid_output import settle_stream
+
+NEW_MODEL = replace(SIMULATED_MODEL, fingerprint="simulated-2")
+
+
+def start_stream(cluster, answer_length=200, **fields):
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=answer_length, max_tokens=1000, **fields)
+    cluster.run_until(lambda: len(client.token_ids) > 10)
+    return client
+
+
+def test_workers_keep_their_pay_when_their_router_receives_nothing_from_any_worker():
+    cluster = SimulatedCluster().start()
+    workers = [cluster.add_worker(router=cluster.routers[0]) for _ in range(2)]
+    client = start_stream(cluster)
+    writer = cluster.get_assigned_worker(client)
+    cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(0.5)
+    for worker in workers:
+        link = worker.link
+        link._send_upstream = lambda *_: None
+        cluster.events.schedule(1.5, link.cut)
+
+    assert settle_stream(cluster, client) == {writer.worker_id: 200}
+
+
+def test_cut_off_router_moves_its_worker_in_time_although_earlier_delays_raised_its_timeouts():
+    cluster = SimulatedCluster().start()
+    leader, _, worker_router = cluster.routers
+    worker = cluster.add_worker(router=worker_router)
+    client = start_stream(cluster)
+    cluster.add_worker(router=leader)
+    cluster.advance_time(0.5)
+    congestion = worker_router.processes[0].core._congestion
+    congestion.timeout_factor, congestion._late_review_count = 10.0, 8
+    cluster.network.blocked_links += [(router.router_id, worker_router.router_id) for router in cluster.routers[:2]]
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 200}
+
+
+@pytest.mark.parametrize("fault", ["drain", "kill", "partition"])
+def test_answer_continues_on_routers_that_do_not_serve_its_model(fault):
+    cluster = SimulatedCluster().start()
+    cluster.config = replace(cluster.config, models=(NEW_MODEL,))
+    old_router, *new_routers = cluster.routers
+    for router in new_routers:
+        drain_router(cluster, router)
+        router.kill()
+        router.start()
+        cluster.run_until(cluster.is_ready)
+        cluster.advance_time(2)
+    worker = cluster.add_worker(router=old_router)
+    worker.drop()
+    worker.router_urls = [router.url for router in cluster.routers]
+    worker.start()
+    client = start_stream(cluster)
+    if fault == "drain":
+        drain_router(cluster, old_router)
+    if fault == "partition":
+        cluster.isolate_router(old_router)
+    else:
+        old_router.kill()
+    client.disconnect()
+    client.connect(new_routers[0])
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 200}
+    cluster.advance_time(5)
+    assert not any(router.processes[0].core.get_worker_sessions() for router in new_routers)
+
+
+class DelayHello(Trait):
+    def filter_sent(self, worker, frame):
+        if isinstance(frame, Hello):
+            worker.machine.call_later(0.6, worker.link.send_frame, frame)
+            return []
+        return [frame]
+
+
+def test_replacement_whose_tokens_overtake_its_hello_keeps_the_stream():
+    cluster = SimulatedCluster().start()
+    first_worker = cluster.add_worker(router=cluster.routers[0])
+    client = start_stream(cluster, prompt_length=1000)
+    replacement = cluster.add_worker(router=cluster.routers[1], prefill_tokens_per_second=600)
+    cluster.advance_time(0.5)
+    first_worker.agent.give_notice()
+    cluster.run_until(lambda: replacement.agent.jobs, step_seconds=0.01)
+    cluster.advance_time(1.4)
+    assert not replacement.agent.jobs[client.receipt].epoch
+    replacement.behavior = [DelayHello()]
+    replacement.agent._link.move(cluster.routers[2].url)
+
+    assert list(settle_stream(cluster, client)) == [replacement.worker_id]
+    assert client.end == ("stop", 200) and len(replacement.list_jobs()) == 1
+
+
+def test_stream_in_a_long_prefill_queue_survives_the_crash_of_its_router():
+    cluster = SimulatedCluster().start()
+    leader = cluster.routers[0]
+    cluster.add_worker(router=leader, prefill_tokens_per_second=60, chunk_tokens=32)
+    cluster.advance_time(1.5)
+    clients = []
+    for prompt_length in (3500, 5):
+        clients.append(cluster.open_stream(router=leader, answer_length=5, prompt_length=prompt_length))
+        cluster.advance_time(1)
+    leader.kill()
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=120)
+
+    assert [client.end for client in clients] == [("stop", 5)] * 2
+
+
+def test_only_worker_continues_a_stream_that_had_no_reader_during_its_restart():
+    cluster = SimulatedCluster().start(1)
+    [worker] = cluster.workers
+    client = start_stream(cluster)
+    client.disconnect()
+    cluster.advance_time(2)
+    worker.restart()
+    cluster.advance_time(2)
+    client.connect()
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 200}
+
+
+def test_prefill_that_is_predicted_to_take_minutes_gets_a_rival():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(prefill_tokens_per_second=400)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(answer_length=5, prompt_length=32_000)
+    cluster.advance_time(1)
+    cluster.add_worker(prefill_tokens_per_second=20_000)
+
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=25)
+
+    assert client.end == ("stop", 5)
+
+
+def test_idle_worker_leaves_a_router_without_a_quorum():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(router=cluster.routers[0])
+    client = start_stream(cluster, 400)
+    idle_worker = cluster.add_worker(router=cluster.routers[2])
+    cluster.advance_time(1)
+    cluster.isolate_router(cluster.routers[2])
+    cluster.advance_time(5)
+    cluster.workers[0].drop()
+
+    assert list(settle_stream(cluster, client)) == [idle_worker.worker_id]
+
+
+def test_job_without_a_quorum_does_not_keep_its_worker_moving():
+    cluster = SimulatedCluster(router_count=5).start()
+    worker = cluster.add_worker(router=cluster.routers[0])
+    client = start_stream(cluster)
+    member_ids = cluster.routers[0].processes[0].core._outbox.find_members(client.receipt)
+    for member_id in member_ids[:2]:
+        cluster.network.processes[member_id].router.kill()
+    cluster.advance_time(20)
+    dial_count, router = len(worker.dial_times), worker.link.process.router
+
+    for _ in range(5):
+        other_client = cluster.open_stream(router=router, answer_length=5)
+        cluster.advance_time(1)
+        assert other_client.end == ("stop", 5)
+    assert len(worker.dial_times) == dial_count

@@ -1,0 +1,80 @@
+"""A prompt that crashes or blocks a back end reaches few workers, and one that only takes long is served."""
+
+import pytest
+
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_invalid_output import list_quarantined_ids
+
+LONG_PROMPT_LENGTH = 20_000
+
+
+def replace_long_preparations(cluster, prepare_long_job):
+    """Return the list to which each worker is added when it gets a long prompt."""
+    affected_workers = []
+
+    def patch_worker(worker):
+        prepare_job, remove_job = worker.generator.prepare_job, worker.generator.remove_job
+
+        def select_preparation(job):
+            if len(job.request.prompt_token_ids) < LONG_PROMPT_LENGTH:
+                prepare_job(job)
+            else:
+                affected_workers.append(worker)
+                prepare_long_job(worker, job, prepare_job)
+
+        worker.generator.prepare_job = select_preparation
+        worker.generator.remove_job = lambda job: job.is_accepted and remove_job(job)
+
+    for worker in cluster.workers:
+        patch_worker(worker)
+    return affected_workers
+
+
+def crash_back_end(worker, job, _):
+    worker.machine.call_later(1, lambda: (worker.agent.handle_harmful_job(job), worker.drop()))
+
+
+def block_back_end(*_):
+    pass
+
+
+def run_stream(cluster, **fields):
+    client = cluster.open_stream(answer_length=5, **fields)
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=60)
+    return client
+
+
+@pytest.mark.parametrize("harm_back_end", [crash_back_end, block_back_end])
+def test_harmful_prompt_reaches_four_workers_and_its_wallet_cannot_repeat_it(harm_back_end):
+    cluster = SimulatedCluster().start(20)
+    affected_workers = replace_long_preparations(cluster, harm_back_end)
+
+    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("invalid_prompt", 0)
+    cluster.advance_time(1)
+    fields = {"prompt_length": LONG_PROMPT_LENGTH, "answer_length": 5}
+    repeats = [cluster.open_stream(router=router, **fields) for router in cluster.routers]
+
+    assert run_stream(cluster).end == ("stop", 5)
+    assert not any(client.receipt for client in repeats)
+    assert len(affected_workers) == 4 and not list_quarantined_ids(cluster)
+
+
+def test_workers_that_vanish_with_a_prompt_do_not_fail_it():
+    cluster = SimulatedCluster().start(20)
+
+    def prepare_long_job(worker, job, prepare_job):
+        worker.drop() if len(affected_workers) <= 8 else prepare_job(job)
+
+    affected_workers = replace_long_preparations(cluster, prepare_long_job)
+
+    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("stop", 5)
+
+
+def test_prompt_that_takes_long_to_tokenize_is_served_by_its_first_worker():
+    cluster = SimulatedCluster().start(20)
+    affected_workers = replace_long_preparations(
+        cluster, lambda worker, job, prepare_job: worker.machine.call_later(3.2, prepare_job, job)
+    )
+
+    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("stop", 5)
+    assert len(affected_workers) == 1 and not list_quarantined_ids(cluster)
