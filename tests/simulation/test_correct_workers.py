@@ -44,7 +44,7 @@ def test_cut_off_router_moves_its_worker_in_time_although_earlier_delays_raised_
     cluster.advance_time(0.5)
     congestion = worker_router.processes[0].core._congestion
     congestion.timeout_factor, congestion._late_review_count = 10.0, 8
-    cluster.network.blocked_links += [(router.router_id, worker_router.router_id) for router in cluster.routers[:2]]
+    cluster.isolate_router(worker_router)
 
     assert settle_stream(cluster, client) == {worker.worker_id: 200}
 

@@ -1,5 +1,7 @@
 """An accepted stream keeps its slot or gets the next one, and the kept slots count for the whole fleet."""
 
+from math import inf
+
 import pytest
 
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -36,7 +38,8 @@ def test_stream_whose_first_prefill_is_preempted_gets_an_end():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_new_requests_do_not_take_the_only_slot_that_a_handoff_can_use(seed):
+def test_new_requests_do_not_take_the_only_slot_that_a_handoff_can_use(monkeypatch, seed):
+    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
     cluster = SimulatedCluster(seed=seed).start()
     leader, worker_router, _ = cluster.routers
     replaced_worker = cluster.add_worker(router=worker_router, slot_count=1, prefill_tokens_per_second=100)
