@@ -56,10 +56,13 @@ def test_new_requests_do_not_take_the_only_slot_that_a_handoff_can_use(monkeypat
     second_worker.drop()
     cluster.advance_time(1.5)
     replaced_worker.start()
-    RequestLoops(cluster, 10, 0.02, router=worker_router, wallet_id=client.request.wallet_id, **ENDLESS)
+    RequestLoops(cluster, 10, 0.02, router=worker_router, prompt_length=500, **ENDLESS)
     cluster.advance_time(1)
     token_count = len(client.token_ids)
+    leader.pause()  # Its next request for a slot loses the race.
     blocking_client.cancel()
+    cluster.advance_time(0.25)
+    leader.resume()
 
     cluster.run_until(lambda: len(client.token_ids) > token_count, timeout_seconds=2)
 
