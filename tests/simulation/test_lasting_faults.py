@@ -1,5 +1,7 @@
 """Fixed seeds of the scenario whose faults last, and defects of progress that those seeds must expose."""
 
+import re
+
 import pytest
 
 from nobleflow.journal.health import MonitoredStorage
@@ -24,6 +26,13 @@ def test_stream_advances_or_is_unavailable(seed):
 )
 def test_scenario_exposes_a_stranded_stream(monkeypatch, target, name, defect):
     monkeypatch.setattr(target, name, defect)
-    with pytest.raises(AssertionError, match=r"only keepalives|cannot reach"):
-        for seed in range(100):
-            run_scenario("lasting", seed)
+    assert any(re.search(r"only keepalives|cannot reach", describe_failure(seed)) for seed in range(100))
+
+
+def describe_failure(seed):
+    """A defect can also fail another check, in an earlier seed."""
+    try:
+        run_scenario("lasting", seed)
+    except AssertionError as error:
+        return str(error)
+    return ""

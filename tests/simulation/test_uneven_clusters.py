@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import partial
+from statistics import mean
 
 import pytest
 
@@ -121,8 +122,10 @@ def test_cluster_grows_from_3_routers_to_40_and_back_under_load():
     while len(cluster.routers) < 40:
         cluster.add_router()
         cluster.advance_time(0.3)
-    cluster.advance_time(15)
-    leader_count = sum(bool(process.core.get_load().stream_count) for process in cluster.list_processes())
+    leader_counts = []  # Requests arrive at random, so a single count varies by a quarter.
+    for _ in range(15):
+        cluster.advance_time(1)
+        leader_counts.append(sum(bool(process.core.get_load().stream_count) for process in cluster.list_processes()))
     for kept_router in cluster.routers[-3:]:
         # A segment has one member in each zone, so only the next zone must wait for the copies.
         routers = [router for router in cluster.routers if router.zone == kept_router.zone][:-1]
@@ -137,6 +140,6 @@ def test_cluster_grows_from_3_routers_to_40_and_back_under_load():
     cluster.run_until(lambda: not cluster.describe_remaining_work(), 120, 0.5)
 
     cluster.checker.check_final_state()
-    assert leader_count >= 20
+    assert mean(leader_counts) >= 20
     assert {client.end for client in cluster.clients} == {("stop", 100)}
     assert max(client.get_longest_stall() for client in cluster.clients) < 1.5

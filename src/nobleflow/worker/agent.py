@@ -36,6 +36,7 @@ from nobleflow.worker.routers import RouterDirectory
 
 UNASSIGNED_JOB_TIMEOUT_SECONDS = 5.0
 """How long a job without an epoch keeps its slot while the worker has no connection."""
+_EXPIRY_RETRY_SECONDS = 0.1
 
 _decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
 
@@ -246,6 +247,9 @@ class WorkerAgent:
         self._observer.handle_job_removed(job)
 
     def _expire_unassigned_jobs(self) -> None:
+        if self._link.awaits_welcome:  # Its Hello lists them, so a leader may be granting an epoch.
+            self._expiry_timer = self._timers.call_later(_EXPIRY_RETRY_SECONDS, self._expire_unassigned_jobs)
+            return
         for job in [job for job in self.jobs.values() if not job.epoch]:
             self._remove_job(job)
 

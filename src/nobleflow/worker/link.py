@@ -146,6 +146,10 @@ class RouterLink:
     def is_connected(self) -> bool:
         return self._current is not None
 
+    @property
+    def awaits_welcome(self) -> bool:
+        return self._candidate is not None
+
     def start(self) -> None:
         self._start_dialing()
 

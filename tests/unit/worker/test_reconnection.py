@@ -19,6 +19,7 @@ from nobleflow.protocol.worker import (
     Report,
     Welcome,
 )
+from nobleflow.worker.agent import UNASSIGNED_JOB_TIMEOUT_SECONDS
 from nobleflow.worker.link import ATTEMPT_INTERVAL_SECONDS, MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
 from nobleflow.worker.refusals import REFUSAL_TIMEOUT_SECONDS
 from tests.unit.worker.support import ROUTER_URLS, FakeWorker
@@ -310,3 +311,16 @@ def test_frame_that_arrives_slowly_keeps_the_connection(reads_preparing):
     assert worker.connections == [connection]
     assert len(connection.list_frames(Report)) >= 44
     assert len(connection.list_frames(Preparing)) == 30 * reads_preparing
+
+
+def test_job_without_an_epoch_does_not_expire_while_a_hello_lists_it(worker):
+    router = worker.connect()
+    router.prepare("a")
+    router.disconnect()
+    worker.time.advance(UNASSIGNED_JOB_TIMEOUT_SECONDS - 0.1)
+    attempt = worker.connections[-1]
+    attempt.open()
+    worker.time.advance(0.3)
+    attempt.welcome()
+
+    assert "a" in worker.agent.jobs
