@@ -1,5 +1,7 @@
 # open-7: a non-streaming answer was charged although it never arrived
 
+Status: open
+
 Listed as open-7. The independent tester of a recorded load under faults (a model) showed that 157 of 159 recorded cases
 were half-open callers.
 
@@ -38,5 +40,7 @@ Not measured.
 
 A failure between that acknowledgement and the response's arrival, which is one commit and a round trip, still charges
 an answer that did not arrive. No fix is possible: the charge and the delivery happen on different machines, and
-whichever is second can fail. A repeat with the same key gets the answer. A background request has a window of the same
-kind, from its arrival to its receipt's.
+whichever is second can fail. A repeat with the same key gets the answer.
+
+The caller of a background request is not verified, so it pays if its network fails at any time between its request and
+the receipt's arrival. That is usually milliseconds, but seconds behind a slow ledger.
