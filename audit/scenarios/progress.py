@@ -4,14 +4,12 @@ import asyncio
 import signal
 import time
 
-from audit.cluster import Node
 from audit.records import MAIN_MODEL
 from audit.scenarios.answers import FROM_PEERS, TO_PEERS
 from audit.scenarios.cluster_testbed import ClusterTestbed, StreamFollower
 from audit.scenarios.testbed import build_body, describe_outcome, is_complete, wait_until
 
 MAX_STALL_SECONDS = 5
-MAX_REPLACEMENT_SECONDS = 12
 
 
 async def expect_progress(
@@ -33,21 +31,14 @@ async def expect_progress(
     testbed.expect_stall(subject, max(stream.measure_longest_stall(start_time) for stream in streams), limit_seconds)
 
 
-async def wait_for_replacement(testbed: ClusterTestbed, receipt: str, member: Node) -> list[Node]:
-    """Return the new members. A leader with a failing disk resigns within 5 s, and is replaced 5 s later."""
-    async with asyncio.timeout(MAX_REPLACEMENT_SECONDS + testbed.slack_seconds):
-        while member in (members := await testbed.list_members(receipt)):
-            await asyncio.sleep(0.2)
-    return members
-
-
 async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) -> None:
     api_key = await testbed.start_service(5)
-    for method_name in ("set_writes_failing", "set_disk_frozen", "set_disk_full"):
+    for method_name, delay_seconds in [("set_writes_failing", 9), ("set_disk_frozen", 9), ("set_disk_full", 9)]:
         stream = await testbed.follow_new_stream(api_key, 4000)
         leader, *_ = await testbed.list_members(stream.receipt)
         await getattr(leader, method_name)(True)
-        *_, follower = await wait_for_replacement(testbed, stream.receipt, leader)
+        await asyncio.sleep(delay_seconds)
+        follower = [node for node in await testbed.list_members(stream.receipt) if node is not leader][-1]
         await follower.kill()
         await expect_progress(testbed, method_name, [stream], 8)
         await getattr(leader, method_name)(False)

@@ -10,9 +10,10 @@ Forgotten members were never probed again.
 
 ## Fix
 Each process keeps one address of up to 256 routers that it forgot without their retirement. The cluster probes each about every 5 s.
+The addresses are stored in `forgotten-routers.json`. A first fix kept them only in memory, which failed if both sides restarted.
 
 ## Tests
 `test_sides_that_have_forgotten_each_other_merge_without_seeds`.
 
-## Cost and limits
-The addresses are only in memory: if all routers of both sides restart during the partition, they need a live seed. Not measured.
+## Cost
+Not measured.

@@ -23,6 +23,5 @@ simulator covers the replacement of all three members.
 ## Cost and limits
 Partly fixed: backups restored on former members look to them like a plain restart, so they still count as old disks.
 
-An open segment that loses two disks now waits for `force-close`, even under a live leader. Seed 18 of `journal_faults.py`
-showed a second case: a segment that never committed returned on an old disk after both other disks had been replaced. Its
-members cannot tell that from this bug, so that simulation now forces such a segment closed. These segments do not fail `/readyz`.
+An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
+`/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).

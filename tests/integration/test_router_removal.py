@@ -1,5 +1,7 @@
 """`drain` and `status` succeed only if the remaining routers have every retained answer."""
 
+import shutil
+
 from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, build_refusal
 from tests.integration.test_router_loss import list_replicas
@@ -50,4 +52,34 @@ async def test_drain_does_not_stop_a_router_before_the_others_have_its_answers(s
         assert removed.is_running
 
     await run_json_command(cluster, "drain", removed.node_id, "--force")
+    await probe.verify_streams(stream)
+
+
+async def test_new_process_joins_through_its_sibling_if_no_seed_runs(start_cluster, allocate_port):
+    cluster = await start_cluster(processes_per_router=2, worker_count=0)
+    router = cluster.routers[2]
+    await cluster.kill([router])
+    shutil.rmtree(router.data_directory / "process-1")
+    # Its peers dial only the ports that they know.
+    router.command += ["--seeds", f"127.0.0.1:{allocate_port()}", "--peer-port", str(allocate_port(2))]
+    await cluster.restart(router)
+
+    await cluster.wait_until_ready([router])
+    await run_json_command(cluster, "status")
+
+
+async def test_streams_continue_from_the_only_copy_once_it_is_confirmed(start_probe):
+    probe = await start_probe(worker_count=2)
+    cluster, stream = probe.cluster, await probe.start_stream(ENDLESS)
+    _, *followers = await list_replicas(probe, stream)
+    await cluster.kill(followers)
+    for router in followers:
+        await cluster.restart(router, disk="empty")
+    await cluster.wait_until_ready(followers)
+
+    assert (await run_json_command(cluster, "segment", "force-close", stream.receipt, "--force"))[
+        "outcome"
+    ] == "resumed"
+    await stream.wait_for_new_tokens()
+    await probe.cancel_stream(stream)
     await probe.verify_streams(stream)

@@ -88,6 +88,7 @@ void add_actions(std::vector<Action>& actions, int index) {
   add_action("gets an old disk", [=](State& state) { return lose_disk(state, index, OLD_DISK); });
   if (mode == Mode::new_disks)
     add_action("gets a new disk", [=](State& state) { return lose_disk(state, index, NEW_DISK); });
+  add_action("withdraws its resignation", [=](State& state) { return withdraw_resignation(state, index); });
   add_action("can write again", [=](State& state) { return repair_disk(state, index); });
   add_fault("can no longer write", fail_disk);
   add_fault("resigns", resign);

@@ -129,6 +129,10 @@ struct State {
   u8 incarnation_counts[PROCESS_CAPACITY];
   Log committed;
   u8 commit_term, fault_count, violation;
+  // Two processes have had new disks at the same time. Safety must still hold, but progress need not.
+  u8 has_exceeded_assumption;
+  // A new disk has recovered beside a proposal that its predecessor may have decided. See journal/new-disks.md.
+  u8 has_ambiguous_recovery;
 
   ProcessSet get_members(int index) const { return configurations[processes[index].generation].members; }
   int get_durable_length(int index) const {
@@ -180,6 +184,17 @@ inline void finish_recovery(State& state, int index) {
   process.is_recovering = process.reporters = process.is_term_confirmed = process.has_new_disk = 0;
   if (!contains(state.failing, index) && process.generation >= process.lost_generation)
     process.losses = process.lost_generation = 0;
+}
+
+// A recovery also counts in the next generation, unless the lost disk may have decided that one in an earlier term.
+inline void recover_disk(State& state, int index) {
+  Process& process = state.processes[index];
+  if (!process.has_new_disk || process.generation + 1 == GENERATION_CAPACITY) return;
+  int pending_index = process.find_pending_configuration();
+  if (pending_index >= 0 && process.log.entries[pending_index].term < process.term)
+    state.has_ambiguous_recovery = 1;
+  else
+    process.other_disk_terms[process.generation + 1] = 0;
 }
 
 inline SentAppends* find_appends(State& state, int term) {
@@ -395,6 +410,7 @@ inline bool win_election(State& state, int index) {
   bool is_unanimous = candidate.voters == state.get_members(index);
   if (std::popcount(u8(candidate.durable_voters & ~(is_unanimous ? 0 : candidate.recovering_voters))) < 2) return false;
   step_down(candidate);
+  recover_disk(state, index);
   finish_recovery(state, index);
   start_term(state, index);
   return true;
@@ -438,7 +454,9 @@ inline bool catch_up(State& state, int index, int leader_index) {
   if (!state.processes[index].is_recovering || !state.has_adopted_term(index)) return false;
   if (!receive_present_log(state, index, leader_index, leader.log.length)) return false;
   hear_recovering_boot(state, index, leader);
-  if (!contains(state.failing, index)) finish_recovery(state, index);
+  if (contains(state.failing, index)) return true;
+  recover_disk(state, index);
+  finish_recovery(state, index);
   return true;
 }
 
@@ -447,6 +465,15 @@ inline bool resign(State& state, int index) {
   if (!process.has_copy || process.has_resigned) return false;
   step_down(process);
   process.has_resigned = 1;
+  return true;
+}
+
+// The code waits for more: a vote request of the last leader that it told, in a later term.
+inline bool withdraw_resignation(State& state, int index) {
+  auto is_holder = [&](const Process& leader) { return contains(leader.resigned_followers, index); };
+  if (!state.processes[index].has_resigned || std::ranges::any_of(state.processes, is_holder)) return false;
+  if (is_holder(state.other_boot)) return false;
+  state.processes[index].has_resigned = 0;
   return true;
 }
 
@@ -474,11 +501,14 @@ inline bool record_loss(State& state, int index, Loss loss) {
     if (configuration.members && weakening == Weakening::former_members_restore_backups) counted = 0;
     counted |= configuration.members;
   }
+  bool has_other_loss = false;
   for (int peer = 0; peer < process_count; peer++) {
     u8 peer_losses = state.processes[peer].losses | (contains(state.duplicated, peer) ? state.other_boot.losses : 0);
     bool is_counted = peer != index && contains(counted, index) && contains(counted, peer);
     if (is_counted && peer_losses && (peer_losses | loss) & OLD_DISK) return false;
+    has_other_loss |= is_counted && peer_losses;
   }
+  state.has_exceeded_assumption |= has_other_loss;
   Process& process = state.processes[index];
   process.losses = contains(counted, index) ? loss : 0;
   process.lost_generation = process.losses ? std::max(process.generation, process.lost_generation) : 0;

@@ -34,8 +34,6 @@ class FaultRun:
         """The segments in which a node has lost synced state and has not yet recovered."""
         self.corrupt_nodes: set[Node] = set()
         """Corruption of a running node's log stays latent until its next boot scans it."""
-        self.forgotten_segment_ids: set[SegmentId] = set()
-        """Those that vanished from all disks before any commit. An old disk can bring one back."""
         self.closing_segment_ids: set[SegmentId] = set()
         self.committed_terms: dict[SegmentId, list[tuple[int, int]]] = {}
         """For each committed index, the entry's term and the term of the member that first knew it committed."""
@@ -80,14 +78,6 @@ class FaultRun:
             for node in cluster.nodes:
                 for segment_id in node.led_segment_ids:
                     node.journal.close_segment(segment_id)
-                self._force_forgotten_segments(node)
-
-    def _force_forgotten_segments(self, node: Node) -> None:
-        """After both other disks were replaced, such a segment looks like one that has replaced all three members."""
-        for segment_id, replica in node.journal._replicas.items():
-            if segment_id in self.forgotten_segment_ids and replica.is_unrecoverable() and not replica.log.has_new_disk:
-                assert not self.cluster.committed[segment_id], "a segment with commits needs a forced close"
-                node.journal.force_leadership(segment_id)
 
     def _step(self) -> None:
         due = [repair for repair_time, repair in self.repairs if repair_time <= self.cluster.now]
@@ -266,7 +256,6 @@ class FaultRun:
         if not all(node.is_up and node.journal.get_phase(segment_id) in ("unknown", "deleted") for node in members):
             return False
         assert not self.cluster.committed[segment_id] or self._has_expired(segment_id), "a segment was lost"
-        self.forgotten_segment_ids.add(segment_id)
         return True
 
     def _has_expired(self, segment_id: SegmentId) -> bool:

@@ -1,5 +1,7 @@
 """Two live boots of one process, and former members with new disks. Docstrings name the model's weakenings."""
 
+from unittest.mock import patch
+
 import pytest
 
 from nobleflow.journal.messages import TermReport
@@ -138,6 +140,50 @@ def test_recovered_disk_is_not_new_after_a_crash():
     c.restart(MemoryDisk())
 
     cluster.assert_convergence(cluster.segment_id)
+
+
+def test_disk_that_recovered_during_a_change_is_not_new_in_the_next_generation():
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    replica = a.journal._replicas[cluster.segment_id]
+    with patch.object(replica.leadership, "advance_commit"):
+        replica.leadership._append_configuration(b.process_id, None)
+        b.restart(MemoryDisk())
+        cluster.advance_time(1)
+        assert not b.journal._replicas[cluster.segment_id].is_recovering()
+    a.restart(MemoryDisk())
+    cluster.run_until(lambda: b.journal.get_configuration(cluster.segment_id).generation)
+    c.crash()
+
+    assert cluster.can_commit([a, b])
+
+
+def test_segment_without_a_commit_is_dropped_if_two_members_have_new_disks():
+    cluster = JournalCluster()
+    a, b, c = cluster.nodes
+    cluster.isolate(a)
+    segment_id = a.open_segment(b, c)
+    a.journal.propose_entry(segment_id, b"uncommitted")
+    cluster.advance_time(0.1)
+    a.restart()
+    b.restart(MemoryDisk())
+    c.restart(MemoryDisk())
+    cluster.heal()
+    cluster.advance_time(20)
+
+    assert [node.journal.get_phase(segment_id) for node in cluster.nodes] == ["unknown"] * 3
+    assert not cluster.committed[segment_id]
+
+
+def test_only_copy_of_a_commit_waits_for_the_operator():
+    cluster = Scenario()
+    a, b, c = cluster.nodes
+    a.restart()
+    b.restart(MemoryDisk())
+    c.restart(MemoryDisk())
+    cluster.advance_time(20)
+
+    assert a.journal.get_log_position(cluster.segment_id).last_index == 1
 
 
 def test_segment_with_two_new_disks_can_be_forced_closed():

@@ -225,3 +225,23 @@ def test_resignation_ends_with_a_term_report_to_the_next_boot(cluster: Configura
     c.restart(MemoryDisk())
     cluster.advance_time(3)
     assert not cluster.get_replica(c).has_adopted_term()
+
+
+def test_resignation_survives_a_pre_vote_of_its_holder(cluster: ConfigurationCluster) -> None:
+    """The pre-vote may have been sent before the sender won the term."""
+    a, b, *_ = cluster.nodes
+    b.journal.resign()
+    cluster.settle()
+    cluster.get_replica(a).election._request_vote(b.process_id, is_pre_vote=True)
+    cluster.settle()
+    assert not cluster.get_replica(b).can_vote()
+
+
+def test_member_whose_resignation_was_lost_elects_its_leader_again(cluster: ConfigurationCluster) -> None:
+    a, b, c, *_ = cluster.nodes
+    c.crash()
+    cluster.isolate(b)
+    b.journal.resign()
+    cluster.run_until(lambda: not a.led_segment_ids)
+    cluster.isolate()
+    cluster.assert_progress(a, b)

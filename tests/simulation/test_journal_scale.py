@@ -1,11 +1,13 @@
 """The journal's traffic stays bounded for quiet segments, failed lookups and a returning process."""
 
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 
 from benchmarks.journal_scale import count_bytes, measure_catch_up, record_packets
-from nobleflow.journal.messages import Heartbeat, HeartbeatReply
+from nobleflow.journal.messages import Heartbeat, HeartbeatReply, SegmentClosed
+from nobleflow.protocol.identifiers import build_segment_id
 from tests.simulation.journal_cluster import JournalCluster, Node
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_journal_closing import close_segment, fill_segment
@@ -93,3 +95,15 @@ def test_process_sends_to_all_new_holders_together_at_the_configured_rate() -> N
         sizes[time] += count_bytes(packet) * (packet.sender is sender)
     assert max(sizes.values()) < 1 << 20
     assert 0.8 < sizes.total() / seconds / cluster.config.journal_catch_up_bytes_per_second < 1.1
+
+
+def test_adopting_closed_segments_does_not_count_down_the_earlier_ones():
+    cluster = JournalCluster()
+    node, peer, _ = cluster.nodes
+    member_ids, store = tuple(item.process_id for item in cluster.nodes), node.journal._store
+    with patch.object(store, "_count_down_retention", wraps=store._count_down_retention) as count_down:
+        for _ in range(100):
+            notice = SegmentClosed(build_segment_id(member_ids, 0, cluster.random), 1, 1, 0, 600)
+            node.journal.receive_message(peer.process_id, notice)
+
+    assert len(node.journal.list_closed_segments()) == 100 and count_down.call_count <= 1

@@ -5,6 +5,7 @@ import pytest
 from nobleflow.journal.archive import MAX_RANGE_BYTES
 from nobleflow.journal.compaction import SNAPSHOT_INTERVAL_SECONDS
 from nobleflow.journal.messages import ItemReply
+from nobleflow.journal.records import RECORD_HEADER_BYTES
 from nobleflow.journal.scrubber import BYTES_PER_SECOND, PASS_INTERVAL_SECONDS
 from nobleflow.protocol.identifiers import SegmentId
 from tests.simulation.journal_cluster import JournalCluster, Node
@@ -261,3 +262,22 @@ def test_snapshot_that_was_taken_before_a_repair_keeps_the_old_copies(cluster: J
 
     node.restart(node.disk.copy())
     assert node.read_archive(segment_id) == PAYLOADS
+
+
+@pytest.mark.parametrize("is_zeroed", [False, True])
+def test_corrupt_record_header_does_not_hide_later_writes(is_zeroed):
+    cluster = JournalCluster()
+    a, b, c = cluster.nodes
+    cluster.commit_entry(a.open_segment(b, c), b"damaged")
+    segment_id = a.open_segment(b, c)
+    cluster.isolate(c)
+    cluster.commit_entry(segment_id, b"written later")
+    a.crash()
+    [data] = [data for name, data in a.disk.files.items() if name.endswith(".log")]
+    end_offset = data.index(b"damaged")
+    data[end_offset - RECORD_HEADER_BYTES : end_offset] = bytes([not is_zeroed]) * RECORD_HEADER_BYTES
+    a.start()
+    b.restart(MemoryDisk())
+
+    cluster.assert_convergence(segment_id)
+    assert a.journal.get_statistics().corruption_count == 1

@@ -80,8 +80,7 @@ def restart_gracefully(cluster, router, downtime_seconds):
     """Unlike `drain_router`, return at once."""
     [core] = [process.core for process in router.processes]
     core.start_drain()
-    if core.is_drained():
-        core.journal.resign()
+    if core.resign():
         cluster.events.schedule(0.1, router.kill)
         cluster.events.schedule(downtime_seconds, router.start)
     else:

@@ -108,7 +108,7 @@ class SegmentReport(Struct):
 
 class ForceCloseResult(Struct):
     segment_id: str
-    outcome: Literal["closing", "released", "already_closed"]
+    outcome: Literal["closing", "released", "already_closed", "resumed"]
     released_reservation_count: int = 0
 
 

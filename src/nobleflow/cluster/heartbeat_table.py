@@ -14,7 +14,7 @@ from nobleflow.protocol.identifiers import ProcessId
 
 _INTEGER, _FLOAT = np.dtype("<i8"), np.dtype("<f4")
 _PROCESS_KEY = ""
-_IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT = _PROCESS_COLUMNS = range(4)
+_IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = _PROCESS_COLUMNS = range(5)
 _POOL_FIELDS = fields(PoolLoad)
 """They follow a first column that is 1 if the process has the pool, even an empty one."""
 _SLOT_COLUMNS = [1 + PoolLoad.__struct_fields__.index(name) for name in ("free_slot_count", "preemptible_slot_count")]
@@ -79,7 +79,7 @@ class HeartbeatTable:
         self._versions[row] += 1
         self._times[row] = now
         values = {model: (True, *astuple(pool)) for model, pool in load.pools.items()}
-        values[_PROCESS_KEY] = False, load.is_serving, load.accepts_segments, load.stream_count
+        values[_PROCESS_KEY] = False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining
         self._add_models(values)
         for key, matrix in self._loads.items():
             matrix[row] = values.get(key, 0)
@@ -161,7 +161,11 @@ class HeartbeatTable:
         process = values.pop(_PROCESS_KEY)
         pools = {model: _build_pool_load(pool[1:]) for model, pool in values.items() if pool[0]}
         return ProcessLoad(
-            bool(process[_IS_SERVING]), bool(process[_ACCEPTS_SEGMENTS]), int(process[_STREAM_COUNT]), pools
+            bool(process[_IS_SERVING]),
+            bool(process[_ACCEPTS_SEGMENTS]),
+            int(process[_STREAM_COUNT]),
+            pools,
+            bool(process[_IS_DRAINING]),
         )
 
     def sum_pool_loads(self, model: str) -> PoolLoad:

@@ -19,6 +19,8 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     """It may be chosen as a follower: it is not draining and its disk is healthy."""
     stream_count: int = 0
     pools: dict[str, PoolLoad] = {}
+    is_draining: bool = False
+    """It is about to exit. For a dead process, this tells a graceful stop from a failure."""
 
 
 class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):

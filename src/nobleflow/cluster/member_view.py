@@ -11,6 +11,7 @@ from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId
 
 _EMPTY_LOAD = ProcessLoad()
 _MAX_LOGGED_ROUTERS = 16
+_MAX_SUPERSEDED_BOOT_COUNT = 4
 
 logger = logging.getLogger(__name__)
 
@@ -18,11 +19,13 @@ logger = logging.getLogger(__name__)
 class Member:
     """Implements Peer."""
 
-    __slots__ = ("_load", "_load_version", "_table", "info", "is_alive")
+    __slots__ = ("_load", "_load_version", "_table", "info", "is_alive", "superseded_boot_ids")
 
     def __init__(self, info: ProcessInfo, table: HeartbeatTable) -> None:
         self.info = info
         self.is_alive = False
+        self.superseded_boot_ids: tuple[int, ...] = ()
+        """The latest boots that one at another address has replaced. They keep the id only while no other claims it."""
         self._table = table
         self._load = _EMPTY_LOAD
         self._load_version = 0
@@ -34,6 +37,17 @@ class Member:
         if version > self._load_version:
             self._load, self._load_version = self._table.build_load(self.info.process_id), version
         return self._load
+
+    def yields_to(self, info: ProcessInfo) -> bool:
+        """Return whether `info` is another boot, which replaces the known one."""
+        is_superseded = self.info.boot_id in self.superseded_boot_ids and info.boot_id not in self.superseded_boot_ids
+        return info.boot_id != self.info.boot_id and (is_superseded or not self.is_alive)
+
+    def replace_boot(self, info: ProcessInfo) -> None:
+        has_moved = info.boot_id != self.info.boot_id and info.peer_address != self.info.peer_address
+        if has_moved and info.boot_id not in self.superseded_boot_ids and self._table.get_version(info.process_id):
+            self.superseded_boot_ids = (*self.superseded_boot_ids, self.info.boot_id)[-_MAX_SUPERSEDED_BOOT_COUNT:]
+        self.info = info
 
     @property
     def is_retired(self) -> bool:
@@ -93,9 +107,8 @@ class MemberView:
         if router_id != info.router_id:
             return f"router_id={info.router_id!r} has the same CRC-32 as {router_id!r}; choose another id"
         member = self._members.get(info.process_id)
-        known = (
-            member.info if member and member.is_alive and member.info.peer_address != info.peer_address else self._info
-        )
+        is_in_use = member and member.info.peer_address != info.peer_address and not member.yields_to(info)
+        known = member.info if member and is_in_use else self._info
         if known.process_id == info.process_id and known.boot_id != info.boot_id:
             return f"router_id={info.router_id!r} is in use by the live router at {known.peer_address}"
         return None
@@ -103,7 +116,7 @@ class MemberView:
     def _add_boots(self, infos: list[ProcessInfo], heartbeat_time: float) -> None:
         self._table.add_boots(infos, heartbeat_time)
         for info in infos:
-            self._members.setdefault(info.process_id, Member(info, self._table)).info = info
+            self._members.setdefault(info.process_id, Member(info, self._table)).replace_boot(info)
             self._router_ids[_get_router_hash(info)] = info.router_id
         self._set_alive([info.process_id for info in infos], False)
         self._serving_peers.clear()

@@ -54,6 +54,9 @@ class MembershipHost(Protocol):
     def save_members(self, members: list[ProcessInfo]) -> None:
         """Keep `members` for the next boot's `saved_members`."""
 
+    def save_forgotten_addresses(self, addresses: dict[str, str]) -> None:
+        """Keep `addresses` for the next boot's `forgotten_addresses`."""
+
 
 class Membership(MemberView):
     def __init__(
@@ -66,6 +69,7 @@ class Membership(MemberView):
         clock: Clock,
         random: Random,
         host: MembershipHost,
+        forgotten_addresses: dict[str, str] | None = None,
     ) -> None:
         # Versions rise slower than milliseconds, so a new boot starts above the last one unless its clock is behind.
         super().__init__(info, HeartbeatTable(info, version=int(clock.time() * 1000)))
@@ -83,7 +87,8 @@ class Membership(MemberView):
         self._reviewed_topology: Topology[Member] | None = None
         self._retired_ids: list[ProcessId] = []
         self._probed_addresses: list[str] = []
-        self._forgotten_addresses: dict[str, str] = {}
+        self._saved_addresses = forgotten_addresses or {}
+        self._forgotten_addresses = dict(self._saved_addresses)
         """By router id. They may be on the other side of a long partition."""
         self.congestion = CongestionMonitor()
         self._round_count = 0
@@ -108,7 +113,7 @@ class Membership(MemberView):
             return conflict
         known = self._members.get(info.process_id)
         is_joining = known is None or not known.is_alive or known.info.boot_id != info.boot_id
-        if known is not None and not known.is_alive and known.info.boot_id != info.boot_id:
+        if known is not None and known.yields_to(info):
             # The link proves that this boot runs. If its version is behind the dead boot's, the answer raises it.
             self._add_boots([info], self._clock.monotonic() - FAILURE_TIMEOUT_SECONDS)
         self._merge_records([info], record.heartbeat)
@@ -204,6 +209,9 @@ class Membership(MemberView):
             self._host.introduce_to(self._random.choice(addresses))
 
     def _save_members(self) -> None:
+        if self._forgotten_addresses != self._saved_addresses:
+            self._saved_addresses = dict(self._forgotten_addresses)
+            self._host.save_forgotten_addresses(self._saved_addresses)
         members = [member.info for member in self._members.values() if not member.is_retired]
         if count_routers(info.process_id for info in (self._info, *members)) < REPLICA_COUNT:
             members = [member.info for member in self._members.values()]

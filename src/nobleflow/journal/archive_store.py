@@ -152,12 +152,11 @@ class ArchiveStore:
     def close_segment(self, segment_id: SegmentId, position: LogPosition) -> None:
         """Close a segment whose entries have all been applied here."""
         archive = self.get_archive(segment_id)
-        self._count_down_retention()
         marker = CloseMarker(
             position.last_term,
             position.last_index,
             archive.get_item_count(),
-            self._context.config.retention_seconds,
+            self._start_countdown(self._context.config.retention_seconds),
             archive.write_index(),
         )
         self.catalog.markers[segment_id] = marker
@@ -168,8 +167,8 @@ class ArchiveStore:
         """Close a segment without its log. The items that are not here yet come from a peer."""
         if not keeps_items:
             self.get_archive(notice.segment_id).discard_items()
-        self._count_down_retention()
-        marker = CloseMarker(notice.close_term, notice.close_index, notice.item_count, notice.remaining_seconds, None)
+        remaining_seconds = self._start_countdown(notice.remaining_seconds)
+        marker = CloseMarker(notice.close_term, notice.close_index, notice.item_count, remaining_seconds, None)
         self.catalog.markers[notice.segment_id] = marker
         self._start_fetch(notice.segment_id, marker)
         self._finish_segment(notice.segment_id)
@@ -219,10 +218,13 @@ class ArchiveStore:
         new_serials = serials - self.catalog.retained_serials - self.catalog.tombstones
         self._has_unwritten_inventory |= self.catalog.retained_serials.add_ranges(new_serials.ranges)
 
-    def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:
-        """Drop the copy of a segment that goes on without this member."""
+    def drop_segment(self, segment_id: SegmentId) -> None:
         self._delete_archive(segment_id)
         self._finish_segment(segment_id)
+
+    def leave_segment(self, segment_id: SegmentId, configuration: VoterConfiguration) -> None:
+        """Drop the copy of a segment that goes on without this member."""
+        self.drop_segment(segment_id)
         self._context.add_holders(segment_id, configuration.added_ids)
         self.catalog.departures[segment_id] = configuration
 
@@ -279,6 +281,12 @@ class ArchiveStore:
         self.catalog.departures.pop(segment_id, None)
         self.outdated_snapshot_ids.discard(segment_id)
         self.writer.finish_segment(segment_id)
+
+    def _start_countdown(self, seconds: float) -> float:
+        """Return a new marker's `remaining_seconds`, which count from the last countdown, as all markers' do."""
+        if self._clock.monotonic() - self._countdown_time > WRITE_INTERVAL_SECONDS:
+            self._count_down_retention()
+        return seconds + self._clock.monotonic() - self._countdown_time
 
     def _count_down_retention(self) -> None:
         now = self._clock.monotonic()

@@ -3,6 +3,7 @@
 import logging
 from functools import partial
 
+from nobleflow.journal.abandonment import AbandonmentCheck, is_from_new_disk
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
@@ -76,6 +77,7 @@ class MessageDispatcher:
         self._erasure_recovery = erasure_recovery
         self._inventory = inventory
         self._horizons = HorizonCheck(context, store)
+        self._abandonment = AbandonmentCheck(context, replicas, store)
         self._configuration_time = 0.0
         self._leaderless_ids: set[SegmentId] = set()
 
@@ -83,6 +85,7 @@ class MessageDispatcher:
         if self._context.clock.now >= self._configuration_time:
             self._configuration_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._exchange_configurations()
+            self._abandonment.check_timeouts()
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
         match message:
@@ -153,9 +156,10 @@ class MessageDispatcher:
             self._replicas.send_configuration(segment_id, known, [sender])
             return
         if replica is None:
-            if self._store.is_releasing(segment_id):
+            if self._store.is_releasing(segment_id) or (is_from_new_disk(message) and not configuration.generation):
                 return
-            is_first_member = not configuration.generation and self._context.member.boot_id in message.header_boot_ids
+            named_boot_ids = configuration.retained_boot_ids if configuration.generation else message.header_boot_ids
+            is_first_member = known is None and self._context.member.boot_id in named_boot_ids
             has_leader = isinstance(message, Append | SnapshotOffer)
             if not (is_first_member or has_leader) and self._horizons.refuse_segment(sender, segment_id):
                 return
@@ -163,6 +167,7 @@ class MessageDispatcher:
             replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
         elif configuration != known:
             replica.adopt_configuration(configuration)
+        self._abandonment.record_message(message, replica)
         if not replica.merge_incarnations(sender, message):
             return
         replica.receive_message(sender, message)

@@ -88,7 +88,7 @@ class Election:
         can_vote = (
             request.term == replica.log.term
             and replica.leader_id is None
-            and replica.can_vote()
+            and (replica.can_vote() or (request.is_pre_vote and replica.has_resigned_to(sender)))
             and not replica.is_forced()
         )
         is_better_candidate = can_vote and self._is_better_candidate(sender, request)

@@ -58,8 +58,13 @@ class JournalObserver(Protocol):
 
 
 class JournalPort(Protocol):
-    def open_segment(self, followers: tuple[Member, Member], unix_time: float) -> SegmentId:
-        """Start a segment that this process leads, at once, in term 1. `unix_time` only becomes part of its id."""
+    def open_segment(
+        self, followers: tuple[Member, Member], unix_time: float, *, has_vacancy: bool = False
+    ) -> SegmentId:
+        """Start a segment that this process leads, at once. `unix_time` only becomes part of its id.
+
+        With `has_vacancy`, so does the second follower, which starts as a removed member.
+        """
 
     def propose_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         """Append an entry. Allowed only between the start of leadership and `stop_leading`."""
@@ -117,6 +122,19 @@ class JournalPort(Protocol):
 
     def list_election_peers(self) -> set[ProcessId]:
         """Return the other members of the leaderless segments in which a restart would weaken this process's vote."""
+
+    def list_open_segments(self) -> list[SegmentId]: ...
+
+    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> set[ProcessId]:
+        """Return the peers in those segments of three members in which no leader holds or can take a resignation.
+
+        `includes_recovering` adds the segments in which this member is recovering and has no leader.
+        """
+
+    def resign(self) -> None:
+        """Call this before a graceful exit. A leader can then recover the next boot without the third member."""
+
+    def has_unconfirmed_resignation(self) -> bool: ...
 
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""

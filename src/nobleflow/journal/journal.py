@@ -118,7 +118,9 @@ class Journal:
         self._heartbeat_time = 0.0
         self._last_segment_id: SegmentId | None = None
 
-    def open_segment(self, followers: tuple[Member, Member], unix_time: float = 0) -> SegmentId:
+    def open_segment(
+        self, followers: tuple[Member, Member], unix_time: float = 0, *, has_vacancy: bool = False
+    ) -> SegmentId:
         self._context.clock.advance_time()
         opener, (first, second) = self._context.member, followers
         member_ids = opener.process_id, first.process_id, second.process_id
@@ -126,7 +128,11 @@ class Journal:
         boot_ids = opener.boot_id, first.boot_id, second.boot_id
         segment_id = build_segment_id(member_ids, unix_time, self._context.random, self._last_segment_id)
         self._last_segment_id = segment_id
-        replica = self._replica_set.create_replica(segment_id, boot_ids, build_first_configuration(segment_id))
+        configuration = build_first_configuration(segment_id)
+        if has_vacancy:
+            # No other process has heard of generation 0, so the opener can decide its successor alone.
+            configuration = configuration.build_successor(segment_id, (opener, first), None)
+        replica = self._replica_set.create_replica(segment_id, boot_ids, configuration)
         replica.lead_first_term()
         replica.send_periodic_messages()
         return segment_id
@@ -151,15 +157,30 @@ class Journal:
         self._context.request_flush()
 
     def resign(self) -> None:
-        """Call this just before a graceful exit. A leader can then recover the next boot without the third member."""
         self._context.clock.advance_time()
         for replica in self._replicas.values():
             replica.resign()
+
+    def has_unconfirmed_resignation(self) -> bool:
+        return any(item.can_resign() and not item.is_resignation_confirmed for item in self._replicas.values())
+
+    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> set[ProcessId]:
+        return {
+            peer_id
+            for replica in self._replicas.values()
+            if not (replica.can_resign() or replica.is_resignation_confirmed or replica.is_forced())
+            and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable())
+            and (includes_recovering or replica.leader_id is not None or not replica.is_recovering())
+            for peer_id in replica.peer_ids
+        }
 
     def list_retainable_voters(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the followers that `propose_configuration` accepts now, which are none unless this process leads."""
         leadership = self._replicas[segment_id].leadership
         return leadership.list_retainable_voters() if leadership else []
+
+    def has_cut_link(self, segment_id: SegmentId) -> bool:
+        return self._get_leadership(segment_id).has_cut_link()
 
     def propose_configuration(self, segment_id: SegmentId, retained_id: ProcessId, added: Member | None) -> None:
         """Continue the segment with this process, `retained_id` and `added`. With None, two voters remain."""
@@ -196,6 +217,15 @@ class Journal:
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Serve the local copy without the deletions that only unreachable holders may have."""
         self._erasure_recovery.accept_copy(segment_id)
+
+    def has_new_disk(self, segment_id: SegmentId) -> bool:
+        return segment_id in self._replicas and self._replicas[segment_id].log.has_new_disk
+
+    def accept_new_disk(self, segment_id: SegmentId) -> None:
+        """Recover beside another new disk. The operator vouches that the segment has not moved to other members."""
+        if self.has_new_disk(segment_id):
+            self._replicas[segment_id].log.write_disk_recovery()
+            self._context.request_flush()
 
     def has_closed_archive(self, segment_id: SegmentId) -> bool:
         return self._store.get_phase(segment_id) == "closed"
@@ -300,12 +330,13 @@ class Journal:
         return any(
             0 < replica.count_serving_members() < len(replica.log.configuration.member_ids)
             for replica in self._replicas.values()
+            if not replica.has_resigned
         )
 
     def would_restart_lose_quorum(self, draining_ids: set[ProcessId]) -> bool:
         for replica in self._replicas.values():
             serving_count, leadership = replica.count_serving_members(), replica.leadership
-            if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT:
+            if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT or replica.has_resigned:
                 continue
             is_peer_stopped = leadership is not None and serving_count == leadership.count_resigned_followers() == 1
             if is_peer_stopped or len(draining_ids.intersection(replica.peer_ids)) == 1:
@@ -314,7 +345,7 @@ class Journal:
 
     def list_election_peers(self) -> set[ProcessId]:
         leaderless = (item for item in self._replicas.values() if item.leader_id is None and not item.is_recovering())
-        return {peer_id for replica in leaderless for peer_id in replica.peer_ids}
+        return {peer_id for replica in leaderless if not replica.has_resigned for peer_id in replica.peer_ids}
 
     def count_serving_members(self, segment_id: SegmentId) -> int:
         """Return how many members of an open segment are caught up and healthy, or 0 while it has no leader."""

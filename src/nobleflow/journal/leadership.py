@@ -30,6 +30,7 @@ COMMIT_TIMEOUT_SECONDS = 3.0
 """A leader whose entries wait this long, for any reason, stops serving until it commits again."""
 UNHEALTHY_LEADER_SECONDS = 3.0
 """A leader whose disk has been unhealthy this long hands the segment on. One slow write is not worth a takeover."""
+CUT_LINK_SECONDS = 2.0
 
 
 @dataclass(slots=True)
@@ -49,6 +50,9 @@ class Progress:
     is_probing: bool = False
     """While set, the follower gets only empty appends, until it confirms `next_index - 1`."""
     is_serving: bool = False
+    can_commit: bool = False
+    """Like `is_serving`, but its disk need only take writes."""
+    has_recent_pre_vote: bool = False
     has_resigned: bool = False
     """No boot of the follower can vote against this leader: one has resigned, and no later one has been answered."""
     catch_up_boot_id: int | None = None
@@ -89,7 +93,7 @@ class Leadership:
         self.append_entry(EntryKind.NO_OP)
 
     def list_retainable_voters(self) -> list[ProcessId]:
-        """Return the followers that the next configuration may keep, together with this leader.
+        """Return the followers that the next configuration may keep, together with this leader, healthy ones first.
 
         Both must hold every committed entry, because the added member votes with an empty log.
         """
@@ -100,9 +104,16 @@ class Leadership:
             return []
         return [
             peer_id
-            for peer_id, progress in self._followers.items()
-            if progress.is_serving and progress.counted_index >= commit_index
+            for peer_id, progress in sorted(self._followers.items(), key=lambda item: not item[1].is_serving)
+            if progress.can_commit and progress.counted_index >= commit_index
         ]
+
+    def has_cut_link(self) -> bool:
+        """Return whether one follower has long reached only the other, which as the leader could serve all three."""
+        followers, min_time = self._followers.values(), self._context.clock.now - CUT_LINK_SECONDS
+        has_witness = any(progress.is_serving and progress.has_recent_pre_vote for progress in followers)
+        is_silent = any(progress.reply_time < min_time for progress in followers)
+        return has_witness and is_silent and not self._replica.has_recent_pre_vote()
 
     def propose_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
         """A follower that holds a removal can never advance without this leader, so the two first commit a no-op."""
@@ -203,7 +214,8 @@ class Leadership:
     def reset_catch_up(self, peer_id: ProcessId) -> None:
         """The follower has a new incarnation, which needs its own entry even if the boot is the same."""
         progress = self._followers[peer_id]
-        progress.catch_up_boot_id, progress.is_serving = None, False
+        progress.catch_up_boot_id = None
+        progress.is_serving = progress.can_commit = False
 
     def send_entries(self, unacknowledged_bytes: dict[ProcessId, int]) -> None:
         """Fill the send windows. `unacknowledged_bytes` accumulates over the segments of one flush."""
@@ -255,7 +267,8 @@ class Leadership:
             self._suspend_service()
         elif self._context.storage.get_unhealthy_seconds() >= UNHEALTHY_LEADER_SECONDS:
             # This member's vote may not become durable, so the election needs both followers.
-            self.is_transfer_requested |= self.count_serving_members() == REPLICA_COUNT
+            has_voters = sum(progress.can_commit for progress in self._followers.values()) == REPLICA_COUNT - 1
+            self.is_transfer_requested |= has_voters and self.count_serving_members() > 1
             self._context.request_flush()
 
     def get_replicated_index(self) -> int:
@@ -271,7 +284,7 @@ class Leadership:
     def suspect_follower(self, peer_id: ProcessId) -> None:
         progress = self._followers[peer_id]
         progress.is_probing = True
-        progress.is_serving = False
+        progress.is_serving = progress.can_commit = False
         self._context.peers.record_failure(peer_id)
 
     def _update_followers(self) -> None:
@@ -307,6 +320,8 @@ class Leadership:
         if reply.has_resigned and not reply.is_recovering:
             progress.has_resigned = True
         progress.is_serving = reply.is_serving and reply.is_storage_healthy and not reply.has_resigned
+        progress.can_commit = progress.is_serving or (reply.is_serving and reply.can_write and not reply.has_resigned)
+        progress.has_recent_pre_vote = reply.has_recent_pre_vote
         if reply.durable_index > progress.counted_index and (not reply.is_recovering or self._replica.is_forced()):
             progress.counted_index = reply.durable_index
             self.advance_commit()
@@ -319,7 +334,7 @@ class Leadership:
         progress.acknowledged_index = self._log.find_last_index(reply.hint_index, reply.hint_term)
         progress.next_index = progress.acknowledged_index + 1
         progress.is_probing = True
-        progress.is_serving = False
+        progress.is_serving = progress.can_commit = False
         if progress.next_index <= self._log.evicted_index:
             self._offer_snapshot(sender, progress)
         else:
@@ -328,7 +343,8 @@ class Leadership:
     def _offer_snapshot(self, peer_id: ProcessId, progress: Progress) -> None:
         """The follower rejects each heartbeat until it has the snapshot, which repeats the offer."""
         index = self._log.evicted_index
-        progress.next_index, progress.is_probing, progress.is_serving = index + 1, True, False
+        progress.next_index, progress.is_probing = index + 1, True
+        progress.is_serving = progress.can_commit = False
         offer = SnapshotOffer(*self._replica.get_envelope(), index, self._log.get_entry_term(index))
         self._replica.send_message(peer_id, offer)
 
@@ -347,16 +363,20 @@ class Leadership:
             progress.catch_up_index,
             self.count_serving_members(),
             progress.is_latest_term and self._replica.can_report_term(),
+            progress.boot_id if progress.has_resigned else None,
         )
         self._replica.send_message(peer_id, message)
 
     def _transfer_leadership(self) -> None:
         """Step down in favor of a follower that has been sent the whole log."""
         self.is_transfer_requested = False
+        has_healthy_follower = self.count_serving_members() > 1
         candidates = [
             (progress.counted_index, peer_id)
             for peer_id, progress in self._followers.items()
-            if progress.is_serving and not progress.is_probing and progress.next_index > self._log.last_index
+            if (progress.is_serving if has_healthy_follower else progress.can_commit)
+            and not progress.is_probing
+            and progress.next_index > self._log.last_index
         ]
         if candidates and not self._replica.is_forced():
             self._replica.send_message(max(candidates)[1], TransferLeadership(*self._replica.get_envelope()))

@@ -83,6 +83,8 @@ class Append(ReplicaMessage, tag="ja"):
     """How many members, the leader included, are caught up and healthy."""
     is_latest_term: bool = False
     """No later term had been won when the leader heard from `catch_up_boot_id`, which then needs no term reports."""
+    resigned_boot_id: int | None = None
+    """The leader holds the resignation of this boot of the receiver."""
 
 
 class AppendReply(ReplicaMessage):
@@ -98,7 +100,11 @@ class AppendAccepted(AppendReply, tag="jk"):
     is_congested: bool
     """The follower's disk is too far behind to take entries."""
     has_resigned: bool = False
-    """This boot is about to exit, and will never vote again."""
+    """This boot is about to exit, and will not vote again while this leader leads."""
+    can_write: bool = False
+    """Its log writes succeed, even if its disk is slow or nearly full."""
+    has_recent_pre_vote: bool = False
+    """The third member reaches this one, and has no leader."""
 
 
 class AppendRejected(AppendReply, tag="jn"):
@@ -143,6 +149,7 @@ class TransferLeadership(ReplicaMessage, tag="jt"):
 
 class TermQuery(ReplicaMessage, tag="jq"):
     last_index: Index = 0
+    has_new_disk: bool = False
 
 
 class TermReport(ReplicaMessage, tag="jr"):

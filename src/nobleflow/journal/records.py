@@ -13,6 +13,9 @@ FORMAT_VERSION = 4
 STATE_RECORD_KIND = 0
 """A member's term and configuration, and the segment's header. The other kinds are those of `EntryKind`."""
 
+MARKER_RECORD_KIND = 255
+"""Starts each write. Its segment id is random and secret, so no payload can contain it."""
+
 _MAGIC = b"NOBLEJNL"
 _CHECKSUM = struct.Struct("<I")
 _FILE_FIELDS = struct.Struct("<8sI")
@@ -77,7 +80,7 @@ def decode_records(data: Sliceable, offset: int = 0) -> Iterator[tuple[int, Reco
     """Yield each record with its offset, or None for one that is torn or corrupt.
 
     A corrupt payload is skipped. A corrupt header ends the scan: payloads hold users' text, so a search for the
-    next header could find a forged one.
+    next header could find a forged one. The caller may continue at the next marker.
     """
     while any(header := data[offset : offset + RECORD_HEADER_BYTES]):
         fields = remove_checksum(header)

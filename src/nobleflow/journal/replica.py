@@ -48,7 +48,7 @@ class Replica:
         self.boot_id = context.member.boot_id
         self._update_peers()
         self.leader_id: ProcessId | None = None
-        self._leader_heard_at = -inf
+        self._leader_heard_at = self._vote_requested_at = -inf
         self.leadership: Leadership | None = None
         self.election = Election(self)
         self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
@@ -65,6 +65,9 @@ class Replica:
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
+        self.is_resignation_confirmed = False
+        self._resignation_holder: tuple[ProcessId, int] | None = None
+        """The last leader that was sent the resignation, and its term."""
         self._recovery: Recovery | None = None
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
@@ -89,6 +92,17 @@ class Replica:
 
     def can_vote(self) -> bool:
         return self.has_adopted_term() and not self.has_resigned
+
+    def can_resign(self) -> bool:
+        """Return whether there is a leader that would accept a resignation."""
+        return self.leader_id is not None and self.leadership is None and not self.is_recovering()
+
+    def has_resigned_to(self, process_id: ProcessId) -> bool:
+        return self._resignation_holder is not None and self._resignation_holder[0] == process_id
+
+    def has_recent_pre_vote(self) -> bool:
+        """A member without a leader repeats its request within one election timeout."""
+        return self.context.clock.now - self._vote_requested_at < 2 * self.context.get_election_timeout()
 
     def can_send_messages(self) -> bool:
         """Messages wait until their term is durable, unless the disk fails. A vote then says that it is not durable."""
@@ -166,6 +180,8 @@ class Replica:
                 if self.leadership is not None and message.term == self.log.term:
                     self.leadership.receive_reply(sender, message)
             case VoteRequest():
+                self._vote_requested_at = self.context.clock.now
+                self._withdraw_resignation(sender, message)
                 self.election.receive_request(sender, message)
             case VoteReply():
                 self.election.receive_reply(sender, message)
@@ -212,7 +228,9 @@ class Replica:
         if self._recovery is not None:
             for peer_id in self.peer_ids:
                 if peer_id in self._recovery.awaited_ids:
-                    self.send_message(peer_id, TermQuery(*self.get_envelope(), self.log.last_index))
+                    self.send_message(
+                        peer_id, TermQuery(*self.get_envelope(), self.log.last_index, self.log.has_new_disk)
+                    )
 
     def raise_term(self, term: int) -> None:
         self.step_down("higher term")
@@ -253,14 +271,24 @@ class Replica:
             self.query_terms()
 
     def resign(self) -> None:
-        """Promise the leader that this boot will never vote again, so that no election can be won without it."""
+        """Promise the leader that this boot will not vote against it, so that no election can be won without it."""
+        if self.has_resigned:
+            return
         self.has_resigned = True
         if self.leadership is not None:
             self.step_down("exit")
         elif self.leader_id is not None:
             self._acknowledge_entries(self.leader_id)
 
+    def _withdraw_resignation(self, sender: ProcessId, request: VoteRequest) -> None:
+        """A leader that campaigns in a later term has dropped the resignation. A pre-vote may precede its win."""
+        holder = self._resignation_holder
+        if holder is not None and holder[0] == sender and request.term > holder[1] and not request.is_pre_vote:
+            self.has_resigned = self.is_resignation_confirmed = False
+            self._resignation_holder = None
+
     def lead_first_term(self) -> None:
+        self._serving_index = 0
         self.leader_id = self.process_id
         self.leadership = Leadership(self)
         self.leadership.announcement_index = None
@@ -331,6 +359,9 @@ class Replica:
 
     def apply_next_entry(self) -> None:
         self._restore_state()
+        if self.log.is_uncommitted:
+            self.log.write_first_commit()
+            self.context.request_flush()
         entry = self.log.get_entry(self.applied_index + 1)
         self.applied_index += 1
         if entry.kind is EntryKind.DATA:
@@ -387,6 +418,7 @@ class Replica:
             assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
             self.leader_id, self._serving_count = sender, message.serving_count
             self._leader_heard_at = self.context.clock.now
+            self.is_resignation_confirmed = self.has_resigned and message.resigned_boot_id == self.boot_id
             self.election.abandon_campaign()
             if self._serving_index == inf:
                 self._serving_index = message.commit_index
@@ -438,6 +470,8 @@ class Replica:
                 self.context.request_flush()
             else:
                 self._finish_recovery(durable_index)
+        if self.has_resigned:
+            self._resignation_holder = leader_id, self.log.term
         reply = AppendAccepted(
             *self.get_envelope(),
             *self._get_status(),
@@ -446,6 +480,8 @@ class Replica:
             is_serving=self.is_serving(),
             is_congested=self._is_congested(),
             has_resigned=self.has_resigned,
+            can_write=self.context.storage.can_write_log(),
+            has_recent_pre_vote=self.has_recent_pre_vote(),
         )
         self.send_message(leader_id, reply)
 

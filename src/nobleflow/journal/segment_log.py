@@ -29,7 +29,9 @@ class _StateRecord(msgspec.Struct, array_like=True):
     """Absent in format 1."""
     incarnations: Incarnations = NAMED_INCARNATIONS
     has_new_disk: bool = False
-    """Both are absent before format 4."""
+    recovered_generation: int = -1
+    is_uncommitted: bool = False
+    """The last four are absent before format 4."""
 
 
 class SegmentLog:
@@ -46,6 +48,10 @@ class SegmentLog:
         self.incarnations = NAMED_INCARNATIONS
         self.has_new_disk = False
         """The generation names a boot of another disk, and this disk has not yet completed a recovery in it."""
+        self._recovered_generation = -1
+        """Up to this generation, the disk is not new, whichever boot a configuration names."""
+        self.is_uncommitted = False
+        """This member has not learned of any commit in the segment."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -72,6 +78,7 @@ class SegmentLog:
                 self.configuration = state.configuration
             if state.configuration == self.configuration:
                 self.incarnations, self.has_new_disk = state.incarnations, state.has_new_disk
+                self._recovered_generation, self.is_uncommitted = state.recovered_generation, state.is_uncommitted
             return
         index = record.entry_index
         is_new = index > self.evicted_index and not self.has_entry(index, record.term)
@@ -93,6 +100,11 @@ class SegmentLog:
 
     def write_header(self, configuration: VoterConfiguration, member: Member) -> None:
         self._enter_generation(configuration, member)
+        self.term, self.is_uncommitted = get_first_term(configuration.generation), not configuration.generation
+        self._append_state_record()
+
+    def write_first_commit(self) -> None:
+        self.is_uncommitted = False
         self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -109,8 +121,13 @@ class SegmentLog:
         self._incarnations_position = self._append_state_record()
 
     def write_disk_recovery(self) -> None:
-        """Clear `has_new_disk`. That is durable when the term is."""
-        self.has_new_disk = False
+        """Clear `has_new_disk`. That is durable when the term is.
+
+        It also holds in the next generation, unless the lost disk may have decided that one in an earlier term.
+        """
+        pending = self.get_pending_configuration()
+        may_be_decided = pending is not None and self.get_entry_term(pending[0]) < self.term
+        self.has_new_disk, self._recovered_generation = False, self.configuration.generation + (not may_be_decided)
         self.write_term(self.term)
 
     def get_pending_configuration(self) -> tuple[int, VoterConfiguration] | None:
@@ -198,13 +215,21 @@ class SegmentLog:
         self.evicted_index += count
 
     def encode_state_record(self) -> bytes:
-        state = _StateRecord(*self.header_boot_ids, self.configuration, self.incarnations, self.has_new_disk)
+        state = _StateRecord(
+            *self.header_boot_ids,
+            self.configuration,
+            self.incarnations,
+            self.has_new_disk,
+            self._recovered_generation,
+            self.is_uncommitted,
+        )
         return msgspec.msgpack.encode(state)
 
     def _enter_generation(self, configuration: VoterConfiguration, member: Member) -> None:
         self.configuration, self.incarnations = configuration, NAMED_INCARNATIONS
         named_boot_id = configuration.get_named_boot_id(member.process_id, self.header_boot_ids)
-        self.has_new_disk = has_new_disk(member.boot_id, named_boot_id)
+        has_recovered = configuration.generation <= self._recovered_generation
+        self.has_new_disk = not has_recovered and has_new_disk(member.boot_id, named_boot_id)
 
     def _reset_entries(self, last_index: int) -> None:
         self.evicted_index = self.last_index = last_index

@@ -1,6 +1,7 @@
 """One sequence of files that holds the records of all segments of a process, so that they share each sync."""
 
 import re
+import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
@@ -8,6 +9,7 @@ from math import inf
 from nobleflow.journal.health import MonitoredStorage, RunningClock
 from nobleflow.journal.records import (
     FILE_HEADER_BYTES,
+    MARKER_RECORD_KIND,
     RECORD_HEADER_BYTES,
     Record,
     check_format_version,
@@ -16,7 +18,7 @@ from nobleflow.journal.records import (
     encode_record_header,
 )
 from nobleflow.journal.storage import StorageOperation, WriteFile
-from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 
 MAX_FILE_AGE_SECONDS = 10.0
 SCAN_BUFFER_BYTES = 1 << 20
@@ -55,6 +57,13 @@ class _FileScanner:
             self._buffer = self._storage.read_file(self._name, span.start, span.stop - span.start + SCAN_BUFFER_BYTES)
         return self._buffer[span.start - self._offset : span.stop - self._offset]
 
+    def find_bytes(self, pattern: bytes, offset: int) -> int | None:
+        while len(data := self[offset : offset + SCAN_BUFFER_BYTES]) >= len(pattern):
+            if (index := data.find(pattern)) >= 0:
+                return offset + index
+            offset += len(data) - len(pattern) + 1
+        return None
+
 
 class WriteAheadLog:
     def __init__(self, storage: MonitoredStorage, files: dict[str, int], file_bytes: int, clock: RunningClock) -> None:
@@ -67,6 +76,8 @@ class WriteAheadLog:
             if (match := _FILE_NAME_PATTERN.fullmatch(name))
         }
         self._old_file_numbers = list(self._files)
+        self._marker = self._read_marker()
+        self._needs_marker = True
         self.unwritten_bytes = 0
         self._submitted_bytes = 0
         self._chunks: list[bytes] = []
@@ -86,17 +97,44 @@ class WriteAheadLog:
             name, log_file = _get_file_name(file_number), self._files[file_number]
             data = _FileScanner(self._storage, name)
             check_format_version(name, data[0:FILE_HEADER_BYTES])
-            for offset, record in decode_records(data, FILE_HEADER_BYTES):
+            for offset, record in self._scan_file(data):
                 if record is None:
                     self._storage.record_corruption(name, offset)
-                else:
+                elif record.kind != MARKER_RECORD_KIND:
                     position = log_file.last_positions[record.segment_id] = file_number << _OFFSET_BITS | offset
                     yield position, record
 
+    def _scan_file(self, data: _FileScanner) -> Iterator[tuple[int, Record | None]]:
+        """A corrupt or zeroed header hides only the rest of its write."""
+        start_offset = FILE_HEADER_BYTES
+        while True:
+            offset, is_intact = start_offset, True
+            for offset, record in decode_records(data, start_offset):
+                is_intact = record is not None
+                yield offset, record
+            if (marker_offset := data.find_bytes(self._marker, offset + 1)) is None:
+                return
+            if is_intact:
+                yield offset, None
+            start_offset = marker_offset
+
+    def _read_marker(self) -> bytes:
+        """Return the marker with which the earlier files start, or a new one."""
+        for file_number in self._old_file_numbers:
+            header = self._storage.read_file(_get_file_name(file_number), FILE_HEADER_BYTES, RECORD_HEADER_BYTES)
+            if any(record and record.kind == MARKER_RECORD_KIND for _, record in decode_records(header)):
+                return header
+        return encode_record_header(Record(MARKER_RECORD_KIND, secrets.token_bytes(SEGMENT_ID_BYTES), 0, 0, 0, b""))
+
     def append_record(self, record: Record) -> Position:
         size_bytes = RECORD_HEADER_BYTES + len(record.payload)
-        if self._file.size_bytes + size_bytes > self._file_bytes and self._file.size_bytes > FILE_HEADER_BYTES:
+        end_offset = self._file.size_bytes + self._needs_marker * len(self._marker) + size_bytes
+        if end_offset > self._file_bytes and self._file.size_bytes > FILE_HEADER_BYTES:
             self._start_file()
+        if self._needs_marker:
+            self._needs_marker = False
+            self._chunks.append(self._marker)
+            self._file.size_bytes += len(self._marker)
         position = self._file.last_positions[record.segment_id] = self.get_end_position()
         self._chunks += encode_record_header(record), record.payload
         self._file.size_bytes += size_bytes
@@ -168,6 +206,7 @@ class WriteAheadLog:
         self._chunks.append(encode_file_header())
 
     def _collect_chunks(self) -> None:
+        self._needs_marker = True
         if self._chunks:
             data = b"".join(self._chunks)
             offset = self._file.size_bytes - len(data)

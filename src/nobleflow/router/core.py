@@ -309,13 +309,22 @@ class RouterCore:
     def start_drain(self) -> None:
         if self._drain is None:
             self._drain = Drain(
-                self._table, self._registry, self._reader_registry, self._reachability, self._clock.monotonic()
+                self._table,
+                self._registry,
+                self._reader_registry,
+                self._reachability,
+                self._membership,
+                self._clock.monotonic(),
             )
             self._allocator.seal_segment()
             self._publish_load()
 
     def is_drained(self) -> bool:
         return self._drain is not None and self._drain.is_complete()
+
+    def resign(self) -> bool:
+        """After the drain, repeat this until it returns True: the process can then exit without stranding a segment."""
+        return self._drain is not None and self._drain.resign()
 
     def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
         """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
@@ -355,6 +364,7 @@ class RouterCore:
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
             pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},
+            is_draining=is_draining,
         )
 
     # Callbacks of the parts.

@@ -2,9 +2,10 @@
 
 from itertools import islice
 
-from nobleflow.cluster.interface import Peer
+from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
@@ -25,7 +26,7 @@ _FAILURE_DETECTION_SECONDS = 1.5
 _SETTLING_SECONDS = 0.3
 """A follower learns of a member's failure only with its leader's next heartbeat."""
 _PEER_RESTART_SECONDS = 10.0
-"""The longest wait for another router's graceful restart, which cannot be told from a shutdown."""
+"""The longest wait for another router's graceful restart if no member has failed, as in a shutdown of the cluster."""
 
 
 class Drain:
@@ -35,34 +36,44 @@ class Drain:
         registry: WorkerRegistry,
         reader_registry: ReaderRegistry,
         reachability: Reachability,
+        membership: MembershipView,
         now: float,
     ) -> None:
         self._table = table
         self._registry = registry
         self._reader_registry = reader_registry
         self._reachability = reachability
+        self._membership = membership
         self._started_at = now
+        self._elapsed_seconds = 0.0
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
-        self._may_await_restart = True
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
+        if self._would_exit_strand_segment() or self._awaits_other_restart():
+            return False
         if not self._has_remaining_router():
-            return not self._awaits_other_restart()  # All routers stop together, so none can take anything over.
+            # All routers stop together, so none can take anything over.
+            return self._elapsed_seconds > _FAILURE_DETECTION_SECONDS or not self._table.journal.list_open_segments()
         has_resumable_reader = not self._early_readers.isdisjoint(self._list_resumable_readers())
         is_needed = self._is_needed or self._table.list_led_segments()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
+
+    def resign(self) -> bool:
+        """Resign once the drain is complete. Return whether the leaders have confirmed that."""
+        if is_complete := self.is_complete():
+            self._table.journal.resign()
+        return is_complete and not self._table.journal.has_unconfirmed_resignation()
 
     def advance(self, now: float) -> None:
         if self._is_needed_by_segment():
             self._needed_until = max(self._needed_until, now + _SETTLING_SECONDS)
         self._is_needed = now < self._needed_until
-        elapsed_seconds = now - self._started_at
-        self._may_await_restart = elapsed_seconds < _PEER_RESTART_SECONDS
+        self._elapsed_seconds = elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
             has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
@@ -86,13 +97,32 @@ class Drain:
         healthy_router_ids = {peer.info.router_id for peer in peers if peer.load.accepts_segments}
         return journal.is_repairing() and len(healthy_router_ids) + journal.is_storage_healthy() >= REPLICA_COUNT
 
+    def _would_exit_strand_segment(self) -> bool:
+        """With one member failed, the next boot can recover only through a leader that holds the resignation.
+
+        A member that is still recovering and has no leader may be stranded already, so it waits only for a while.
+        """
+        includes_recovering = self._elapsed_seconds < _PEER_RESTART_SECONDS
+        peer_ids = self._table.journal.list_peers_needed_after_restart(includes_recovering=includes_recovering)
+        return any(map(self._has_failed, peer_ids))
+
+    def _has_failed(self, process_id: ProcessId) -> bool:
+        peer = self._membership.get_peer(process_id)
+        return peer is None or not (peer.is_alive or peer.load.is_draining)
+
     def _awaits_other_restart(self) -> bool:
         """With a third member absent, the other one must be back, or the two must have removed the third."""
-        draining_ids = {peer.info.process_id for peer in self._reachability.list_remote_peers() if _is_draining(peer)}
-        return self._may_await_restart and self._table.journal.would_restart_lose_quorum(draining_ids)
+        if self._elapsed_seconds >= _PEER_RESTART_SECONDS:
+            return False
+        draining_ids = {
+            peer.info.process_id for peer in self._reachability.list_remote_peers() if peer.load.is_draining
+        }
+        return self._table.journal.would_restart_lose_quorum(draining_ids)
 
     def _has_remaining_router(self) -> bool:
-        return not all(map(_is_draining, self._reachability.list_remote_peers()))
+        return not all(
+            peer.load.is_draining or peer.info.is_retiring for peer in self._reachability.list_remote_peers()
+        )
 
     def _list_resumable_readers(self) -> list[Reader]:
         return [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
@@ -105,8 +135,3 @@ class Drain:
         for reader in islice((item for item in self._list_resumable_readers() if item not in times), _MOVES_PER_TICK):
             times[reader] = now + _READER_MOVE_SECONDS
             self._reader_registry.request_move(reader)
-
-
-def _is_draining(peer: Peer) -> bool:
-    """A peer whose disk is unhealthy accepts no segments either, but it still advertises its pools."""
-    return not (peer.load.accepts_segments or peer.load.pools)

@@ -24,6 +24,8 @@ LOCK_TIMEOUT_SECONDS = 5.0
 
 _PROCESS_DIRECTORY_PATTERN = re.compile(r"process-(0|[1-9][0-9]*)")
 
+FORGOTTEN_ADDRESSES_NAME = "forgotten-routers.json"
+
 logger = logging.getLogger(__name__)
 
 
@@ -111,7 +113,18 @@ def read_members(path: Path) -> list[ProcessInfo]:
     return [member for member in members if is_same_router(member.process_id, build_process_id(member.router_id, 0))]
 
 
-def write_members(path: Path, members: list[ProcessInfo]) -> None:
+def read_addresses(path: Path) -> dict[str, str]:
+    """Return peer addresses by router id. As in `read_members`, a missing or damaged file counts as empty."""
+    try:
+        addresses = msgspec.json.decode(path.read_bytes(), type=dict[str, str])
+        for address in addresses.values():
+            parse_address(address)
+    except (OSError, ValueError):
+        return {}
+    return addresses
+
+
+def write_members(path: Path, members: list[ProcessInfo] | dict[str, str]) -> None:
     try:
         replace_file(path, msgspec.json.encode(members))
     except OSError as error:

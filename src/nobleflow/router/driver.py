@@ -15,12 +15,13 @@ from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_fra
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.journal.storage import Storage
+from nobleflow.network.addresses import format_address
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core import PeerMessage, RouterCore
-from nobleflow.router.data_directory import read_members, write_members
+from nobleflow.router.data_directory import FORGOTTEN_ADDRESSES_NAME, read_addresses, read_members, write_members
 from nobleflow.router.defects import call_core, guard_methods
 from nobleflow.router.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
 from nobleflow.router.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
@@ -31,6 +32,11 @@ from nobleflow.router.vocabulary_files import VocabularyFiles
 UTILIZATION_INTERVAL_SECONDS = 0.25
 MIN_DEFERRED_CLIENT_COUNT = 256
 """With fewer connections, a tick would rarely have a second request to share warm caches (journal/http-server.md)."""
+
+
+def list_seeds(config: RouterConfig) -> list[str]:
+    """A new process has no saved members, and `config.seeds` may all be retired, so it also dials process 0."""
+    return [*config.seeds, format_address(config.get_advertise_host(), config.peer_port)]
 
 
 class Driver:
@@ -55,8 +61,9 @@ class Driver:
         random = Random()
         self.membership = Membership(
             info=info,
-            seeds=config.seeds,
+            seeds=list_seeds(config),
             saved_members=read_members(members_file),
+            forgotten_addresses=read_addresses(members_file.with_name(FORGOTTEN_ADDRESSES_NAME)),
             retention_seconds=config.member_retention_seconds,
             clock=time,
             random=random,
@@ -127,6 +134,9 @@ class Driver:
 
     def save_members(self, members: list[ProcessInfo]) -> None:
         self._member_writer.submit(write_members, self._members_file, members)
+
+    def save_forgotten_addresses(self, addresses: dict[str, str]) -> None:
+        self._member_writer.submit(write_members, self._members_file.with_name(FORGOTTEN_ADDRESSES_NAME), addresses)
 
     def receive_frame(self, sender: ProcessId, payload: bytes) -> None:
         frame = decode_frame(decode_peer_frame, payload)

@@ -37,6 +37,10 @@ class ForceCloseSegment(Struct, tag=True):
     segment_id: SegmentId
 
 
+class AcceptNewDisk(Struct, tag=True):
+    segment_id: SegmentId
+
+
 class GetInventory(Struct, tag=True):
     serials: SerialSet
 
@@ -89,6 +93,7 @@ Request = (
     | StartDrain
     | InspectSegment
     | ForceCloseSegment
+    | AcceptNewDisk
     | GetInventory
     | StoreTombstones
 )

@@ -42,6 +42,7 @@ from nobleflow.router.garbage_collection import run_collections
 from nobleflow.router.huge_pages import maintain_huge_pages
 from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.peer_calls import (
+    AcceptNewDisk,
     Answer,
     ForceCloseSegment,
     GetInventory,
@@ -61,7 +62,7 @@ from nobleflow.router.process_status import (
     build_segment_health,
     read_resident_bytes,
 )
-from nobleflow.router.retirement import restore_lost_processes, wait_for_retirement
+from nobleflow.router.retirement import announce_missing_members, restore_lost_processes, wait_for_retirement
 from nobleflow.router.revocation_sync import RevocationSync
 from nobleflow.router.secrets_sync import SecretsSync
 from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
@@ -75,6 +76,7 @@ REVOCATION_INTERVAL_SECONDS = 1.0
 DIRECTORY_INTERVAL_SECONDS = 1.0
 FINAL_SEND_SECONDS = 0.1
 """The time for the last acknowledgements and responses to leave before a drained process exits."""
+MIN_RESIGNATION_TIMEOUT_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -194,6 +196,7 @@ class RouterProcess:
             self._record_first_worker,
             partial(publish_earnings, self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets),
             maintain_huge_pages,
+            partial(announce_missing_members, self._core.journal, self._driver.membership),
         ]
         if self._process_index == 0:
             functions.append(partial(restore_lost_processes, config, self._driver.membership))
@@ -228,12 +231,11 @@ class RouterProcess:
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
         await self._drain_requested.wait()
-        is_drained = await self._drain(workers)
-        is_drained &= await self._finish_responses()
-        self._core.journal.resign()
-        await asyncio.sleep(FINAL_SEND_SECONDS)
+        remaining_seconds = await self._drain(workers)
+        has_finished_responses = await self._finish_responses()
+        has_resigned = await self._resign(remaining_seconds)
         await self._api_server.stop()
-        return 0 if is_drained else 1
+        return 0 if has_finished_responses and has_resigned else 1
 
     def _use_public_certificate(self) -> None:
         for connections in (self._driver.client_connections, self._driver.worker_connections):
@@ -249,13 +251,14 @@ class RouterProcess:
         if retirement.done():
             retirement.result()
             return EXIT_RETIRED
-        is_drained = await self._drain(None)
-        self._core.journal.resign()
-        await asyncio.sleep(FINAL_SEND_SECONDS)
-        return 0 if is_drained else 1
+        return 0 if await self._resign(await self._drain(None)) else 1
 
-    async def _drain(self, workers: ConnectionTable | None) -> bool:
-        """The client port stays open, for /readyz and for resumed readers, which are sent elsewhere."""
+    async def _drain(self, workers: ConnectionTable | None) -> float | None:
+        """Return what remains of `drain_timeout_seconds`, or None after a timeout.
+
+        The client port stays open, for /readyz and for resumed readers, which are sent elsewhere.
+        """
+        deadline = time.monotonic() + self._config.drain_timeout_seconds
         logger.info("drain started")
         try:
             async with asyncio.timeout(self._config.drain_timeout_seconds):
@@ -267,9 +270,22 @@ class RouterProcess:
                     await asyncio.sleep(TIMER_INTERVAL_SECONDS)
         except TimeoutError:
             logger.warning("drain timed out", extra={"drain_timeout_seconds": self._config.drain_timeout_seconds})
-            return False
+            return None
         logger.info("drain completed")
-        return True
+        return deadline - time.monotonic()
+
+    async def _resign(self, timeout_seconds: float | None) -> bool:
+        """Return whether the leaders confirmed the resignation. If `timeout_seconds` is None, it is only sent."""
+        has_resigned = False
+        if timeout_seconds is not None:
+            deadline = time.monotonic() + max(timeout_seconds, MIN_RESIGNATION_TIMEOUT_SECONDS)
+            while not (has_resigned := self._core.resign()) and time.monotonic() < deadline:
+                await asyncio.sleep(TIMER_INTERVAL_SECONDS)
+            if not has_resigned:
+                logger.warning("drain timed out", extra={"drain_timeout_seconds": self._config.drain_timeout_seconds})
+        self._core.journal.resign()
+        await asyncio.sleep(FINAL_SEND_SECONDS)
+        return has_resigned
 
     async def _finish_responses(self) -> bool:
         """The client port closes first, so that DNS and proxies without health checks select another router."""
@@ -330,11 +346,13 @@ class RouterProcess:
             self._core.force_close_segment(request.segment_id)
         if isinstance(request, ForceCloseSegment):
             journal.accept_copy(request.segment_id)
+        if isinstance(request, AcceptNewDisk):
+            journal.accept_new_disk(request.segment_id)
         if isinstance(request, GetInventory):
             return describe_inventory(journal, request.serials)
         if isinstance(request, StoreTombstones):
             journal.add_tombstones(request.tombstones)
-        if isinstance(request, InspectSegment | ForceCloseSegment):
+        if isinstance(request, InspectSegment | ForceCloseSegment | AcceptNewDisk):
             return describe_copy(journal, request.segment_id)
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()

@@ -5,7 +5,7 @@ import asyncio
 from nobleflow.cluster.interface import MembershipView, ProcessLoad
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
-from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
+from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, build_process_id, is_same_router
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.data_directory import DataDirectory
 from nobleflow.router.peer_calls import PeerCaller, StoreTombstones
@@ -13,12 +13,13 @@ from nobleflow.router.process_status import ProcessStatus
 
 CHECK_INTERVAL_SECONDS = 0.5
 _RESTORATION_INTERVAL_SECONDS = 2.0
+_MISSING_MEMBER_TOPIC = "missing_member"
 QUIET_CHECK_COUNT = 10
 """Spans two rounds of the markers with which peers tell an old or empty disk its segments."""
 
 
 class RetiringMembership:
-    """Implements MembershipView. It advertises nothing, so peers send no new segments, workers or clients."""
+    """Implements MembershipView. It advertises only its drain, so peers send no new segments, workers or clients."""
 
     def __init__(self, membership: MembershipView) -> None:
         self.list_peers = membership.list_peers
@@ -30,21 +31,38 @@ class RetiringMembership:
         self.subscribe_to_topic = membership.subscribe_to_topic
         self.congestion = membership.congestion
         self.get_peer = membership.get_peer
+        self._membership = membership
 
     def publish_load(self, load: ProcessLoad) -> None:
-        pass
+        self._membership.publish_load(ProcessLoad(is_draining=load.is_draining))
+
+
+async def announce_missing_members(journal: Journal, membership: MembershipView) -> None:
+    """Tell a running router about its processes that gossip has forgotten, and that a segment here waits for."""
+    while True:
+        await asyncio.sleep(_RESTORATION_INTERVAL_SECONDS)
+        leaderless_ids = (key for key in journal.list_open_segments() if journal.get_leader(key) is None)
+        for process_id in {member_id for key in leaderless_ids for member_id in journal.find_members(key)}:
+            first_process = membership.get_peer(process_id - process_id % MAX_PROCESSES_PER_ROUTER)
+            if first_process and first_process.is_alive and membership.get_peer(process_id) is None:
+                membership.announce_to_peers(_MISSING_MEMBER_TOPIC, process_id.to_bytes(8))
 
 
 async def restore_lost_processes(config: RouterConfig, membership: MembershipView) -> None:
-    """Have the supervisor start each surplus process that peers remember and this disk lacks, once.
+    """Have the supervisor start each surplus process that peers remember or need and this disk lacks, once.
 
     After a crash of their other members, its segments need its vote, even from an empty disk.
     """
     directory = DataDirectory(config.data_dir, config.router_id)
     started_indexes = set(directory.list_process_indexes(config.processes))
+    first_id = build_process_id(config.router_id, 0)
+    announced_ids: set[ProcessId] = set()
+    membership.subscribe_to_topic(_MISSING_MEMBER_TOPIC, lambda payload: announced_ids.add(int.from_bytes(payload)))
     while True:
         await asyncio.sleep(_RESTORATION_INTERVAL_SECONDS)
-        own_ids = (peer.info.process_id for peer in membership.list_peers() if peer.info.router_id == config.router_id)
+        known_ids = (*announced_ids, *(peer.info.process_id for peer in membership.list_peers()))
+        own_ids = [process_id for process_id in known_ids if is_same_router(process_id, first_id)]
+        announced_ids.clear()
         for process_index in {process_id % MAX_PROCESSES_PER_ROUTER for process_id in own_ids} - started_indexes:
             started_indexes.add(process_index)
             await asyncio.to_thread(directory.get_process_directory(process_index).mkdir, exist_ok=True)
@@ -53,12 +71,12 @@ async def restore_lost_processes(config: RouterConfig, membership: MembershipVie
 async def wait_for_retirement(journal: Journal, membership: MembershipView, caller: PeerCaller) -> None:
     """Return once no segment needs this process.
 
-    While a router is down, the process stays: that router may return with a segment that only a tombstone here ends.
+    While a router is down and not retired, the process stays: that router may return with a segment that needs it.
     """
     quiet_count = 0
     while quiet_count < QUIET_CHECK_COUNT:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        peers = membership.list_peers()
+        peers = [peer for peer in membership.list_peers() if peer.is_alive or not peer.is_retired]
         alive_router_ids = {peer.info.router_id for peer in peers if peer.is_alive}
         are_all_routers_alive = alive_router_ids == {peer.info.router_id for peer in peers}
         has_segments = journal.list_open_segments() or journal.list_closed_segments()

@@ -59,13 +59,13 @@ def select_replacement(
 ) -> ProcessInfo | None:
     """Return a process of another router than those of `holders`, if there is one. `candidates` has the nearest first.
 
-    A former member comes first, because it may still have the data, and then another zone. The segment id spreads the
+    Another zone comes first, and then a former member, because it may still have the data. The segment id spreads the
     copying over the nearest of the rest, and gives every holder the same answer.
     """
     router_ids, zones = {holder.router_id for holder in holders}, {holder.zone for holder in holders}
     by_rank: dict[tuple[bool, bool], list[ProcessInfo]] = {}
     for info in candidates:
         if info.router_id not in router_ids:
-            by_rank.setdefault((info.process_id in former_ids, info.zone not in zones), []).append(info)
+            by_rank.setdefault((info.zone not in zones, info.process_id in former_ids), []).append(info)
     nearest = by_rank[max(by_rank)][:_NEAREST_CANDIDATE_COUNT] if by_rank else []
     return max(nearest, key=lambda info: blake2s(segment_id + info.process_id.to_bytes(5)).digest(), default=None)

@@ -10,6 +10,7 @@ from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, ProcessId, b
 from nobleflow.streams.config import MAX_SEGMENT_DURATION_SECONDS
 from nobleflow.streams.followers import select_follower_pairs
 from nobleflow.streams.records import Intent
+from nobleflow.streams.redundancy import VACATE_AFTER_SECONDS, has_been_absent
 from nobleflow.streams.segments import Segment, SegmentTable
 
 MAX_OPEN_SEGMENTS = 4
@@ -79,7 +80,10 @@ class SegmentAllocator:
         if opened is None or not opened.segment.accepts_streams:
             followers = self._follower_pairs[pair_index]
             unix_time = self._table.context.ledger.get_receipt_time()
-            segment = self._table.get_segment(self._table.journal.open_segment(followers, unix_time))
+            third = self._membership.get_peer(followers[1].process_id)
+            has_vacancy = third is None or third.is_retired or has_been_absent(third, now, VACATE_AFTER_SECONDS)
+            segment_id = self._table.journal.open_segment(followers, unix_time, has_vacancy=has_vacancy)
+            segment = self._table.get_segment(segment_id)
             segment.start_accepting_streams()
             # A sealed segment costs an entry in every tick until its last stream ends, so seal at most two per period.
             duration_seconds = self._table.context.config.segment_duration_seconds * max(open_count / 2, 1)

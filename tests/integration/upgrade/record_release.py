@@ -98,14 +98,20 @@ class Recorder:
         assert (await self.streams["closed-abandoned"].wait_for_end())["reason"] == "abandoned"
 
     async def record_member_changes(self):
-        """A drain while a router is down removes that router from the stream's segment, and its return adds it."""
+        """A drain while a router is down removes that router from the stream's segment, and its return adds it.
+
+        Since 0.3.0, that takes a drain of both other routers.
+        """
         cluster = self.probe.cluster
         stream = await self.start_native("open-after-member-changes", OPEN_MAX_TOKENS)
         await stream.disconnect()
         await cluster.kill(cluster.routers[2:])
-        cluster.routers[1].send_signal(signal.SIGTERM)
-        await cluster.routers[1].wait_for_exit()
-        for router in cluster.routers[1:]:
+        drained_routers = cluster.routers[1:2] if sys.argv[1] == "0.2.0" else cluster.routers[:2]
+        for router in drained_routers:
+            router.send_signal(signal.SIGTERM)
+        for router in drained_routers:
+            await router.wait_for_exit()
+        for router in (*drained_routers, cluster.routers[2]):
             await cluster.restart(router)
         await cluster.wait_until_ready(cluster.routers)
         await self.probe.wait_for_segment_phase(stream, "active")

@@ -224,6 +224,9 @@ class RouterProcess:
     def save_members(self, members):
         self.router.saved_members = members
 
+    def save_forgotten_addresses(self, addresses):
+        pass
+
     def _check_timeouts(self):
         self.machine.call_later(TIMER_INTERVAL_SECONDS, self._check_timeouts)
         self.core.check_timeouts()

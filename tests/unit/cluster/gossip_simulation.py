@@ -29,6 +29,7 @@ class SimulatedProcess:
             info=info,
             seeds=cluster.seeds,
             saved_members=cluster.saved_members.get(info.peer_address, []),
+            forgotten_addresses=cluster.forgotten_addresses.get(info.peer_address),
             retention_seconds=RETENTION_SECONDS,
             clock=self,
             random=cluster.random,
@@ -56,6 +57,9 @@ class SimulatedProcess:
 
     def save_members(self, members: list[ProcessInfo]) -> None:
         self.cluster.saved_members[self.info.peer_address] = members
+
+    def save_forgotten_addresses(self, addresses: dict[str, str]) -> None:
+        self.cluster.forgotten_addresses[self.info.peer_address] = addresses
 
     def list_router_ids(self, *, is_alive: bool) -> set[str]:
         return {peer.info.router_id for peer in self.membership.list_peers() if peer.is_alive == is_alive}
@@ -85,6 +89,7 @@ class GossipCluster(EventQueue):
         self.isolated_router_ids: set[str] = set()
         self.cut_links: list[set[SimulatedProcess]] = []
         self.processes: dict[str, SimulatedProcess] = {}
+        self.forgotten_addresses: dict[str, dict[str, str]] = {}
         self.saved_members: dict[str, list[ProcessInfo]] = {}
         for router_index, process_index in itertools.product(range(router_count), range(processes_per_router)):
             self.start_process(f"r{router_index}", process_index)

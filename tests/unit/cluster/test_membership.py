@@ -218,12 +218,35 @@ def test_process_that_loses_its_gossip_links_sees_all_peers_and_is_seen_by_them(
         assert cluster.is_converged()
 
 
-def test_sides_that_have_forgotten_each_other_merge_without_seeds() -> None:
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_sides_that_have_forgotten_each_other_merge_without_seeds(is_restarted: bool) -> None:
     cluster = start_converged_cluster(8)
     del cluster.processes["r0:0"], cluster.processes["r1:0"]
     cluster.isolated_router_ids = {"r2", "r3", "r4"}
     cluster.advance_time(RETENTION_SECONDS + 5)
     assert len(cluster.processes["r2:0"].membership.list_peers()) == 2
+    for index in range(2, 8) if is_restarted else ():
+        cluster.start_process(f"r{index}")
     cluster.isolated_router_ids = set()
     cluster.advance_time(10)
     assert cluster.is_converged()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replacement_gets_its_id_back_from_the_boot_that_it_superseded(is_restarted: bool) -> None:
+    cluster = start_converged_cluster(3)
+    *peers, superseded = cluster.processes.values()
+    cluster.cut_links = [{superseded, peer} for peer in peers]
+    cluster.advance_time(4)
+    replacement = cluster.start_process("r2", host="other")
+    cluster.advance_time(4)
+    cluster.cut_links = [{replacement, peer} for peer in peers]
+    cluster.advance_time(4)
+    cluster.cut_links = []
+    if is_restarted:
+        replacement = cluster.start_process("r2", host="other")
+    cluster.advance_time(4)
+
+    for peer in peers:
+        member = peer.membership.get_peer(replacement.info.process_id)
+        assert member is not None and member.info == replacement.info and member.is_alive

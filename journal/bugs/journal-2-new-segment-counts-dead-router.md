@@ -1,0 +1,26 @@
+# journal-2: new segments counted on a router that had long been dead
+
+## Found
+journal-2, by an independent tester of the journal (a model).
+
+## How it showed
+With two routers left for minutes, a crash just after a segment's opening stranded its streams. After a restart of the
+opener, the window was 30 s.
+
+## Cause
+Every segment began with three voters, and the timer for a removal began again at each boot.
+
+## Fix
+If the third router is retired, or has been absent for 30 s, a segment begins in generation 1, with two voters. No other
+process knows generation 0, so the opener can decide that alone. The absence is the age of the gossip's last heartbeat,
+which a restarted process learns from its peer.
+
+## Other attempts, and limits
+Proposing the removal as the first entry would have left a window of one round trip. If both remaining routers are down
+together, the 30 s begin again, as after any start of a whole cluster.
+
+## Test
+`tests/simulation/test_graceful_exits.py`: `test_new_segment_does_not_count_on_a_router_that_has_long_been_down`.
+
+## Cost
+Not measured.

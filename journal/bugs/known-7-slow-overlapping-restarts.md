@@ -1,0 +1,31 @@
+# known-7: overlapping graceful restarts of over 10 s stranded streams
+
+Status: open
+
+## Found
+known-7, from the known issues of release 0.3.0; reproduced by an independent tester (a model).
+
+## How it showed
+With one of three routers dead and the second rebooting, the third exited with 0 after 10 s. The streams then waited for the
+dead one.
+
+## Cause
+The wait for the other restart had its own limit, after which the drain counted as complete.
+
+## Fix
+A drain is complete only when its exit is safe ([the rule](../graceful-exits.md)). The leader now waits for all of
+`drain_timeout_seconds`, and then exits with 1.
+
+## Other attempts, and limits
+Partly fixed. After that timeout the streams still wait for the third router. If the third was itself stopped gracefully,
+the overlap looks like a shutdown of the cluster, and the limit stays 10 s with exit code 0.
+
+Records of a clean stop on both disks would remove both limits, but are unsafe as they stand: a member that cannot write may
+vote, restart, and show its record again, while the other returns from a backup. Refusing such votes would stop segments
+that advance today.
+
+## Test
+`tests/simulation/test_graceful_exits.py`: `test_leader_waits_for_a_slow_restart_of_its_only_follower`.
+
+## Cost
+Stopping the last router of a cluster that has just lost one takes `drain_timeout_seconds` while streams are open.

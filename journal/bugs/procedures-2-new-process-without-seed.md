@@ -1,0 +1,19 @@
+# procedures-2: added processes never joined after the seed's removal
+
+## Found
+procedures-2, by an independent tester of the journal under operators' procedures (a model).
+
+## How it showed
+After `processes` was raised, the new process stayed alone, and its router failed `/readyz`.
+
+## Cause
+It knew only `seeds` and its own, empty, file of members.
+
+## Fix
+Every process also dials process 0 of its router.
+
+## Test
+`tests/integration/test_router_removal.py`: `test_new_process_joins_through_its_sibling_if_no_seed_runs`.
+
+## Cost
+Not measured.

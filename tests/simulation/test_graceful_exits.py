@@ -1,0 +1,126 @@
+"""With one of three routers lost, no exit that the drain allows strands a stream, and neither does a late crash."""
+
+import pytest
+
+from nobleflow.cluster.interface import ProcessLoad
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.router.retirement import RetiringMembership
+from tests.simulation.test_router_loss_scenarios import assert_progress, get_generation, start_stream
+
+
+def can_exit(router):
+    core = router.processes[0].core
+    core.start_drain()
+    return core.is_drained() and core.resign()
+
+
+def stop_gracefully(cluster, router):
+    cluster.run_until(lambda: can_exit(router), 30, step_seconds=0.02)
+    cluster.advance_time(0.1)
+    router.kill()
+
+
+def start_stream_on_two_routers():
+    cluster, client, (leader, follower, lost) = start_stream(3)
+    client.disconnect()
+    cluster.lose_router(lost, is_power_loss=True)
+    cluster.advance_time(3)
+    return cluster, client, leader, follower
+
+
+def assert_resumption(cluster, client, router):
+    client.connect(router)
+    assert_progress(cluster, client)
+
+
+def test_leader_waits_for_a_slow_restart_of_its_only_follower():
+    cluster, client, leader, follower = start_stream_on_two_routers()
+    stop_gracefully(cluster, follower)
+    cluster.events.schedule(20, follower.start)
+    stop_gracefully(cluster, leader)
+    leader.start()
+    assert_resumption(cluster, client, leader)
+
+
+@pytest.mark.parametrize("restart_seconds", [2 + step / 100 for step in range(0, 30, 5)])
+def test_leader_does_not_exit_during_the_election_of_its_successor(restart_seconds):
+    cluster, client, leader, follower = start_stream_on_two_routers()
+    stop_gracefully(cluster, follower)
+    cluster.events.schedule(restart_seconds, follower.start)
+    journal = leader.processes[0].core.journal
+    cluster.run_until(lambda: can_exit(leader), 30, step_seconds=0.001)
+
+    assert journal.get_leader(parse_receipt(client.receipt).segment_id) == follower.processes[0].info.process_id
+    leader.kill()
+    leader.start()
+    assert_resumption(cluster, client, leader)
+
+
+def test_boot_that_is_stopped_at_once_recovers_before_it_exits():
+    cluster, client, leader, follower = start_stream_on_two_routers()
+    stop_gracefully(cluster, follower)
+    cluster.network.blocked_links.append((leader.router_id, follower.router_id))
+    cluster.events.schedule(0.5, cluster.network.blocked_links.clear)
+    follower.start()
+    stop_gracefully(cluster, follower)
+    follower.start()
+    assert_resumption(cluster, client, leader)
+
+
+@pytest.mark.parametrize("fault_seconds", [0.6, 2.5, 12])
+@pytest.mark.parametrize("fault", ["pause", "packet loss"])
+def test_follower_waits_until_the_leader_has_its_resignation(fault, fault_seconds):
+    cluster, client, leader, follower = start_stream_on_two_routers()
+    core = follower.processes[0].core
+    core.start_drain()
+    cluster.run_until(core.is_drained)
+    if fault == "pause":
+        leader.pause()
+        cluster.events.schedule(fault_seconds, leader.resume)
+    else:
+        cluster.network.blocked_links.append((follower.router_id, leader.router_id))
+        cluster.events.schedule(fault_seconds, cluster.network.blocked_links.clear)
+    stop_gracefully(cluster, follower)
+    follower.start()
+    assert_resumption(cluster, client, leader)
+
+
+def test_own_resignation_does_not_count_as_a_repair_that_the_drain_awaits():
+    cluster, _, (_, follower, _) = start_stream(3)
+    cluster.run_until(lambda: can_exit(follower))
+    cluster.advance_time(1)
+    assert can_exit(follower)
+
+
+def test_healthy_cluster_stops_without_a_timeout():
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    for router in members:
+        stop_gracefully(cluster, router)
+
+
+@pytest.mark.parametrize("is_opener_restarted", [False, True])
+def test_new_segment_does_not_count_on_a_router_that_has_long_been_down(is_opener_restarted):
+    cluster, _, opener, follower = start_stream_on_two_routers()
+    cluster.advance_time(30)
+    if is_opener_restarted:
+        stop_gracefully(cluster, opener)
+        opener.start()
+        cluster.advance_time(5)
+    cluster.add_worker(router=opener, decode_tokens_per_second=10)
+    cluster.advance_time(2)
+    client = cluster.open_stream(router=opener, answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: client.receipt, step_seconds=0.001)
+    follower.kill()
+    follower.start()
+    assert_progress(cluster, client)
+
+
+def test_extra_process_does_not_keep_a_lost_router_as_a_voter():
+    cluster, client, (_, follower, lost) = start_stream(3)
+    [process] = follower.processes
+    process.core._membership = RetiringMembership(process._membership)
+    process._membership.publish_load(ProcessLoad())
+    cluster.lose_router(lost)
+    cluster.advance_time(35)
+    assert get_generation(cluster, client) == 1
