@@ -21,9 +21,20 @@ A holder may have missed a deletion after a restart, after a stall of 2 s, or if
 each other. It then asks them, and keeps serving. If one of them started on an empty disk, the copy is *suspended*: it is
 not served until another intact holder, or every holder, has answered.
 
+## The ledger decides what the holders cannot
+A and B confirm a deletion while C is down. B crashes, A returns from a backup, and C returns. To A and C that is the same as
+a run without the deletion, in which they must serve (replicas-2). So no rule among the holders is both safe and available.
+
+Unless every holder has stored a deletion, it is confirmed only once the ledger has recorded it. A holder that may have
+missed one is *stale* until all other holders have answered, or one that is not stale. Meanwhile it asks the ledger before
+each read, and erases what the ledger lists. The record is a row of `fences`, so the schema is unchanged.
+
+| Option | Verdict |
+|---|---|
+| A stale holder serves nothing | Two restarted routers would wait for the third, even a drained one. |
+| A deletion waits for all holders | No deletion while one router is down. |
+| Send deletions to all routers, like revocations | Clients could grow every router's memory without a bound. |
+
 ## What remains
-- A holder that reaches no other still serves what was deleted in its absence. So do new holders that copy from it, if both
-  holders of the deletion are down.
-- A disk that is restored from an old image looks verified. With the second holder down, it undoes the deletion until that returns.
-- An emptied disk that restarts again before it hears of the segment no longer reports the loss.
+- A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

@@ -14,6 +14,8 @@ A holder served and supplied its items without having heard from a holder that h
 A holder that was absent asks the others. If one has lost its copy, both wait for the third ([design and
 limits](../erasure-recovery.md)). `status` calls the segment unavailable meanwhile, so `drain` of B fails.
 
+That left the cases in which no holder sees a loss. The fix of [replicas-4](replicas-4-deletion-lost-with-old-disk.md) covers them.
+
 ## Test
 `tests/simulation/test_journal_erasures.py`: `test_holders_wait_for_the_only_disk_that_may_have_a_deletion`.
 

@@ -13,7 +13,8 @@ The fix of durability-5 took every missing copy for a lost one.
 A process reports a loss only if it started on an empty disk or with a damaged catalog.
 
 ## Other attempts, and limits
-An emptied disk that restarts again before it hears of the segment reports no loss.
+An emptied disk that restarts again before it hears of the segment reports no loss. Since
+[replicas-4](replicas-4-deletion-lost-with-old-disk.md), the ledger covers that.
 
 ## Test
 `tests/simulation/test_journal_erasures.py`: `test_member_that_missed_a_whole_segment_is_no_lost_disk`.

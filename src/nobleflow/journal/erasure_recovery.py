@@ -2,6 +2,9 @@
 
 Two holders store each deletion, so a holder that was absent learns it from either of the others. That fails if one of
 them has lost its disk. The copy is then suspended until another intact holder, or every holder, has answered.
+
+An old disk looks intact. So a copy stays possibly stale until every holder, or one that is not stale, has answered.
+Its reads meanwhile ask the ledger, which records each deletion that a holder has missed.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -39,6 +42,8 @@ class ErasureRecovery:
         self._unverified_ids = store.catalog.unverified_ids
         self._awaited_ids = {key: set(self._list_peers(key)) for key in (*replicas, *store.catalog.markers)}
         """For each segment whose deletions this process may have missed, the holders that have not answered since."""
+        self._stale_ids = {key: set(peer_ids) for key, peer_ids in self._awaited_ids.items()}
+        """The same, but the answer of a holder that was absent too does not stand for the others."""
         self._alive_ids: set[ProcessId] = set()
         self._failure_times: dict[ProcessId, float] = {}
         self._checked_at = clock.monotonic()
@@ -48,15 +53,22 @@ class ErasureRecovery:
         self._detect_stall()
         new_ids = sorted(self._unverified_ids.keys() - self._awaited_ids.keys()) if self._unverified_ids else []
         self._awaited_ids.update({key: set(self._list_peers(key)) for key in new_ids})
+        self._stale_ids.update({key: set(self._list_peers(key)) for key in new_ids})
         if self._context.clock.now >= self._query_time:
             self._query_time = self._context.clock.now + QUERY_INTERVAL_SECONDS
             self._update_alive_peers(set(self._list_alive_peers()))
             self._awaited_ids = {key: value for key, value in self._awaited_ids.items() if self._has_copy(key)}
             for segment_id in self._unverified_ids.keys() - self._awaited_ids.keys():
                 self.accept_copy(segment_id)
-            self._send_queries(self._awaited_ids)
+            self._stale_ids = {key: value for key, value in self._stale_ids.items() if self._has_copy(key)}
+            stale_ids = (key for key, peer_ids in self._stale_ids.items() if not peer_ids.isdisjoint(self._alive_ids))
+            self._send_queries(dict.fromkeys((*self._awaited_ids, *stale_ids)))
         else:
             self._send_queries(new_ids)
+
+    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
+        self._detect_stall()
+        return segment_id in self._stale_ids
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""
@@ -72,15 +84,22 @@ class ErasureRecovery:
                 continue
             self._check_loss(sender, segment_id, trust)
             reply.segments.append((segment_id, self._get_trust(segment_id), self._store.get_erasures(segment_id)))
+        reply.stale_ids = [key for key, trust, _ in reply.segments if trust != "verified" or key in self._stale_ids]
         self._context.send_message(sender, reply)
 
     def receive_reply(self, sender: ProcessId, reply: ErasureReply) -> None:
         if reply.querier_boot_id != self._context.member.boot_id:
             return
+        sender_stale_ids = set(reply.stale_ids)
         for segment_id, trust, erasures in reply.segments:
+            if self._has_copy(segment_id):
+                self._store.add_erasures(segment_id, erasures)
+            if (silent_ids := self._stale_ids.get(segment_id)) is not None:
+                silent_ids.discard(sender)
+                if segment_id not in sender_stale_ids or silent_ids.isdisjoint(self._list_peers(segment_id)):
+                    del self._stale_ids[segment_id]
             if (awaited_ids := self._awaited_ids.get(segment_id)) is None:
                 continue
-            self._store.add_erasures(segment_id, erasures)
             are_both_intact = trust == "suspended" and self._get_trust(segment_id) in ("verified", "suspended")
             is_last_answer = awaited_ids.intersection(self._list_peers(segment_id)) <= {sender}
             if trust == "verified" or are_both_intact or is_last_answer:
@@ -113,6 +132,7 @@ class ErasureRecovery:
             }
             if len(silent_ids) > 1:
                 self._awaited_ids.setdefault(segment_id, set()).update(silent_ids)
+                self._stale_ids.setdefault(segment_id, set()).update(silent_ids)
 
     def _send_queries(self, segment_ids: Iterable[SegmentId]) -> None:
         segments_by_peer: dict[ProcessId, list[tuple[SegmentId, CopyTrust]]] = {}

@@ -107,6 +107,12 @@ class JournalPort(Protocol):
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         """Erase the item on all holders, also if it is written later. Return whether two routers have stored that."""
 
+    def is_deleted_everywhere(self, segment_id: SegmentId, item_index: int) -> bool:
+        """Return whether every holder has stored the item's deletion."""
+
+    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
+        """Return whether this process has been absent, and has not yet heard enough holders to know what it missed."""
+
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 
     def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...

@@ -267,6 +267,12 @@ class Journal:
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         return self._eraser.delete_item(segment_id, item_index)
 
+    def is_deleted_everywhere(self, segment_id: SegmentId, item_index: int) -> bool:
+        return self._eraser.is_deleted_everywhere(segment_id, item_index)
+
+    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
+        return self._erasure_recovery.may_lack_deletions(segment_id)
+
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
         if segment_id in self._store.catalog.unverified_ids:
             return "recovering"

@@ -252,6 +252,8 @@ class ErasureQuery(msgspec.Struct, array_like=True, gc=False, tag="jeq"):
 class ErasureReply(msgspec.Struct, array_like=True, gc=False, tag="jer"):
     querier_boot_id: int
     segments: list[tuple[SegmentIdField, CopyTrust, Erasures]]
+    stale_ids: list[SegmentIdField] = []
+    """Those of `segments` whose deletions the sender may have missed too."""
 
 
 JournalMessage = (

@@ -16,6 +16,7 @@ from nobleflow.protocol.ledger import (
     MAX_UNIX_SECONDS,
     CountResult,
     CreateWallets,
+    DeletionOperation,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -132,6 +133,9 @@ class LedgerClient:
         self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
+        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
+
+    def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def get_receipt_time(self) -> float:

@@ -42,6 +42,11 @@ def format_release_subject(wallet_id: str) -> str:
     return f"release:{wallet_id}"
 
 
+def format_deletion_subject(receipt: str) -> str:
+    """Its fence stops a stale copy of the stream from being served. See journal/erasure-recovery.md."""
+    return f"deletion:{receipt}"
+
+
 def list_fence_subjects(operation: FencedOperation) -> list[str]:
     subject = format_fence_subject(operation)
     if isinstance(operation, Refund):

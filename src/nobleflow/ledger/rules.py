@@ -8,7 +8,13 @@ from collections.abc import Iterable
 from typing import assert_never
 
 from nobleflow.ledger.expiry_rules import record_partition_write
-from nobleflow.ledger.fence_rules import apply_unless_fenced, format_release_subject, list_fence_subjects, raise_fence
+from nobleflow.ledger.fence_rules import (
+    apply_unless_fenced,
+    format_deletion_subject,
+    format_release_subject,
+    list_fence_subjects,
+    raise_fence,
+)
 from nobleflow.ledger.revocation_rules import (
     collect_credential_keys,
     find_revocations,
@@ -34,6 +40,7 @@ from nobleflow.ledger.transfer_rules import (
 )
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
+    CountDeletions,
     CountResult,
     CreateWallets,
     Deposit,
@@ -47,6 +54,7 @@ from nobleflow.protocol.ledger import (
     OperationError,
     ReceiptInfo,
     ReceiptList,
+    RecordDeletion,
     Refund,
     RefundReceipt,
     ReissueCredential,
@@ -108,6 +116,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
             case ReissueCredential():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
                 keys.revocation_subjects.add(format_reissue_subject(operation))
+            case RecordDeletion() | CountDeletions():
+                keys.fence_subjects.add(format_deletion_subject(operation.receipt))
             case ReleaseSegment():
                 keys.segment_ids.add(operation.segment_id)
                 keys.revocation_subjects.add(format_segment_subject(operation.segment_id))
@@ -151,6 +161,11 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return revoke_subject(state, format_worker_subject(operation.worker_id))
         case ReissueCredential():
             return reissue_credential(state, operation)
+        case RecordDeletion():
+            raise_fence(state, format_deletion_subject(operation.receipt))
+            return CountResult(1)
+        case CountDeletions():
+            return CountResult(int(format_deletion_subject(operation.receipt) in state.fences))
         case ReleaseSegment():
             return _release_segment(state, operation.segment_id)
         case ReleaseReceipt():

@@ -372,6 +372,21 @@ class GetRevocations(Operation[Revocations], tag="get_revocations"):
     worker_ids: IdentifierList
 
 
+class RecordDeletion(Operation[CountResult], tag="record_deletion"):
+    """Record that a stream was deleted while a holder of its segment was absent. The count is 1."""
+
+    receipt: Receipt
+
+
+class CountDeletions(Operation[CountResult], tag="count_deletions"):
+    """The count is 1 if `RecordDeletion` was applied to `receipt`, and otherwise 0."""
+
+    receipt: Receipt
+
+
+DeletionOperation = RecordDeletion | CountDeletions
+
+
 class ReleaseSegment(Operation[CountResult], tag="release_segment"):
     """Settle every open reservation of the segment with no charge, and refuse its later reservations."""
 
@@ -423,6 +438,7 @@ TransactionOperation = (
     | FencedOperation
     | ReissueCredential
     | RevokeWorker
+    | DeletionOperation
     | ReleaseSegment
     | ReleaseReceipt
 )
@@ -485,6 +501,8 @@ class LedgerPort(Protocol):
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None: ...
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None: ...
+
+    def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None: ...
 
     def get_receipt_time(self) -> float:
         """Return Unix seconds on the ledger's clock, or on the local one until the ledger has answered."""

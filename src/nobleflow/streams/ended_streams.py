@@ -6,6 +6,7 @@ from functools import cache, partial
 import msgspec
 
 from nobleflow.protocol.identifiers import ProcessId, StreamKey, parse_receipt
+from nobleflow.protocol.ledger import CountDeletions, CountResult, DeletionOperation, RecordDeletion
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.streams.messages import Query, QueryResult, Refusal, ReleaseReader, Subscribe
 from nobleflow.streams.segments import SegmentTable
@@ -28,6 +29,8 @@ class EndedStreams:
         """The least recently used first. A long backlog is read in many parts, and items never change."""
         self._waiting_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
         """By the archive item that is being read for them."""
+        self._ledger_requests: dict[tuple[StreamKey, bool], dict[tuple[ProcessId, int], _Request]] = {}
+        """By the stream whose deletion the ledger is recording (True) or looking up (False) for them."""
 
     def can_answer(self, receipt: str) -> bool:
         key = parse_receipt(receipt)
@@ -38,7 +41,7 @@ class EndedStreams:
     def is_deleted(self, receipt: str) -> bool:
         return self._table.journal.get_item_state(*parse_receipt(receipt)) == "deleted"
 
-    def answer_request(self, process_id: ProcessId, request: _Request) -> None:
+    def answer_request(self, process_id: ProcessId, request: _Request, *, has_asked_ledger: bool = False) -> None:
         key, journal, send = parse_receipt(request.receipt), self._table.journal, self._context.outbox.send
         item_state = journal.get_item_state(*key)
         if item_state == "expired" or (item_state == "deleted" and is_internal_query(request)):
@@ -51,14 +54,20 @@ class EndedStreams:
             message = "the request of this receipt was withdrawn before its acceptance"
             send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
         elif item_state == "deleted":
-            if not is_deletion(request) or journal.delete_archive_item(*key):
+            if is_deletion(request) and not journal.delete_archive_item(*key):
+                return
+            if not is_deletion(request) or has_asked_ledger or journal.is_deleted_everywhere(*key):
                 send(process_id, build_not_found(request))
+            else:
+                self._call_ledger(RecordDeletion(request.receipt), process_id, request)
         elif not self.can_answer(request.receipt):
             self._table.record_search(request.receipt, process_id)
             self._release_local_reader(process_id, request)
             is_leaderless = journal.get_phase(key.segment_id) == "active" and journal.get_leader(key.segment_id) is None
             if is_leaderless and isinstance(request, Subscribe) and request.needs_info:
                 send(process_id, ReleaseReader(request.reader_id, is_leaderless=True))
+        elif journal.may_lack_deletions(key.segment_id) and not (has_asked_ledger or is_deletion(request)):
+            self._call_ledger(CountDeletions(request.receipt), process_id, request)
         elif (state := self._get_ended_state(key)) is not None:
             self._send_answer(
                 process_id, request, (state.build_summary(includes_prompt=True), state.token_log.get_view)
@@ -72,6 +81,22 @@ class EndedStreams:
     def _is_rejected(self, key: StreamKey) -> bool:
         segment = self._table.segments.get(key.segment_id)
         return segment is not None and key.stream_index in segment.rejected_indexes
+
+    def _call_ledger(self, operation: DeletionOperation, process_id: ProcessId, request: _Request) -> None:
+        """The ledger has the deletions that a holder has missed. See journal/erasure-recovery.md."""
+        key = parse_receipt(request.receipt)
+        call_key = key, isinstance(operation, RecordDeletion)
+
+        def receive_result(result: CountResult) -> None:
+            if result.count:
+                self._table.journal.delete_archive_item(*key)
+            for (asker_id, _), waiting_request in self._ledger_requests.pop(call_key).items():
+                self.answer_request(asker_id, waiting_request, has_asked_ledger=True)
+
+        if call_key not in self._ledger_requests:
+            self._context.ledger.submit_deletion(operation, receive_result)
+        self._ledger_requests.setdefault(call_key, {})[process_id, _get_request_id(request)] = request
+        self._release_local_reader(process_id, request)
 
     def _is_serving(self, key: StreamKey) -> bool:
         return self._table.journal.get_phase(key.segment_id) in ("active", "closed")

@@ -10,6 +10,7 @@ from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_CREDITS,
     Audit,
+    CountDeletions,
     CreateWallets,
     Deposit,
     FindIdempotencyKey,
@@ -17,6 +18,7 @@ from nobleflow.protocol.ledger import (
     ListReceipts,
     ListSelfDealing,
     ReceiptInfo,
+    RecordDeletion,
     ReleaseSegment,
     ReserveResult,
     RevokeKey,
@@ -214,6 +216,13 @@ async def test_invalid_operations_fail_alone(ledger):
     assert (missing.code, valid.status) == ("not_found", "reserved")
     report = await ledger.execute(Audit())
     assert (report.wallet_count, report.deposits, report.reserved, report.violations) == (1, 100, 10, [])
+
+
+async def test_deletion_is_recorded_for_its_receipt_only(ledger):
+    deleted, kept = build_reserve().receipt, build_reserve().receipt
+    for _ in range(2):
+        assert (await ledger.execute(RecordDeletion(deleted))).count == 1
+    assert [(await ledger.execute(CountDeletions(receipt))).count for receipt in (deleted, kept)] == [1, 0]
 
 
 async def test_released_segment_frees_its_reservations_and_refuses_late_ones(ledger):
