@@ -1,5 +1,7 @@
 # consensus-1: replaced members elected a second leader
 
+Status: open
+
 Found by the independent tester of replication (a model).
 
 ## How it showed
@@ -21,7 +23,12 @@ processes, and finds two leaders in 13 steps without the rule. Four processes di
 simulator covers the replacement of all three members.
 
 ## Cost and limits
-Partly fixed: backups restored on former members look to them like a plain restart, so they still count as old disks.
+Partly fixed: backups restored on former members still count as old disks. No rule among the routers can change that. Take
+backups of A, B and C at one instant, replace all three, and start the backups where they reach only each other. Their disks
+and messages are those of a power failure at that instant, after which they must advance.
+
+Only an arbiter could tell the two apart. With the ledger as one, every change of members and every election after a restart
+would wait for it, and a restored ledger would be the same problem again. That was not built.
 
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).

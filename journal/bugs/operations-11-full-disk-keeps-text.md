@@ -1,5 +1,7 @@
 # operations-11: a full disk kept a deleted prompt
 
+Status: open
+
 ## Found
 operations-11, by an independent tester of the operators' tools (a model).
 
@@ -26,3 +28,8 @@ A log file stays while another open segment needs it. A copy-on-write file syste
 ## Cost
 After a restart on the full disk, the router logs the overwritten items as corrupt, and fetches the segment from its
 peers.
+
+## What remains
+On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
+with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum. Dropping
+that log would be the loss of a second disk. Overwriting single records in place was not attempted.

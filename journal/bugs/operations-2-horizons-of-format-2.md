@@ -1,5 +1,7 @@
 # operations-2: an expired stream was revived after the upgrade from 0.2.0
 
+Status: open
+
 ## Found
 operations-2, by an independent tester of the operators' tools (a model).
 
@@ -20,6 +22,10 @@ peers, because a refusal is evidence only from a disk that would otherwise have 
 
 So a horizon is lost with its disk, and those that 0.3.0 discarded cannot be recovered. A router that has been absent
 since 0.2.0 must then be wiped.
+
+The journal cannot do better. Its peers then hold nothing about the segment, as they do for one that they lost with their
+disks or never heard of, which they must recover from that copy. The segment's time cannot decide, because no promise may
+depend on a date, and a stream can stay open for any time.
 
 ## Test
 `tests/simulation/test_journal_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and

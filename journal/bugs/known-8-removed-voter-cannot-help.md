@@ -1,0 +1,24 @@
+# known-8: two of three routers wait if the leader fails before a removed one is added again
+
+Status: open
+
+## Found
+known-8, from the known issues of release 0.3.0; reproduced by an independent tester (a model).
+
+## How it showed
+C was paused for 35 s and removed. The leader A was killed, and C resumed. B and C answered 503 until A returned.
+
+## Cause
+Only a quorum of {A, B} can add C again.
+
+## Fix
+None is possible among the routers, while A and B must survive a crash of B without C. Suppose that B and C advance without
+A, in whatever role C has, a witness included. They commit an entry, C is cut off again, and B returns with its earlier
+disk. To A and B that is a plain crash of B, so they advance, and lose the entry with one lost disk.
+
+## Other attempts, and limits
+[The other options](../segment-progress.md#removing-a-voter-without-a-replacement) only move the wait, or need the ledger as
+an arbiter.
+
+## Test
+The model's weakening `last_voter_adds_members` is the attempt, and finds two configurations in one generation in 13 steps.
