@@ -10,8 +10,8 @@ One flipped bit also hid the records of segments that were opened later. With on
 The scan ended at the header, because a search for the next one could find a header forged in a prompt.
 
 ## Fix
-Every write starts with a marker that holds 27 secret random bytes. The scan continues at the next marker, also after a
-zeroed header, so the damage ends with its own write.
+A write gets a marker with 27 secret random bytes when it turns to another segment, or after 4 KiB. The scan continues at the
+next marker, also after a zeroed header, so the damage stays within the segments of its own write.
 
 ## Other attempts, and limits
 Correcting single bits through the checksum would not cover a bad sector. Files of earlier formats have no markers, and
@@ -21,4 +21,4 @@ neither has a directory in which the first record of every log file is damaged.
 `tests/simulation/test_journal_scrubbing.py`: `test_corrupt_record_header_does_not_hide_later_writes`.
 
 ## Cost
-63 bytes for each write of the log, and a start reads each log file to its end. Time not measured.
+Up to 63 bytes for each write of the log, and a start reads each log file to its end. Time not measured.

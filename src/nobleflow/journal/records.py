@@ -14,7 +14,7 @@ STATE_RECORD_KIND = 0
 """A member's term and configuration, and the segment's header. The other kinds are those of `EntryKind`."""
 
 MARKER_RECORD_KIND = 255
-"""Starts each write. Its segment id is random and secret, so no payload can contain it."""
+"""A scan continues here after a damaged header. Its segment id is random and secret, so no payload can contain it."""
 
 _MAGIC = b"NOBLEJNL"
 _CHECKSUM = struct.Struct("<I")

@@ -22,6 +22,7 @@ from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 
 MAX_FILE_AGE_SECONDS = 10.0
 SCAN_BUFFER_BYTES = 1 << 20
+MARKER_INTERVAL_BYTES = 4096
 
 Position = int
 """The file number in the high bits and the offset in the low bits. Later records have greater positions."""
@@ -77,7 +78,9 @@ class WriteAheadLog:
         }
         self._old_file_numbers = list(self._files)
         self._marker = self._read_marker()
-        self._needs_marker = True
+        self._can_mark = True
+        """The present write has no marker yet."""
+        self._last_segment_id = b""
         self.unwritten_bytes = 0
         self._submitted_bytes = 0
         self._chunks: list[bytes] = []
@@ -105,7 +108,7 @@ class WriteAheadLog:
                     yield position, record
 
     def _scan_file(self, data: _FileScanner) -> Iterator[tuple[int, Record | None]]:
-        """A corrupt or zeroed header hides only the rest of its write."""
+        """A corrupt or zeroed header hides only the records before the next marker."""
         start_offset = FILE_HEADER_BYTES
         while True:
             offset, is_intact = start_offset, True
@@ -128,19 +131,24 @@ class WriteAheadLog:
 
     def append_record(self, record: Record) -> Position:
         size_bytes = RECORD_HEADER_BYTES + len(record.payload)
-        end_offset = self._file.size_bytes + self._needs_marker * len(self._marker) + size_bytes
+        end_offset = self._file.size_bytes + len(self._marker) + size_bytes
         if end_offset > self._file_bytes and self._file.size_bytes > FILE_HEADER_BYTES:
             self._start_file()
-        if self._needs_marker:
-            self._needs_marker = False
-            self._chunks.append(self._marker)
-            self._file.size_bytes += len(self._marker)
+        self._append_marker(record.segment_id)
         position = self._file.last_positions[record.segment_id] = self.get_end_position()
         self._chunks += encode_record_header(record), record.payload
         self._file.size_bytes += size_bytes
         self.unwritten_bytes += size_bytes
         self._dirty_segment_ids[record.segment_id] = None
         return position
+
+    def _append_marker(self, segment_id: SegmentId) -> None:
+        """A write needs none while it continues one segment, whose entries are useless without the damaged one."""
+        is_switch, self._last_segment_id = segment_id != self._last_segment_id, segment_id
+        if self._can_mark and (is_switch or self._file.size_bytes >= self._marker_due_offset):
+            self._can_mark, self._marker_due_offset = False, self._file.size_bytes + MARKER_INTERVAL_BYTES
+            self._chunks.append(self._marker)
+            self._file.size_bytes += len(self._marker)
 
     def get_end_position(self) -> Position:
         return self._file_number << _OFFSET_BITS | self._file.size_bytes
@@ -200,13 +208,14 @@ class WriteAheadLog:
     def _start_file(self) -> None:
         self._collect_chunks()
         self._file_number += 1
+        self._marker_due_offset = 0
         self._file_start_time = self._clock.now
         self._file: _LogFile = _LogFile(FILE_HEADER_BYTES)
         self._files[self._file_number] = self._file
         self._chunks.append(encode_file_header())
 
     def _collect_chunks(self) -> None:
-        self._needs_marker = True
+        self._can_mark = True
         if self._chunks:
             data = b"".join(self._chunks)
             offset = self._file.size_bytes - len(data)
