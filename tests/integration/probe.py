@@ -278,7 +278,9 @@ class Probe:
             assignments = await self.list_assignments(stream)
             assert [epoch for epoch, _, _ in assignments] == list(range(1, len(assignments) + 1))
             is_paid = end["event"] == "done" and assignments
-            payee, amount = (assignments[-1][1], end["token_count"] - assignments[-1][2]) if is_paid else (None, 0)
+            payee = assignments[-1][1] if is_paid else None
+            # A worker that lost a stream without a reader can be chosen again, and then earns both epochs.
+            amount = next((end["token_count"] - offset for _, worker, offset in assignments if worker == payee), 0)
             receipt = await self.wait_for_settlement(stream.receipt)
             assert (receipt["charged"], receipt["paid_worker_id"], receipt["paid_amount"]) == (
                 len(stream.token_ids),
