@@ -7,9 +7,9 @@ decide nothing. That stopped three kinds of run in which only one disk was lost 
 It exists only on a backup of A, and B and C have had their disks replaced. To these three, that is the same as a segment
 that has replaced all of them, so they may neither elect a leader nor write a tombstone. But in both cases they may drop it.
 
-Each member records the first commit that it learns of. Without that record, and if the cluster does not list the segment
-as retained, A drops it after 4 to 8 s. B and C follow once A is silent, and cannot introduce it to A again. After the loss of
-two disks within a write of a segment's first commit, `force-close` therefore has no copy to settle from.
+Each member records a commit together with the first entry that follows one. A stream's acceptance always does, because it
+waits for the commit of its intent. Without that record, and if the cluster does not list the segment as retained, A drops it
+after 4 to 8 s. B and C follow once A is silent, and cannot introduce it to A again.
 
 ## A disk that recovered while a change was pending
 The next generation names its predecessor. If the proposal is of the present term, nobody has decided it: its leader has

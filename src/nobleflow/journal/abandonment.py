@@ -46,7 +46,7 @@ class AbandonmentCheck:
 
     def _can_abandon(self, replica: Replica) -> bool:
         log = replica.log
-        has_commit = not log.is_uncommitted or log.evicted_index > 0 or log.configuration.generation > 0
+        has_commit = not log.is_uncommitted or replica.commit_index > 0 or log.configuration.generation > 0
         if has_commit or replica.leader_id is not None or replica.segment_id in self._store.catalog.retained_serials:
             return False
         return not replica.has_adopted_term() if log.has_new_disk else replica.is_unrecoverable()

@@ -127,6 +127,8 @@ class Leadership:
     def append_entry(self, kind: EntryKind, payload: bytes = b"") -> None:
         if self._replica.commit_index == self._log.last_index:
             self._commit_time = self._context.clock.now
+        if self._replica.commit_index:
+            self._log.record_commit()
         self._log.append_entry(Entry(self._log.term, kind, payload))
         if kind is EntryKind.DATA:
             self._proposal_times.append((self._log.last_index, self._context.clock.now))

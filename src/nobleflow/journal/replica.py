@@ -359,9 +359,6 @@ class Replica:
 
     def apply_next_entry(self) -> None:
         self._restore_state()
-        if self.log.is_uncommitted:
-            self.log.write_first_commit()
-            self.context.request_flush()
         entry = self.log.get_entry(self.applied_index + 1)
         self.applied_index += 1
         if entry.kind is EntryKind.DATA:
@@ -430,6 +427,8 @@ class Replica:
             return
         if message.entries and self._is_congested():
             return
+        if message.entries and message.commit_index:
+            log.record_commit()
         for index, entry in enumerate(message.entries, message.previous_index + 1):
             if not log.has_entry(index, entry.term):
                 self._discard_conflicting_entries(index)

@@ -51,7 +51,7 @@ class SegmentLog:
         self._recovered_generation = -1
         """Up to this generation, the disk is not new, whichever boot a configuration names."""
         self.is_uncommitted = False
-        """This member has not learned of any commit in the segment."""
+        """No entry of this log was appended after a known commit."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -103,9 +103,11 @@ class SegmentLog:
         self.term, self.is_uncommitted = get_first_term(configuration.generation), not configuration.generation
         self._append_state_record()
 
-    def write_first_commit(self) -> None:
-        self.is_uncommitted = False
-        self._append_state_record()
+    def record_commit(self) -> None:
+        """Call this before an entry that follows a commit, so that the record needs no write of its own."""
+        if self.is_uncommitted:
+            self.is_uncommitted = False
+            self._append_state_record()
 
     def write_term(self, term: int) -> None:
         """Votes need no record: after a restart, a member votes only in terms above its durable term."""
