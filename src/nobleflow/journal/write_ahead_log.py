@@ -81,6 +81,7 @@ class WriteAheadLog:
         self._can_mark = True
         """The present write has no marker yet."""
         self._last_segment_id = b""
+        self._marker_due_offset = 0
         self.unwritten_bytes = 0
         self._submitted_bytes = 0
         self._chunks: list[bytes] = []
