@@ -145,7 +145,7 @@ async def test_worker_is_told_to_retry_while_the_revocations_are_unconfirmed(end
     endpoint.revocations.confirmed_at = float("-inf")
     websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
     await websocket.send_bytes(encode_frame(HELLO))
-    assert decode_router_frame(await websocket.receive_bytes()) == Rejected(UNCONFIRMED_LIST_MESSAGE, False)
+    assert decode_router_frame(await websocket.receive_bytes(timeout=30)) == Rejected(UNCONFIRMED_LIST_MESSAGE, False)
     assert not endpoint.listeners
 
 
