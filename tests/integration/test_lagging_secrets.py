@@ -9,8 +9,9 @@ import pytest
 from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.protocol.ledger import ReceiptInfo
 from tests.integration.commands import run_command
-from tests.integration.probe import Probe
+from tests.integration.probe import ENDLESS, Probe
 from tests.integration.test_renewals import rotate_signing_secret, wait_for_totals
 from tests.support import wait_until
 
@@ -72,3 +73,28 @@ async def test_router_that_missed_promote_and_retire_is_reported_and_follows_bot
     await rotate_signing_secret(probe, "retire")
     await wait_until(is_old_key_refused)
     assert await fetch_wallet_status(probe, router, probe.wallet.api_key) == 200
+
+
+async def test_worker_of_a_router_that_missed_add_counts_as_old(probe: Probe, tmp_path: Path) -> None:
+    cluster, router = probe.cluster, probe.cluster.routers[2]
+    await restart_with_secrets(probe, router, Path(shutil.copy(cluster.secrets_file, tmp_path / "stale.json")))
+    await probe.add_scripted_worker(router)
+    for step in ("add", "promote"):
+        await rotate_signing_secret(probe, step)
+    await wait_for_totals(probe, old_credential_worker_count=1)
+
+
+async def test_worker_of_a_leaked_secret_earns_nothing_for_a_stream_that_its_retirement_cancels(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    await rotate_signing_secret(probe, "add", "--leaked")
+    await wait_until(lambda: all("secrets reloaded" in router.read_log() for router in probe.cluster.routers))
+    for step in ("promote", "retire"):
+        await rotate_signing_secret(probe, step)
+
+    async def get_settled_receipt() -> ReceiptInfo | None:
+        (info,) = await probe.cluster.ledger_client.get_receipts([stream.receipt])
+        return info if info.state == "settled" else None
+
+    assert (await wait_until(get_settled_receipt)).charged > 0
+    assert await probe.get_earnings(worker.worker_id) == [0]

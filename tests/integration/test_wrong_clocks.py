@@ -4,7 +4,9 @@ import time
 
 import pytest
 
-from tests.integration.probe import build_done
+from nobleflow.protocol.ledger import RevokeWorker
+from nobleflow.protocol.worker import Rejected
+from tests.integration.probe import ENDLESS, build_done
 
 HOUR_SECONDS = 3600
 YEAR_SECONDS = 365 * 86400
@@ -51,3 +53,19 @@ async def test_each_key_is_charged_once_before_during_and_after_a_clock_error(
     await send_new_and_earlier_keys("after")
 
     await probe.verify_streams(*streams.values())
+
+
+async def test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back(probe):
+    cluster, [ledger] = probe.cluster, probe.cluster.ledger_nodes
+    await restart_with_clock_offsets(cluster, {ledger: HOUR_SECONDS})
+    worker = await probe.add_scripted_worker(cluster.routers[0])
+    stream = await probe.start_stream(ENDLESS, router=cluster.routers[0], background=True)
+    await cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
+    await worker.wait_for_frame(Rejected)
+    await restart_with_clock_offsets(cluster, {ledger: 0})
+    await probe.get_document("/v1/wallet")
+
+    await probe.cancel_stream(stream)
+
+    assert (await probe.wait_for_settlement(stream.receipt))["charged"] > 0
+    assert await probe.get_earnings(worker.worker_id) == [0]

@@ -45,7 +45,7 @@ FLOODER_ID = "flooder"
 
 
 class Session:
-    connection = SimpleNamespace(credential_id="")
+    connection = SimpleNamespace(credential_id="", secret_id="")
 
     def __init__(self, fleet, pool, worker):
         self._fleet, self._pool, self._worker = fleet, pool, worker

@@ -21,6 +21,7 @@ from nobleflow.protocol.ledger import (
 )
 
 _UNKNOWN_WALLET_SUFFIX = " not_found"
+_OPERATOR_SUFFIX = " operator"
 
 _Apply = Callable[[LedgerState, FencedOperation], Result]
 
@@ -50,7 +51,9 @@ def format_deletion_subject(receipt: str) -> str:
 def list_fence_subjects(operation: FencedOperation) -> list[str]:
     subject = format_fence_subject(operation)
     if isinstance(operation, Refund):
-        return [subject, subject + _UNKNOWN_WALLET_SUFFIX, format_release_subject(operation.wallet_id)]
+        subjects = subject, subject + _OPERATOR_SUFFIX
+        unknown_wallet_subjects = (subject + _UNKNOWN_WALLET_SUFFIX for subject in subjects)
+        return [*subjects, *unknown_wallet_subjects, format_release_subject(operation.wallet_id)]
     return [subject]
 
 
@@ -73,28 +76,30 @@ def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _
 def _apply_debit(state: LedgerState, operation: Refund | WithdrawEarnings, apply: _Apply) -> Result:
     """A copy can also wait in a paused router, where it looks like a new request. So a debit has one attempt only.
 
-    An operator's refund gets another after each release, since the stale reservation may have caused its refusal.
+    After a restore, a refund may be refused for a lost deposit or a stale reservation. So an operator's refund, which
+    passes no router, has its own attempt, and another after each release.
     """
     account_id, kind, transfer_id = key = get_transfer_key(operation)
     if key in state.transfers:
         return apply(state, operation)
-    subject, attempt, current_attempt = format_fence_subject(operation), None, 1
-    if isinstance(operation, Refund):
-        attempt = operation.attempt
+    subject = router_subject = format_fence_subject(operation)
+    attempt, current_attempt = 0, 1
+    if isinstance(operation, Refund) and operation.attempt is not None:
+        subject, attempt = subject + _OPERATOR_SUFFIX, operation.attempt
         current_attempt += state.fences.get(format_release_subject(account_id), 0)
-    if refused_attempt := state.fences.get(subject):
-        refusal = f"{kind}_id={transfer_id!r} was refused for amount={operation.amount}; repeat it with a new id"
-        if subject + _UNKNOWN_WALLET_SUFFIX in state.fences:
-            return OperationError("not_found", f"wallet_id={account_id!r} did not exist when {refusal}")
-        if attempt is None or refused_attempt == current_attempt:
-            return OperationError("insufficient_balance", refusal)
-        if attempt < current_attempt:
-            return _build_attempt_error(attempt, current_attempt)
+    refusal = f"{kind}_id={transfer_id!r} was refused for amount={operation.amount}; repeat it with a new id"
+    if subject + _UNKNOWN_WALLET_SUFFIX in state.fences:
+        return OperationError("not_found", f"wallet_id={account_id!r} did not exist when {refusal}")
+    if state.fences.get(subject, 0) >= current_attempt:
+        return OperationError("insufficient_balance", refusal)
+    if subject in state.fences and attempt < current_attempt:
+        return _build_attempt_error(attempt, current_attempt)
     result = apply(state, operation)
     if isinstance(result, OperationError):
-        _set_fence(state, subject, current_attempt)
-        if result.code == "not_found":
-            raise_fence(state, subject + _UNKNOWN_WALLET_SUFFIX)
+        for refused_subject in {subject} if router_subject in state.fences else {subject, router_subject}:
+            _set_fence(state, refused_subject, current_attempt)
+            if result.code == "not_found":
+                raise_fence(state, refused_subject + _UNKNOWN_WALLET_SUFFIX)
     return result
 
 

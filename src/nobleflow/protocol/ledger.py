@@ -180,7 +180,7 @@ class Refund(Operation[WalletInfo], tag="refund"):
     refund_id: TransferId
     amount: Amount
     attempt: Sequence | None = None
-    """If set, a refusal holds only until the next `ReleaseReceipt` of the wallet. A router must not set it."""
+    """If set, only such a refund's refusal holds, until the wallet's next `ReleaseReceipt`. Routers never set it."""
 
 
 class RefundReceipt(Operation[WalletInfo], tag="refund_receipt"):

@@ -14,14 +14,14 @@ from nobleflow.protocol.credentials import (
     compute_secret_id,
 )
 from nobleflow.protocol.ledger import Revocations
-from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.streams import Assignment, NewStream
 
 CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced"], str, str]
-"""A kind, and then a wallet id and a key id, or a worker id and a credential id."""
+RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked"], str, str]
+"""A kind, and then a wallet id and a key id, a worker id and a credential id, or a secret id."""
 
 
 class RevocationList:
@@ -44,6 +44,8 @@ class RevocationList:
         self._entry_set: set[RevocationEntry] = set()
         self._key_digests: set[str] = set()
         self._issued_ids: dict[str, list[str]] = {}
+        self._logged_ids: dict[str, list[str]] = {}
+        """By worker, the credential ids in the order of the ledger's log."""
 
     def is_current(self, now: float) -> bool:
         """A list that is not current must admit no credential, and must call no signature invalid."""
@@ -56,7 +58,11 @@ class RevocationList:
         self.add_entries(("key", wallet_id, key_id) for wallet_id, key_id in revocations.keys)
         self.add_entries(("worker", worker_id, "") for worker_id in revocations.worker_ids)
         for worker_id, credential_id in revocations.reissues:
-            if ("replaced", worker_id, credential_id) not in self._entry_set:
+            # After a restore, the ledger may take a replaced id as the newest. It then pays none of the earlier ones.
+            if credential_id not in (logged_ids := self._logged_ids.setdefault(worker_id, [])):
+                self.add_entries(("replaced", worker_id, id_) for id_ in logged_ids[-1:])
+                logged_ids.append(credential_id)
+            if not self.is_credential_replaced(worker_id, credential_id):
                 known_ids = ["", *self._issued_ids.get(worker_id, ())]
                 self.add_entries(("replaced", worker_id, id_) for id_ in known_ids if id_ != credential_id)
                 self.add_entries([("issued", worker_id, credential_id)])
@@ -91,6 +97,18 @@ class RevocationList:
             return self.is_stream_revoked(grant)
         return grant.key_digest in self._key_digests or self.is_secret_retired(grant.secret_id)
 
+    def is_credential_replaced(self, worker_id: str, credential_id: str | None) -> bool:
+        return ("replaced", worker_id, credential_id) in self._entry_set
+
+    def is_payee_revoked(self, assignment: Assignment) -> bool:
+        """A secret counts only if it has leaked. Otherwise the worker may have renewed its credential meanwhile."""
+        worker_id, secret_id = assignment.worker_id, assignment.secret_id
+        return (
+            ("worker", worker_id, "") in self._entry_set
+            or self.is_credential_replaced(worker_id, assignment.credential_id)
+            or (("leaked", secret_id, "") in self._entry_set and self.is_secret_retired(secret_id))
+        )
+
     def is_credential_unknown(self, credential: WorkerCredential) -> bool:
         """Whether only other reissues of the worker are known. This one is still on its way, or a restore lost it."""
         issued_ids = self._issued_ids.get(credential.worker_id)
@@ -100,7 +118,7 @@ class RevocationList:
         worker_id, credential_id, secret_id, _ = credential
         if ("worker", worker_id, "") in self._entry_set:
             return f"the credential of {worker_id=} was revoked"
-        if ("replaced", worker_id, credential_id) in self._entry_set:
+        if self.is_credential_replaced(worker_id, credential_id):
             return f"the credential of {worker_id=} was reissued; use the new one"
         if self.is_secret_retired(secret_id):
             return f"the secret that signed the credential of {worker_id=} was retired; ask for a new credential"

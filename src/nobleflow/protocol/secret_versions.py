@@ -30,6 +30,9 @@ class SecretVersions(Struct, frozen=True, tag=True):
     def list_versions(self) -> list[ListVersion]:
         return [self.cluster, self.signing, self.admin, self.management]
 
+    def is_ahead_of(self, other: "SecretVersions") -> bool:
+        return any(map(ListVersion.is_newer_than, self.list_versions(), other.list_versions()))
+
 
 def get_secret_generation(secret: str) -> int:
     """A rotated secret starts with `g<number>-`, so the file itself shows which step comes next."""

@@ -103,6 +103,8 @@ class Assignment(Struct, array_like=True, gc=False):
     assigned_at: float
     credential_id: str | None = None
     """With which the worker was connected. None in a stream of release 0.3.0 or earlier."""
+    secret_id: str = ""
+    """Of the secret that signed that credential, if it is known."""
 
 
 class Stall(Struct, array_like=True, gc=False):

@@ -25,7 +25,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort
-from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_load import (
@@ -170,6 +170,7 @@ class RouterCore:
             PromptQuota(config.max_wallet_prompt_bytes, config.retention_seconds),
         )
         self._handoff_deadlines = context.handoff_deadlines
+        self._leader_context = context
         self._table = SegmentTable(context, self)
         self._dispatcher = StreamDispatcher(self._table, self._holds)
         self._allocator = SegmentAllocator(self._table, info, membership)
@@ -330,6 +331,9 @@ class RouterCore:
         """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
         for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
             stream.cancel_stream(self._clock.monotonic())
+
+    def set_payee_check(self, is_payee_revoked: Callable[[Assignment], bool]) -> None:
+        self._leader_context.is_payee_revoked = is_payee_revoked
 
     def force_close_segment(self, segment_id: SegmentId) -> None:
         self._table.force_close(segment_id)

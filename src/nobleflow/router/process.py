@@ -155,6 +155,7 @@ class RouterProcess:
             self._driver.membership,
             self._driver.caller,
         )
+        self._core.set_payee_check(self._api_context.revocations.is_payee_revoked)
         self._secrets_sync = SecretsSync(
             security.secrets,
             self._api_context.revocations,
@@ -328,6 +329,8 @@ class RouterProcess:
 
     def _find_old_credential_workers(self) -> set[str]:
         credentials = self._worker_endpoint.attached_sockets.values()
+        if self._api_context.revocations.is_signing_secret_missing:
+            return {credential.worker_id for credential in credentials}
         return {
             credential.worker_id for credential in credentials if is_credential_old(self._security.secrets, credential)
         }

@@ -11,7 +11,12 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secret
 from nobleflow.protocol.revocations import RevocationList
-from nobleflow.protocol.secret_versions import ListVersion, SecretVersions, compute_secret_versions
+from nobleflow.protocol.secret_versions import (
+    ListVersion,
+    SecretVersions,
+    compute_secret_versions,
+    get_secret_generation,
+)
 from nobleflow.router.peer_calls import GetSecretVersions, PeerCaller, select_nearest_routers
 
 COMPARISON_INTERVAL_SECONDS = 1.0
@@ -41,10 +46,11 @@ class SecretsSync:
         self._caller = caller
         self._report_missing_secret = report_missing_secret
         self._peer_versions: dict[str, SecretVersions] = {}
-        """By router id. An entry outlives its router, whose loss must not bring a retired secret back."""
+        """By router id. A newer entry outlives its router, whose loss must not bring a retired secret back."""
         self._unknown_secret = generate_secret()
         """Stands for a list of which this router has no entry. Nobody holds it."""
         revocations.is_awaiting_secrets = True
+        self._apply_versions()
 
     async def follow_file(self, path: Path) -> None:
         await watch_secrets(path, self._file_secrets, self._handle_file_change)
@@ -60,7 +66,13 @@ class SecretsSync:
 
     async def compare_with_routers(self) -> None:
         peers = [peer for peer in self._membership.list_peers() if peer.is_alive]
-        await asyncio.gather(*map(self._fetch_versions, select_nearest_routers(self._info, peers)))
+        processes = select_nearest_routers(self._info, peers)
+        absent_ids = self._peer_versions.keys() - {process.router_id for process in processes}
+        if obsolete_ids := [key for key in absent_ids if not self._peer_versions[key].is_ahead_of(self.file_versions)]:
+            for router_id in obsolete_ids:
+                del self._peer_versions[router_id]
+            self._apply_versions()
+        await asyncio.gather(*map(self._fetch_versions, processes))
 
     async def _fetch_versions(self, peer: ProcessInfo) -> None:
         (versions,) = await self._caller.call_processes([peer.process_id], GetSecretVersions())
@@ -88,6 +100,9 @@ class SecretsSync:
         self._secrets.is_signing_secret_leaked = file.is_signing_secret_leaked or any(
             peer.is_signing_secret_leaked and peer.signing == signing != own.signing for peer in peers
         )
+        if self._secrets.is_signing_secret_leaked:
+            old_secrets = sorted(file.signing_secrets, key=get_secret_generation)[:-1]
+            self._revocations.add_entries(("leaked", compute_secret_id(secret), "") for secret in old_secrets)
         was_missing = self._revocations.is_signing_secret_missing
         self._revocations.missing_secret_ids = set(signing.secret_ids) - set(own.signing.secret_ids)
         is_missing = self._revocations.is_signing_secret_missing = signing.secret_ids[0] not in own.signing.secret_ids

@@ -11,6 +11,7 @@ class WorkerConnection(Protocol):
     max_slots: int
     """Of the worker's credential."""
     credential_id: str
+    secret_id: str
 
     def send_frame(self, frame: RouterFrame) -> None:
         """Does nothing after `close`."""

@@ -92,6 +92,7 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     credential_id: str | None = None
     is_proven: bool = False
     """The worker's last answer was not empty."""
+    secret_id: str = ""
 
 
 class JobMessage(RelayMessage):

@@ -1,6 +1,6 @@
 """What a stream's leader needs from its process and from its segment."""
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
@@ -10,6 +10,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.streams import Assignment
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.metrics import StreamMetrics
@@ -62,3 +63,4 @@ class LeaderContext:
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""
+    is_payee_revoked: Callable[[Assignment], bool] = lambda _: False

@@ -253,8 +253,11 @@ class StreamLeader:
     ) -> None:
         ledger = self._context.ledger
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
+        # A revocation that this process knows has preceded the end, whatever the ledger's clock has done since.
+        assignments = self.state.assignments
+        revoked_epoch = assignments[-1].epoch if assignments and self._context.is_payee_revoked(assignments[-1]) else 0
         self._segment.append_record(
-            End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested)
+            End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
         )
 
     def _record_unpaid_work(self, end: End) -> None:
@@ -414,13 +417,13 @@ class StreamLeader:
         match effect:
             case None:
                 pass
-            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since, credential_id):
+            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since, credential_id, secret_id):
                 epoch, unix_time = (
                     self._writer.start_epoch(prompt_token_count, decodes_since, cause),
                     self._context.clock.time(),
                 )
                 record = Assign(
-                    self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time, credential_id
+                    self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time, credential_id, secret_id
                 )
                 self._segment.append_record(record)
                 if epoch > 1:

@@ -52,6 +52,7 @@ class Assign(StreamRecord, tag=4):
     cause: str
     assigned_at: float
     credential_id: str | None = None
+    secret_id: str = ""
 
 
 class Unread(StreamRecord, tag=11):
@@ -97,6 +98,8 @@ class End(StreamRecord, tag=6):
     ended_at: float | None = None
     """On the ledger's clock, and never too early. None in a stream of release 0.3.0 or earlier."""
     is_requested: bool = False
+    revoked_epoch: int = 0
+    """An epoch whose credential the leader knew to be revoked. If it is the last one, nobody is paid."""
 
 
 class Settled(StreamRecord, tag=7):

@@ -82,6 +82,7 @@ class StreamState:
         "info",
         "is_acknowledged",
         "is_closed_by_caller",
+        "is_payee_revoked",
         "listener",
         "opening",
         "prompt_token_count",
@@ -107,6 +108,7 @@ class StreamState:
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
         self.ended_at: float | None = None
+        self.is_payee_revoked = False
         self.listener: StreamListener | None = None
 
     @property
@@ -136,9 +138,10 @@ class StreamState:
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
         summary.first_token_seconds = measure_first_token(self.token_log.row, self.accepted_at)
         summary.longest_stall = describe_longest_stall(self.token_log.row, self.assignments)
+        summary.is_payment_withheld = self.is_payee_revoked
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
-            summary.is_payment_withheld = settlement.is_payment_withheld
+            summary.is_payment_withheld |= settlement.is_payment_withheld
         if includes_prompt and self.opening.request.keeps_prompt:
             summary.generation_request = self.opening.request.generation_request
         return summary
@@ -174,6 +177,7 @@ class StreamState:
                     record.cause,
                     record.assigned_at,
                     record.credential_id,
+                    record.secret_id,
                 )
             )
         elif type(record) is End:
@@ -181,6 +185,7 @@ class StreamState:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
             log.epoch, self.ended_at = ENDED_EPOCH, record.ended_at
+            self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
             self.end = StreamEnd(
                 record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested
             )

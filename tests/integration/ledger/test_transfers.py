@@ -222,3 +222,13 @@ async def test_release_lets_only_a_waiting_operator_repeat_a_refused_refund(ledg
         )
     assert delayed_copy.code == "conflict"
     assert (await ledger.execute(refund)).balance == 60
+
+
+@pytest.mark.parametrize(("wallet_id", "code"), [("alice", "insufficient_balance"), ("carol", "not_found")])
+async def test_operator_repeats_a_refund_that_a_router_sent_before_its_deposit(ledger, wallet_id, code):
+    early_refund = Refund(wallet_id, "refund", 600)
+    assert await get_error_code(ledger, early_refund) == code
+    await ledger.create_wallets(["carol"], 100)
+    await ledger.execute(Deposit(wallet_id, "payment", 900))
+    assert await get_error_code(ledger, early_refund) == code
+    assert (await ledger.execute(Refund(wallet_id, "refund", 600, attempt=0))).balance == 400

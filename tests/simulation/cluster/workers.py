@@ -131,7 +131,7 @@ class WorkerLink:
 class RouterEnd:
     def __init__(self, link, max_slots):
         self.max_slots = max_slots
-        self.credential_id = ""
+        self.credential_id = self.secret_id = ""
         self.send_frame = link.send_to_agent
         self.close = link.reset
         self.set_urgent = partial(setattr, link, "is_urgent")

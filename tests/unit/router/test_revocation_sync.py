@@ -71,3 +71,10 @@ def test_reissue_after_a_restore_refuses_the_credential_that_the_ledger_lost() -
             if not (revocations.find_worker_refusal(credential) or revocations.is_credential_unknown(credential))
         ]
         assert accepted_ids == ["after"]
+
+
+def test_credential_that_the_restored_ledger_no_longer_pays_is_refused() -> None:
+    revocations = RevocationList(SECRETS)
+    revocations.add_entries([("replaced", "w", ""), ("issued", "w", "lost")])
+    revocations.add_revocations(Revocations(2, [], [], [("w", "newest"), ("w", "lost")]))
+    assert revocations.find_worker_refusal(WorkerCredential("w", "newest", ""))

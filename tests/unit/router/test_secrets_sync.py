@@ -49,3 +49,22 @@ async def test_router_that_lacks_the_new_secret_cancels_none_of_its_streams() ->
     _, revocations = await compare_files(*(replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW)))
     assert revocations.is_signing_secret_missing
     assert [revocations.is_secret_retired(compute_secret_id(secret)) for secret in (OLD, NEW)] == [True, False]
+
+
+async def test_departed_routers_do_not_vote_for_the_old_secret() -> None:
+    old_file, new_file = (replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW))
+    files = dict.fromkeys(range(4), old_file)
+
+    async def call_processes(process_ids, request):
+        return [compute_secret_versions(files[process_ids[0]])]
+
+    def list_peers():
+        return [SimpleNamespace(info=SimpleNamespace(router_id=key, process_id=key), is_alive=True) for key in files]
+
+    revocations = RevocationList(secrets := copy(old_file))
+    network = SimpleNamespace(list_peers=list_peers, call_processes=call_processes)
+    sync = SecretsSync(secrets, revocations, SimpleNamespace(router_id="own"), network, network, lambda _: None)
+    await sync.compare_with_routers()
+    files = dict.fromkeys(range(2), new_file)
+    await sync.compare_with_routers()
+    assert revocations.is_signing_secret_missing

@@ -94,6 +94,9 @@ async def enroll_volunteers(context: ApiContext, body: documents.EnrollmentBody)
     if revocations.worker_ids:
         raise RequestError("conflict", f"worker_ids={revocations.worker_ids} are revoked permanently")
     credential_ids = dict(revocations.reissues)
+    is_replaced = context.revocations.is_credential_replaced
+    if worker_ids := [id_ for id_ in body.worker_ids if is_replaced(id_, credential_ids.get(id_, ""))]:
+        raise RequestError("conflict", f"the ledger lacks the newest credential of {worker_ids=}; reissue it")
     return documents.CredentialList(
         [_issue_credential(context, id_, credential_ids.get(id_, ""), body.max_slots) for id_ in body.worker_ids]
     )
@@ -126,7 +129,9 @@ async def reissue_credential(
 ) -> documents.IssuedCredential:
     """Create a new credential and refuse the earlier ones, once for each credential_id. The default is a random one."""
     credential_id = body.credential_id or generate_id("credential")
-    await call_ledger(context, ledger.ReissueCredential(worker_id, credential_id))
+    # A replaced id is a repeat. A restored ledger may lack it, and would take it as the newest.
+    if not context.revocations.is_credential_replaced(worker_id, credential_id):
+        await call_ledger(context, ledger.ReissueCredential(worker_id, credential_id))
     return _issue_credential(context, worker_id, credential_id, body.max_slots)
 
 

@@ -105,6 +105,7 @@ class JobProxy:
     was_warm_standby: bool = False
     credential_id: str | None = None
     is_proven: bool = False
+    secret_id: str = ""
     report: JobReport | None = None
     refusal: JobRefusal | None = None
     condition: Condition = "healthy"
@@ -153,6 +154,7 @@ class JobProxy:
             is_standby,
             offer.credential_id,
             offer.is_proven,
+            offer.secret_id,
         )
 
     @property

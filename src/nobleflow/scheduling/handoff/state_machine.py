@@ -58,6 +58,7 @@ class StartEpoch(NamedTuple):
     cause: str
     decodes_since: float
     credential_id: str | None
+    secret_id: str
 
 
 class EndStream(NamedTuple):
@@ -512,6 +513,7 @@ class Handoff:
             cause,
             successor.decodes_since or now,
             successor.credential_id,
+            successor.secret_id,
         )
 
     def _is_slot_lent(self) -> bool:

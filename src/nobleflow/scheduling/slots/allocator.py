@@ -92,6 +92,7 @@ class SlotAllocator:
             seconds,
             credential_id=session.connection.credential_id,
             is_proven=worker.history.is_proven,
+            secret_id=session.connection.secret_id,
         )
 
     def review_pools(self, now: float) -> None:

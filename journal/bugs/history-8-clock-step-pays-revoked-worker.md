@@ -1,0 +1,19 @@
+# history-8: a revoked worker was paid if the ledger's date was set back
+
+**Found by** an independent tester of the clients' record (a model).
+
+**How it showed.** The ledger's date was 90 s ahead at the revocation, and was corrected before the stream ended. The
+worker earned 100 credits.
+
+**Cause.** The fix of [lifecycle-2](lifecycle-2-ended-stream-loses-its-pay.md) ordered the revocation and the end only
+by the ledger's clock.
+
+**Fix.** END also records whether the leader knew the payee to be revoked, which needs no clock. The times now decide
+only for a revocation that the leader had not received at the end. A step of the date can still misjudge that one: it
+pays a revocation of the last half second, or withholds the pay of a delayed settlement.
+
+**Rejected options.** A clock that never goes back would keep one wrong date for ever.
+
+**Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`.
+
+**Cost.** One more byte in END.
