@@ -58,6 +58,9 @@ class _Subscription:
     """The time of its creation or of the complete answer, which no delayed request can contain."""
     is_verified: bool = False
 
+    def replace_challenge(self, challenge: float) -> None:
+        self.challenge, self.is_verified = challenge, False
+
     def get_open_challenge(self) -> float | None:
         return None if self.is_verified else self.challenge
 
@@ -132,7 +135,7 @@ class Subscriptions:
         if not self._is_answer_complete:
             self._is_answer_complete = True
             for subscription in self._subscriptions.values():
-                subscription.challenge, subscription.is_verified = nextafter(now, inf), False
+                subscription.replace_challenge(nextafter(now, inf))
             self.publish_update()
 
     def set_vocabulary(self, vocabulary: Vocabulary) -> None:
