@@ -141,3 +141,22 @@ def test_request_that_waits_for_credits_and_then_for_a_slot_gets_429():
     cluster.run_until(lambda: client.responses[0].status)
 
     assert client.responses[0].status == 429
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_half_open_connection_of_the_closed_call_is_no_other_reader(router_index):
+    cluster = create_cluster()
+    caller = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=190, **TRANSPORT_FIELDS)
+    cluster.run_until(lambda: caller.token_times)
+    caller.disconnect()
+    caller.connect(cluster.routers[router_index])
+    cluster.advance_time(0.5)
+    request = caller.request.encode_http("POST", f"/v1/streams/{caller.receipt}/cancel", {"Nobleflow-Closed": "true"})
+
+    caller.disconnect(is_half_open=True)
+    NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
+    cluster.advance_time(0.1)
+    token_count = cluster.query_stream(caller.receipt).token_count
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 0.5)
+
+    assert get_wallet_amounts(cluster) == (token_count, 0)

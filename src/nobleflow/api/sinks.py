@@ -56,6 +56,10 @@ class _ConnectionSink:
         self._reader: ReaderControl | None = None
         self._verification: ClientVerification | None = None
 
+    @property
+    def is_call_attempt(self) -> bool:
+        return ATTEMPT_HEADER in self._request.head.headers
+
     def attach_reader(self, open_reader: ReaderOpener) -> None:
         """Raise ConnectionError if the client has left."""
         connection = self._request.connection

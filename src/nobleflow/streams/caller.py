@@ -31,6 +31,7 @@ class Caller:
         "_uncommitted_return_count",
         "_unread_since",
         "has_closed",
+        "has_reported_close",
         "is_acknowledged",
         "is_acknowledgement_committed",
         "is_consuming",
@@ -47,7 +48,7 @@ class Caller:
         self._sole_reader_id: int | None = None
         """The reader that created the stream, until another attaches."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
-        self.is_consuming = self.lends_slot = False
+        self.is_consuming = self.lends_slot = self.has_reported_close = False
         self._unread_since = self._recorded_at = self._closed_at = now
         self._unbilled_since: float | None = now
         self._inherited_unread_seconds = state.elapsed_window_seconds
@@ -112,6 +113,10 @@ class Caller:
     def handle_cancelling_close(self, now: float) -> None:
         if not self.consumes_without_reader:
             self.has_closed, self._closed_at = True, now
+
+    def handle_reported_close(self, now: float) -> None:
+        self.has_reported_close = True
+        self.handle_cancelling_close(now)
 
     def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""

@@ -18,6 +18,10 @@ class StreamSink(Protocol):
     def is_resumable(self) -> bool:
         """Whether the client resumes elsewhere after `unavailable`. A draining router waits for the others."""
 
+    @property
+    def is_call_attempt(self) -> bool:
+        """Whether the connection belongs to the call of one of our transports that created the stream."""
+
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         """Set up `output`, which then takes the committed tokens, with no gap and no repeat, until `end` returns."""
 

@@ -16,7 +16,7 @@ from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.caller import Caller
 from nobleflow.streams.context import LeaderContext, RecordSink
-from nobleflow.streams.messages import Query, QueryResult, Subscribe, Unsubscribe
+from nobleflow.streams.messages import Query, QueryResult, Refusal, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.phases import TRANSITIONS, Event, Phase
 from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Resume, Settled, Unread
@@ -292,6 +292,9 @@ class StreamLeader:
         if self._is_withdrawn:
             self._subscriptions.answer_request(process_id, request, now, is_withheld=self.state.end is None)
             return
+        if request.is_call_attempt and self._caller.has_reported_close and not self.state.end:
+            self._context.outbox.send(process_id, Refusal(request.reader_id, "unavailable", "the call has been closed"))
+            return
         is_withheld = not request.is_buffered and self._must_withhold_stream()
         is_new = request.reader_id not in self._subscriptions
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
@@ -335,7 +338,9 @@ class StreamLeader:
         if query.cancels:
             self.cancel_stream(now)
         elif query.reports_close and query.request_id not in self._waiting_queries:
-            self._caller.handle_cancelling_close(now)
+            # The call's connections may be half-open, and must not count as other readers.
+            self._caller.handle_reported_close(now)
+            self._subscriptions.remove_call_attempts()
             self._review_consumers(now)
         if self._phase is Phase.ENDING or (query.reports_close and self.has_uncommitted_close):
             self._waiting_queries[query.request_id] = process_id, query

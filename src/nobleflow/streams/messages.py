@@ -33,6 +33,7 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     """No source has answered the reader. Such a request can wait out a partition, and arrive after its client left."""
     answered_challenge: float | None = None
     """The last `ReaderUpdate.challenge` after which the client has acknowledged data, unless it is silent by now."""
+    is_call_attempt: bool = False
 
 
 class RenewReaderGroup(RelayMessage, tag="r_renew_group"):

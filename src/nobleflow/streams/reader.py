@@ -324,6 +324,7 @@ class Reader:
             renewal_id,
             self.lease is not None and self.lease.source_id is None,
             self._answered_challenge,
+            self.sink.is_call_attempt,
         )
 
     def _unregister(self) -> None:

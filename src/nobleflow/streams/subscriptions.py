@@ -56,6 +56,7 @@ class _Subscription:
     """The stream's, at the last individual renewal."""
     challenge: float
     """The time of its creation or of the complete answer, which no delayed request can contain."""
+    is_call_attempt: bool
     is_verified: bool = False
 
     def replace_challenge(self, challenge: float) -> None:
@@ -146,7 +147,7 @@ class Subscriptions:
     def add_caller(self, request: Subscribe, now: float) -> None:
         """Attach the local reader of a new stream, which has nothing to tell it yet."""
         self._subscriptions[request.reader_id] = _Subscription(
-            self._outbox.local_id, inf, not request.is_paused, None, 0, now
+            self._outbox.local_id, inf, not request.is_paused, None, 0, now, request.is_call_attempt
         )
         self._update_readers()
 
@@ -191,7 +192,7 @@ class Subscriptions:
         grant = grants.grant_renewal(process_id, update.granted_id, now) if update.granted_id and not is_local else None
         renewed_at = inf if is_local else now
         self._subscriptions[reader_id] = _Subscription(
-            process_id, renewed_at, is_live, grant, update.token_count, challenge, is_verified
+            process_id, renewed_at, is_live, grant, update.token_count, challenge, request.is_call_attempt, is_verified
         )
         if previous is None or previous.is_live != is_live:
             self._update_readers()
@@ -201,6 +202,10 @@ class Subscriptions:
             self.lost_at = lost_at
             subscription.revoke_grant()
             self._update_readers()
+
+    def remove_call_attempts(self) -> None:
+        for reader_id in [key for key, entry in self._subscriptions.items() if entry.is_call_attempt]:
+            self.remove_reader(reader_id)
 
     def check_timeouts(self, read_at: float) -> None:
         """Remove the expired readers. The others must state their offset, because no later run may reveal a loss."""

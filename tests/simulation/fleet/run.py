@@ -31,6 +31,7 @@ class FleetClient:
     """Implements StreamSink. It skips HTTP, and records only times."""
 
     is_resumable = True
+    is_call_attempt = False
 
     def __init__(self, run, plan):
         self._run, self._events, self.plan = run, run.cluster.events, plan
