@@ -24,6 +24,9 @@ The dates in the records would be exact, but a wrong date must not expire a stre
 
 `test_change_of_leader_does_not_restart_the_resume_window` in `tests/simulation/test_takeovers.py`.
 
+`test_change_of_members_outlives_the_leader_that_proposed_it` needs a segment without writes for 7 s, and failed with the
+shorter interval. The interval is a sixtieth of a window above 5 minutes, and that test now sets such a window.
+
 ## Cost
 
 A stream without a reader writes an UNREAD of about 30 bytes every 5 s instead of every 30 s. Not measured.

@@ -96,7 +96,8 @@ async def test_segment_with_one_working_disk_is_unavailable_until_it_is_closed_b
 
 
 async def test_change_of_members_outlives_the_leader_that_proposed_it(start_probe: ProbeFactory) -> None:
-    probe = await start_probe(router_count=4, worker_count=2, disk_faults=True)
+    options = {"resume_window_seconds": 1800}  # A stream without a reader then writes a record only every 30 s.
+    probe = await start_probe(router_count=4, worker_count=2, disk_faults=True, router_options=options)
     stream = await probe.start_stream(ENDLESS)
     leader, retained, removed = await list_replicas(probe, stream)
     await stream.disconnect()

@@ -11,9 +11,14 @@ CANCELLATION_DELAY_SECONDS = 2.0
 REATTACHMENT_SECONDS = 3.0
 """Longer than a reader searches, so a caller that is still connected can reach a new leader."""
 UNREAD_INTERVAL_SECONDS = 5.0
-"""A change of leader lengthens the resume window by up to this."""
+_MAX_UNREAD_RECORDS = 60
 MIN_INHERITED_WINDOW_SECONDS = 5.0
 """A client that tried to return while the stream had no leader needs time for its next attempt."""
+
+
+def compute_unread_interval(resume_window_seconds: float) -> float:
+    """Return the seconds between two UNREAD records. A change of leader lengthens the resume window by up to that."""
+    return max(UNREAD_INTERVAL_SECONDS, resume_window_seconds / _MAX_UNREAD_RECORDS)
 
 
 class Caller:
@@ -29,6 +34,7 @@ class Caller:
         "_sole_reader_id",
         "_unbilled_since",
         "_uncommitted_return_count",
+        "_unread_interval_seconds",
         "_unread_since",
         "has_closed",
         "has_reported_close",
@@ -38,7 +44,8 @@ class Caller:
         "lends_slot",
     )
 
-    def __init__(self, state: StreamState, now: float) -> None:
+    def __init__(self, state: StreamState, resume_window_seconds: float, now: float) -> None:
+        self._unread_interval_seconds = compute_unread_interval(resume_window_seconds)
         self._request = state.opening.request
         self.is_acknowledged = not state.awaits_acknowledgement
         """Includes an ACKNOWLEDGE that is only proposed."""
@@ -129,7 +136,7 @@ class Caller:
         lends_slot = self._must_lend_slot(now, is_billable=is_consuming and is_billable)
         is_news = (lends_slot and not self.lends_slot) or self.awaits_cancellation != self._is_close_recorded
         self.lends_slot, self._is_close_recorded = lends_slot, self.awaits_cancellation
-        if not is_news and not (lends_slot and now >= self._recorded_at + UNREAD_INTERVAL_SECONDS):
+        if not is_news and not (lends_slot and now >= self._recorded_at + self._unread_interval_seconds):
             return False
         self._recorded_at = now
         self._is_absence_recorded |= self.get_unread_seconds(now) > 0

@@ -61,7 +61,7 @@ class StreamLeader:
         self.receipt, self.request = state.opening.receipt, state.opening.request
         self._stream_index = state.opening.stream_index
         self._phase = Phase.PAUSED
-        self._caller = Caller(state, now)
+        self._caller = Caller(state, context.config.resume_window_seconds, now)
         self._subscriptions = Subscriptions(context, state)
         self._writer = StreamWriter(context, self, segment, max_tokens, now)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)

@@ -9,7 +9,7 @@ from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import FINISH_REASONS
-from nobleflow.streams.caller import REATTACHMENT_SECONDS, UNREAD_INTERVAL_SECONDS
+from nobleflow.streams.caller import REATTACHMENT_SECONDS, compute_unread_interval
 from nobleflow.streams.context import LeaderContext, RecordSink
 
 if TYPE_CHECKING:
@@ -47,7 +47,7 @@ class StreamWriter:
         journaled_seconds = (state.token_count - assignment.start_offset) / self.row.max_tokens_per_second
         min_backlog_seconds = leaderless_seconds + REATTACHMENT_SECONDS
         if state.has_lent_slot:
-            min_backlog_seconds += state.unread_seconds + UNREAD_INTERVAL_SECONDS
+            min_backlog_seconds += state.unread_seconds + compute_unread_interval(context.config.resume_window_seconds)
         backlog_seconds = now - state.epoch_known_at - journaled_seconds
         return journaled_seconds + min(max(min_backlog_seconds, backlog_seconds), context.config.resume_window_seconds)
 
