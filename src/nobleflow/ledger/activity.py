@@ -18,6 +18,8 @@ class ServiceActivity(Struct):
     """Batches that were committed for clients. Each router sends four heartbeats per second."""
     refused_request_count: int = 0
     """A client asks a standby's service only while it gets no response from the primary's."""
+    failure_count: int = 0
+    """Times that a failed batch made the service inactive."""
 
 
 async def report_activity(descriptor: int, get_activity: Callable[[], ServiceActivity]) -> None:

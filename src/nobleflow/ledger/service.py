@@ -105,13 +105,15 @@ class LedgerService:
         self._has_been_active = asyncio.Event()
         self._refused_at = 0.0
         self._opening_since: float | None = None
-        self._commit_count = self._refused_request_count = 0
+        self._commit_count = self._refused_request_count = self._failure_count = 0
         self._writer = writer
         self._write_lock = asyncio.Lock()
 
     def get_activity(self) -> ServiceActivity:
         is_migrating = self._opening_since is not None and time.monotonic() - self._opening_since > MAX_CONNECT_SECONDS
-        return ServiceActivity(self._is_active, is_migrating, self._commit_count, self._refused_request_count)
+        return ServiceActivity(
+            self._is_active, is_migrating, self._commit_count, self._refused_request_count, self._failure_count
+        )
 
     def accept_link(self, link: Link) -> "_Session":
         session = _Session(self, link)
@@ -212,6 +214,7 @@ class LedgerService:
                         await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
         finally:
             self._is_active = False
+            self._failure_count += 1
             while self._requests:
                 request = self._requests.popleft()
                 request.session.send_response(request.request_id, None)

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 async def watch_certificates(files: Sequence[str | Path | None], load_files: Callable[[], Callable[[], None]]) -> None:
-    """Load `files` after each change, until cancelled. A ConfigError, as for half of a new pair, changes nothing.
+    """Load `files` after each change, until cancelled. An exception, as for half of a new pair, changes nothing.
 
     `load_files` runs in a thread. It returns the function that applies the result on the event loop.
     """
@@ -41,7 +41,7 @@ async def watch_certificates(files: Sequence[str | Path | None], load_files: Cal
                     known_contents = []
                     continue
                 apply_files()
-            except (ConfigError, OSError) as error:
+            except Exception as error:  # The parsers of certificates raise many types, and no file may end the process.
                 # The attempt is repeated, because a new certificate may not be valid yet by this machine's clock.
                 known_contents = []
                 if str(error) != reported_error:
@@ -163,7 +163,7 @@ async def fetch_expiry_time(address: str, context: ssl.SSLContext) -> float | No
 
 
 def _list_names(certificate: x509.Certificate) -> list[str]:
-    with contextlib.suppress(x509.ExtensionNotFound, ValueError):
+    with contextlib.suppress(x509.ExtensionNotFound, x509.UnsupportedGeneralNameType, ValueError):
         extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
         return [str(name.value).lower() for name in extension.value]
     return []

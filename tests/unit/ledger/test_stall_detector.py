@@ -32,11 +32,14 @@ def count_samples_until_failover(
     ("get_primary", "has_clients", "expected_sample_count"),
     [
         pytest.param(lambda _: build_primary(commit_count=7), True, 10, id="no_commit"),
-        pytest.param(lambda _: None, True, 10, id="no_status"),
+        pytest.param(lambda _: None, True, 4, id="no_status"),
+        pytest.param(
+            lambda index: build_primary(commit_count=index, failure_count=index // 2), True, 10, id="failures"
+        ),
         pytest.param(lambda _: build_primary(commit_count=7), False, None, id="idle"),
         pytest.param(lambda index: build_primary(commit_count=index // 8), True, None, id="slow_commits"),
         pytest.param(lambda _: build_primary(is_migrating=True), True, None, id="migration"),
-        pytest.param(lambda _: NodeStatus(attempt_id="a"), True, None, id="previous_release"),
+        pytest.param(lambda _: NodeStatus(attempt_id="a"), True, 10, id="previous_release"),
     ],
 )
 def test_failover_needs_waiting_clients_and_no_commit(get_primary, has_clients, expected_sample_count) -> None:

@@ -1,7 +1,9 @@
 """An invalid certificate never replaces a valid one."""
 
+import asyncio
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
@@ -9,7 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from nobleflow.localcluster.certificates import CertificateAuthority, Certificates
-from nobleflow.network.certificates import CertificateInstaller
+from nobleflow.network import certificates
+from nobleflow.network.certificates import CertificateInstaller, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
 from tests.certificates import create_certificates
@@ -62,3 +65,11 @@ def test_operator_trusts_the_node_authority_and_the_system_authorities(tmp_path:
     context = create_operator_context(node.ca_file)
     servers = (create_server_context(files.cert_file, files.key_file) for files in (node, public, unknown))
     assert [find_handshake_error(server, context, "127.0.0.1") is None for server in servers] == [True, True, False]
+
+
+async def test_unexpected_exception_of_a_parser_only_refuses_the_files(monkeypatch, caplog) -> None:
+    monkeypatch.setattr(certificates, "RELOAD_INTERVAL_SECONDS", 0)
+    outcomes = [x509.UnsupportedGeneralNameType("x400Address"), Mock(side_effect=asyncio.CancelledError)]
+    with pytest.raises(asyncio.CancelledError):
+        await watch_certificates([__file__], Mock(side_effect=outcomes))
+    assert caplog.messages == ["certificates not reloaded"]

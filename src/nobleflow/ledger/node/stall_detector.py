@@ -8,6 +8,7 @@ from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus
 
 SAMPLE_INTERVAL_SECONDS = 0.5
+STATUS_TIMEOUT_SECONDS = 1.0
 REPORT_TIMEOUT_SECONDS = 2.0
 FAILOVER_TIMEOUT_SECONDS = 5.0
 """Longer than commits wait for the removal of a failed standby."""
@@ -21,8 +22,9 @@ class StallDetector:
         self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
         self._stall_seconds = 0.0
         self._idle_sample_count = 0
+        self._is_recovering = False
         self._refused_request_count = 0
-        self._commit_count: int | None = None
+        self._primary_activity: ServiceActivity | None = None
 
     @property
     def is_stalled(self) -> bool:
@@ -34,14 +36,14 @@ class StallDetector:
 
     def reset_samples(self) -> None:
         """Call it when the primary changes."""
-        self._stall_seconds, self._commit_count = 0.0, None
+        self._stall_seconds, self._primary_activity = 0.0, None
 
     def record_failover(self) -> None:
         """Wait twice as long next time unless a commit follows, because the cause may be the same on every node."""
         self._timeout_seconds = min(2 * self._timeout_seconds, MAX_FAILOVER_TIMEOUT_SECONDS)
 
     def record_sample(self, local: ServiceActivity | None, primary: NodeStatus | None) -> None:
-        """`primary` is None if its node did not respond."""
+        """`primary` is None if its node did not respond within STATUS_TIMEOUT_SECONDS."""
         refused_request_count = local.refused_request_count if local else 0
         has_clients = refused_request_count > self._refused_request_count
         self._refused_request_count = refused_request_count
@@ -49,15 +51,20 @@ class StallDetector:
         if self._has_progress(primary) or self._idle_sample_count >= _MAX_IDLE_SAMPLE_COUNT:
             self._stall_seconds = 0.0
         elif has_clients:
-            self._stall_seconds += SAMPLE_INTERVAL_SECONDS
+            self._stall_seconds += SAMPLE_INTERVAL_SECONDS + (STATUS_TIMEOUT_SECONDS if primary is None else 0.0)
 
     def _has_progress(self, primary: NodeStatus | None) -> bool:
-        if primary is None:
+        # A node of the previous release reports no activity, so the waiting clients are the only evidence.
+        if primary is None or (activity := primary.service) is None:
             return False
-        if primary.service is None:  # A node of the previous release reports no activity.
-            return True
-        previous_count, self._commit_count = self._commit_count, primary.service.commit_count
-        if previous_count is not None and self._commit_count > previous_count:
-            self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
-            return True
-        return primary.service.is_migrating
+        previous, self._primary_activity = self._primary_activity, activity
+        if previous and activity.failure_count != previous.failure_count:
+            self._is_recovering = True
+        elif previous and activity.commit_count > previous.commit_count:
+            # A batch that always fails, as for a damaged page, alternates with commits of the clients' empty probes.
+            # So the first commits after a failure prove nothing.
+            was_recovering, self._is_recovering = self._is_recovering, False
+            if not was_recovering:
+                self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
+                return True
+        return activity.is_migrating

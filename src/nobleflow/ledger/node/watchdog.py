@@ -22,7 +22,7 @@ from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import SUPERUSER
-from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, StallDetector
+from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, STATUS_TIMEOUT_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 
 FAILURE_TIMEOUT_SECONDS = 1.0
@@ -67,7 +67,7 @@ class Watchdog:
         detector.reset_samples()
         while leader != self._config.member:
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
-            statuses = await fetch_statuses(self._session, [leader])
+            statuses = await fetch_statuses(self._session, [leader], STATUS_TIMEOUT_SECONDS)
             state = self._state
             if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
                 detector.reset_samples()
