@@ -16,14 +16,14 @@ accepted. After a refusal, the key still named the earlier stream.
 
 ## Fix
 
-A router that answers a first attempt with 429 or 503 tells three processes when it arrived. They are chosen by rendezvous
+A router that gets a first attempt tells three processes when it arrived. They are chosen by rendezvous
 hashing of the key. A retry asks them first, on whichever router it arrives, and starts a new stream if the key's stream
 has ended and is older than that attempt. The first design counted refusals instead; [history-7](history-7-stale-refusal.md)
 says why that failed.
 
 One case cannot be fixed. If a first attempt never reaches a router, the routers see exactly what they see when the
 earlier call's response was lost: one answered first attempt, then a retry. A new answer would charge the second history
-twice, and the old answer is wrong in the first. The routers keep choosing the old answer, which is free. A refusal by a
+twice, and the old answer is wrong in the first. The routers keep choosing the old answer, which is free. An attempt at a
 router that is cut off, or that has not read the body, is not recorded either.
 
 ## Other attempts and options
@@ -43,5 +43,5 @@ than the SDK's first backoff of 0.4 s.
 
 ## Cost
 
-Three small messages for each such refusal, and a round trip for each keyless retry, which waits up to 0.3 s for a
+Three small messages for each keyless call, and a round trip for each keyless retry, which waits up to 0.3 s for a
 silent holder. Each process keeps at most 20,000 entries. CPU was not measured.

@@ -26,8 +26,8 @@ _READ_TIMEOUT_SECONDS = 0.3
 class AttemptOutcomes(Struct, array_like=True, gc=False, frozen=True):
     """The times are by the ledger's clock, which also dates the streams."""
 
-    refused_at: float = 0.0
-    """The arrival of the last first attempt that got 429 or 503."""
+    first_attempt_at: float = 0.0
+    """The arrival of the latest call. It may have been refused, or have ended without a response."""
     completed_receipt: str | None = None
     """The last whole answer that was charged. Its response may have been lost."""
     completed_at: float = 0.0
@@ -83,7 +83,7 @@ class OutcomeDirectory:
                 self._pending_reads.pop(call_id, None)
         results = [AttemptOutcomes(), *(answer.result() for answer in answers)]
         completion = max(results, key=lambda result: result.completed_at)
-        return replace(completion, refused_at=max(result.refused_at for result in results))
+        return replace(completion, first_attempt_at=max(result.first_attempt_at for result in results))
 
     def receive_message(self, sender_id: ProcessId, message: OutcomeMessage) -> None:
         if isinstance(message, ChangeOutcomes):
@@ -97,7 +97,7 @@ class OutcomeDirectory:
     def _apply_change(self, key: str, change: AttemptOutcomes) -> None:
         outcomes = self._entries.pop(key, AttemptOutcomes())
         completion = change if change.completed_receipt else outcomes
-        self._entries[key] = replace(completion, refused_at=change.refused_at or outcomes.refused_at)
+        self._entries[key] = replace(completion, first_attempt_at=change.first_attempt_at or outcomes.first_attempt_at)
         if len(self._entries) > _MAX_KEY_COUNT:
             self._entries.popitem(last=False)
 

@@ -19,8 +19,6 @@ def add_common_headers(request: Request, response: Response) -> Response:
 
 
 def send_response(request: Request, response: Response) -> None:
-    if request.record_refusal and response.status in (429, 503):
-        request.record_refusal()
     request.connection.send_response(add_common_headers(request, response))
 
 

@@ -21,8 +21,6 @@ class Request:
     path_parameters: dict[str, str]
     body_bytes: int = 0
     """Set once the body is read."""
-    record_refusal: Callable[[], None] | None = None
-    """Called before a response with a status that the OpenAI SDKs retry."""
 
 
 Handler = Callable[[Request], Awaitable[Response | None]]

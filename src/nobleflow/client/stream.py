@@ -43,6 +43,8 @@ class AsyncStream:
         """Set once the stream is accepted."""
         self.resume_token: str | None = None
         self.next_offset = next_offset
+        """That of the first token that no read has returned."""
+        self._received_count = next_offset
         self.done: Done | None = None
         self._failure_count = 0
         self._has_moved = False
@@ -88,6 +90,7 @@ class AsyncStream:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(None) as self._read_scope:
                         if tokens := await self._polled_read.read(self._read_tokens):
+                            self.next_offset = self._received_count
                             return tokens
         finally:
             self._read_scope = None
@@ -159,7 +162,7 @@ class AsyncStream:
             timeout_seconds = self._failover.response_timeout_seconds
             request = Request("POST", "/v1/streams", self._request_body, headers, timeout_seconds, idle_seconds)
         else:
-            query = f"?after={self.next_offset - 1}" if self.next_offset else ""
+            query = f"?after={self._received_count - 1}" if self._received_count else ""
             path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"
             request = Request("GET", path, response_timeout_seconds=idle_seconds, read_timeout_seconds=idle_seconds)
         return EventAttempt(self._session, request, router_url)
@@ -189,12 +192,12 @@ class AsyncStream:
         return None
 
     def _take_new_tokens(self, tokens: Tokens) -> Tokens | None:
-        if tokens.offset > self.next_offset or (tokens.offset < self.next_offset and not self._has_moved):
-            raise NobleflowError(f"received offset={tokens.offset}, expected offset={self.next_offset}")
+        if tokens.offset > self._received_count or (tokens.offset < self._received_count and not self._has_moved):
+            raise NobleflowError(f"received offset={tokens.offset}, expected offset={self._received_count}")
         self._failover.record_progress()
-        if repeated_count := self.next_offset - tokens.offset:
-            tokens = Tokens(self.next_offset, tokens.token_ids[repeated_count:], tokens.texts[repeated_count:])
-        self.next_offset += len(tokens.token_ids)
+        if repeated_count := self._received_count - tokens.offset:
+            tokens = Tokens(self._received_count, tokens.token_ids[repeated_count:], tokens.texts[repeated_count:])
+        self._received_count += len(tokens.token_ids)
         return tokens if tokens.token_ids else None
 
 

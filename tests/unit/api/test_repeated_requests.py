@@ -139,11 +139,14 @@ async def test_retry_after_503_gets_its_own_stream_exactly_once(api, is_settled,
     assert [result] == [(200, stream.info.receipt) for stream in service.streams[1:]]
 
 
-async def test_retry_of_a_cancelled_stream_does_not_get_the_answer_that_ended_just_before_it(api):
+@pytest.mark.parametrize("clock_lag_seconds", [0, 0.3])
+async def test_retry_of_a_cancelled_stream_does_not_get_the_answer_that_ended_just_before_it(api, clock_lag_seconds):
     service = api.stream_service
     service.set_answer("a")
     await send_sdk_attempt(api, 0)
     service.set_answer(end_reason="cancelled")
+    now = api.context.ledger.get_receipt_time() - clock_lag_seconds
+    api.context.ledger.get_receipt_time = lambda: now
     await send_sdk_attempt(api, 0)
     service.set_answer("b")
 
@@ -195,3 +198,17 @@ async def test_known_key_does_not_excuse_an_unsupported_feature(api, feature):
     await send_request(api, "/v1/chat/completions", REQUEST)
     await bind_last_key(api)
     assert (await send_request(api, "/v1/chat/completions", REQUEST | feature))[0] == 400
+
+
+async def test_retry_of_an_attempt_that_got_no_response_does_not_get_an_earlier_answer(api):
+    service = api.stream_service
+    service.set_answer("a")
+    await send_sdk_attempt(api, 0)
+    service.create_stream = Mock()
+    attempt = asyncio.create_task(send_sdk_attempt(api, 0))
+    await wait_until(lambda: service.create_stream.called)
+    attempt.cancel()
+    del service.create_stream
+
+    result = await send_sdk_attempt(api, 1)
+    assert [result] == [(200, stream.info.receipt) for stream in service.streams[1:]]

@@ -219,6 +219,7 @@ async def test_stream_that_is_no_longer_polled_disconnects_and_loses_no_token(st
     if is_closed:
         await stream.aclose()
     await wait_for_reader_count(stream_service, 0)
+    assert stream.next_offset == 1
     if not is_closed:
         stream_service.streams[0].finish()
         assert await stream.read_text() == "b"

@@ -25,8 +25,8 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
-_CLOCK_ERROR_SECONDS = 0.1
-"""Between two routers' estimates of the ledger's clock."""
+_CLOCK_ERROR_SECONDS = 0.5
+"""Between two routers' estimates of the ledger's clock, each of which lags by its latency."""
 
 
 class CallAttempt:
@@ -54,8 +54,7 @@ class CallAttempt:
         if self._retry_count:
             self._previous_outcomes = await directory.read_outcomes(self._outcome_key)
         elif self._retry_count == 0:
-            refusal = AttemptOutcomes(refused_at=self._received_at)
-            self._request.record_refusal = partial(directory.add_outcomes, self._outcome_key, refusal)
+            directory.add_outcomes(self._outcome_key, AttemptOutcomes(first_attempt_at=self._received_at))
 
     async def choose_reader_opener(
         self, new_stream: NewStream, complete_request: Callable[[], Awaitable[StreamAttributes]], *, is_streaming: bool
@@ -102,14 +101,14 @@ class CallAttempt:
             context.attempt_outcomes.add_outcomes(self._outcome_key, outcomes)
 
     def _is_of_earlier_call(self, info: StreamInfo) -> bool:
-        """Return whether a first attempt was refused after this stream, which has ended, was complete."""
+        """Return whether a first attempt arrived after this stream, which has ended, was complete."""
         outcomes = self._previous_outcomes
         # Otherwise this attempt may be the retry of the stream's own call, which would pay twice.
-        overlaps_refusal = (
+        has_overlapped = (
             outcomes.completed_receipt == info.receipt
-            and outcomes.completed_at > outcomes.refused_at + _CLOCK_ERROR_SECONDS
+            and outcomes.completed_at > outcomes.first_attempt_at + _CLOCK_ERROR_SECONDS
         )
-        return _get_arrival_time(info) < outcomes.refused_at < self._received_at and not overlaps_refusal
+        return _get_arrival_time(info) < outcomes.first_attempt_at < self._received_at and not has_overlapped
 
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
@@ -126,7 +125,8 @@ class CallAttempt:
             if summary.end.is_requested and self._retry_count is None:
                 return sink.info.receipt
             # An identical request took the key over while the call ran, and was then stopped.
-            if outcomes.completed_receipt and _get_arrival_time(sink.info) < outcomes.completed_at:
+            has_overlapped = _get_arrival_time(sink.info) + _CLOCK_ERROR_SECONDS < outcomes.completed_at
+            if outcomes.completed_receipt and has_overlapped:
                 await query_stream(request, outcomes.completed_receipt, self._wallet_id)
                 return outcomes.completed_receipt
         except RequestError as error:

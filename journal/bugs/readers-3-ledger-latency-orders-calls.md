@@ -1,0 +1,32 @@
+# readers-3: a retry returned the previous call's answer if its router was farther from the ledger
+
+Found as readers-3 by the independent tester of the changes to readers and retries (a model).
+
+## How it showed
+
+Two consecutive identical calls reached two routers. The second had 80 ms of latency to the ledger, and was paused. The
+retry returned the first call's answer.
+
+## Cause
+
+A router's estimate of the ledger's clock lags by its latency, so the second call seemed to begin before the first had
+ended.
+
+## Fix
+
+Two calls count as overlapping only if they do so by 0.5 s.
+
+## Failed attempts and rejected options
+
+Adding each router's latency to its arrival times would be exact here, but in a ledger outage it would date a first
+attempt after its own retry, which would then pay twice.
+
+## Test
+
+`test_retry_of_a_cancelled_stream_does_not_get_the_answer_that_ended_just_before_it` in
+`tests/unit/api/test_repeated_requests.py`.
+
+## Cost
+
+[known-2](known-2-retry-after-a-stopped-twin.md) remains if the identical request began in the answer's last 0.5 s. A
+router whose ledger responses need longer than that can still misorder two calls.
