@@ -1,5 +1,7 @@
 # history-8: a revoked worker was paid if the ledger's date was set back
 
+Status: open
+
 **Found by** an independent tester of the clients' record (a model).
 
 **How it showed.** The ledger's date was 90 s ahead at the revocation, and was corrected before the stream ended. The

@@ -1,5 +1,7 @@
 # operations-3: one router that missed a signing rotation made the whole fleet exit
 
+Status: open
+
 **Found by** an independent tester of operations (a model).
 
 **How it showed.** The router returned with its old secrets file, served keys of the retired secret, and answered the
