@@ -23,5 +23,4 @@ refused by nodes of the earlier release.
 **Test.** `test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker` and
 `tests/unit/router/test_secrets_sync.py`.
 
-**Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on all
-routers once one has them. `status` exits with 4 while a new file is being copied.
+**Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on the nearest routers of one that has them. `status` exits with 4 while a new file is being copied.

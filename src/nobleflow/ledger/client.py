@@ -187,8 +187,12 @@ class LedgerClient:
         return [account.earnings for account in await self.get_worker_accounts(worker_ids)]
 
     def handle_probe_success(self, endpoint: "_Endpoint", probe_seconds: float) -> None:
-        """A call waits for up to two commits, so the active service is not left for being as slow as the probed one."""
-        if self._active_endpoint is None or self.get_outage_seconds() > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
+        """Two services in use repeat each other's transactions, so all clients prefer the one with the lower address.
+
+        A call waits for up to two commits, so that service is not left for being as slow as the probed one.
+        """
+        is_preferred = self._active_endpoint is None or endpoint.address < self._active_endpoint.address
+        if is_preferred or self.get_outage_seconds() > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
             logger.info("ledger service selected", extra={"address": endpoint.address})
             self._queue.requeue_calls()
             self._active_endpoint = endpoint

@@ -360,6 +360,15 @@ def test_client_leaves_a_silent_service_only_for_one_that_is_clearly_faster(monk
     assert client._active_endpoint is second
 
 
+def test_clients_select_the_same_service_whichever_answers_first(monkeypatch):
+    for addresses in (["first:1", "second:1"], ["second:1", "first:1"]):
+        client = Client(addresses, LINK_OPTIONS)
+        monkeypatch.setattr(client, "_flush_calls", lambda **_: None)
+        for endpoint in client._endpoints:
+            client.handle_probe_success(endpoint, 0.65)
+        assert client._active_endpoint.address == "first:1"
+
+
 async def test_client_without_the_cluster_secret_gets_no_answer(tmp_path, allocate_port):
     async with (
         run_service(Database(tmp_path).create_storage(), allocate_port()) as address,
