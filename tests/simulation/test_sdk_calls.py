@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
 
@@ -63,3 +64,19 @@ def test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stop
     cluster.advance_time(1)
 
     assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (200, 0))
+
+
+@pytest.mark.parametrize("is_half_open", [False, True])
+def test_background_attempt_that_arrives_after_its_retry_starts_no_stream(is_half_open):
+    cluster = create_cluster()
+    fields = {"api": "responses", "is_streaming": False, "is_background": True, "is_sdk": True, "answer_length": 20}
+    request = cluster.build_request(**fields)
+    process = cluster.routers[1].processes[0]
+    RESPONSE_CLASSES["responses"](process, request.encode_creation(retry_count=1), handle_update=lambda _: None)
+    cluster.advance_time(2)
+
+    late_attempt = RESPONSE_CLASSES["responses"](process, request.encode_creation(0), handle_update=lambda _: None)
+    late_attempt.close(is_half_open=is_half_open)
+    cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster) == (20, 0)

@@ -63,9 +63,7 @@ class _ConnectionSink:
     def attach_reader(self, open_reader: ReaderOpener) -> None:
         """Raise ConnectionError if the client has left."""
         connection = self._request.connection
-        if connection.transport.is_closing():
-            raise ConnectionResetError("the client disconnected before its stream was opened")
-        connection.observer = self
+        self._observe_connection()
         self._reader = open_reader(cast("StreamSink", self))
         if connection.observer is not self:  # The stream was refused at once.
             self._detach_reader()
@@ -77,6 +75,11 @@ class _ConnectionSink:
 
     def verify_client(self, callback: Callable[[], None]) -> None:
         """No token may be charged for a sink that delivers none."""
+
+    def _observe_connection(self) -> None:
+        if self._request.connection.transport.is_closing():
+            raise ConnectionResetError("the client disconnected before its stream was opened")
+        self._request.connection.observer = self
 
     def _start_verification(self, callback: Callable[[], None]) -> None:
         self._cancel_verification()
@@ -135,8 +138,11 @@ class RequestSink(_ConnectionSink):
 
     async def run_reader(self, open_reader: ReaderOpener) -> None:
         """Read until the sink completes. Raise the service's RequestError, or ConnectionError if the client left."""
+        await self._wait_for_completion(partial(self.attach_reader, open_reader))
+
+    async def _wait_for_completion(self, start: Callable[[], None]) -> None:
         try:
-            self.attach_reader(open_reader)
+            start()
             await self._completion
             if self._error:
                 raise self._error
@@ -163,6 +169,17 @@ class RequestSink(_ConnectionSink):
         if not self._completion.done():
             self._error = error
             self._completion.set_result(None)
+
+
+class VerificationSink(RequestSink):
+    """Has no reader."""
+
+    __slots__ = ()
+
+    async def wait_for_client(self) -> None:
+        """Return once the client has acknowledged a new byte. Raise ConnectionError if it has left."""
+        self._observe_connection()
+        await self._wait_for_completion(partial(self._start_verification, self._complete))
 
 
 class AcceptanceSink(RequestSink):

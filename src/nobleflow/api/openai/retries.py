@@ -18,7 +18,14 @@ from nobleflow.api.attempt_outcomes import AttemptOutcomes
 from nobleflow.api.openai.attributes import StreamAttributes, decode_attributes, encode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.routing import Request
-from nobleflow.api.sinks import ATTEMPT_HEADER, AcceptanceSink, ReaderOpener, query_stream, record_transport_attempt
+from nobleflow.api.sinks import (
+    ATTEMPT_HEADER,
+    AcceptanceSink,
+    ReaderOpener,
+    VerificationSink,
+    query_stream,
+    record_transport_attempt,
+)
 from nobleflow.api.validation import find_accepted_stream, get_idempotency_key, parse_offset
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
@@ -48,12 +55,14 @@ class CallAttempt:
             self.idempotency_key = f"sdk-{digest.hexdigest()[:32]}"
         self._outcome_key = f"{self.idempotency_key} {self._wallet_id}"
 
-    async def find_previous_attempt(self) -> None:
+    async def find_previous_attempt(self, *, is_background: bool = False) -> None:
         """Call it before any step that may refuse the request for a passing reason."""
         directory = self._request.context.attempt_outcomes
         if self._retry_count:
             self._previous_outcomes = await directory.read_outcomes(self._outcome_key)
         elif self._retry_count == 0:
+            if is_background:  # It may be late, and would then be charged beside its own retry.
+                await VerificationSink(self._request).wait_for_client()
             directory.add_outcomes(self._outcome_key, AttemptOutcomes(first_attempt_at=self._received_at))
 
     async def choose_reader_opener(

@@ -91,7 +91,7 @@ async def create_response(request: Request) -> Response | None:
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)
     body.validate_features()
     attempt = CallAttempt(request, api_key, body)
-    await attempt.find_previous_attempt()
+    await attempt.find_previous_attempt(is_background=bool(body.background))
     metadata = body.metadata and dict(sorted(body.metadata.items()))
     attributes = StreamAttributes(body.temperature, body.top_p, metadata, has_instructions=bool(body.instructions))
     keeps_prompt = body.store is not False

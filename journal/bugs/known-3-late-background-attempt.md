@@ -1,0 +1,31 @@
+# known-3: a `background` call was charged twice if its first attempt arrived after its retry
+
+Found as known-3 by the independent tester of the known and suspected bugs (a model).
+
+## How it showed
+
+A proxy delayed the first connection beyond the SDK's timeout. The retry ran, the first attempt arrived 2 s later, and
+100 tokens cost 200 credits.
+
+## Cause
+
+A keyless first attempt always starts a stream, and a `background` stream needs no reader.
+
+## Fix
+
+The SDK has closed a connection before it retries. So the router writes the first byte of the status line, and starts
+the stream only after the client has acknowledged it without a reset.
+
+## Failed attempts and rejected options
+
+A retry could note that its first attempt is missing, and that attempt could then join the retry's stream. But if the
+first attempt never arrives, the next deliberate repeat would get the old answer.
+
+## Test
+
+`test_background_attempt_that_arrives_after_its_retry_starts_no_stream` in `tests/simulation/test_sdk_calls.py`.
+
+## Cost
+
+A keyless `background` call waits for one more round trip and a delayed ACK; not measured. A proxy that acknowledges for
+its client, and has not yet noticed the close, still passes the check.
