@@ -1,20 +1,25 @@
-"""The verdict on a client from the state of its TCP connection."""
-
 import struct
-from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from nobleflow.api.http.liveness import CHECK_INTERVAL_SECONDS, compute_recheck_delay
+from nobleflow.api.http.liveness import compute_recheck_delay
 
 
-def build_socket(retransmission_count, rto_seconds, silence_seconds):
-    tcp_info = struct.pack("2xB5xI44xI", retransmission_count, int(1e6 * rto_seconds), int(1000 * silence_seconds))
-    return SimpleNamespace(getsockopt=lambda *_: tcp_info)
+@pytest.mark.parametrize(
+    ("retransmission_count", "probe_count", "silence_milliseconds", "expected_seconds"),
+    [(0, 0, 0, 4.0), (5, 0, 3_500, 0.5), (0, 1, 60_000, 0.0), (0, 2, 4_000, None), (1, 0, 4_000, None)],
+)
+def test_connection_is_rechecked_when_its_silence_can_reach_the_limit(
+    retransmission_count, probe_count, silence_milliseconds, expected_seconds
+):
+    tcp_info = struct.pack("2xBB52xI", retransmission_count, probe_count, silence_milliseconds)
+
+    assert compute_recheck_delay(Mock(getsockopt=Mock(return_value=tcp_info))) == expected_seconds
 
 
-@pytest.mark.parametrize(("retransmission_count", "max_delay_seconds"), [(1, CHECK_INTERVAL_SECONDS), (4, 0)])
-def test_packets_that_acknowledge_nothing_do_not_prolong_the_billing(retransmission_count, max_delay_seconds):
-    client_socket = build_socket(retransmission_count, 0.2 * 2**retransmission_count, silence_seconds=0.1)
+@pytest.mark.parametrize(("retransmission_count", "expected_seconds"), [(1, 0.5), (3, 0.5), (4, 0.0)])
+def test_packets_that_acknowledge_nothing_do_not_prolong_the_billing(retransmission_count, expected_seconds):
+    tcp_info = struct.pack("2xB5xI44xI", retransmission_count, 200_000 * 2**retransmission_count, 100)
 
-    assert compute_recheck_delay(client_socket) <= max_delay_seconds
+    assert compute_recheck_delay(Mock(getsockopt=Mock(return_value=tcp_info))) == expected_seconds
