@@ -55,3 +55,15 @@ def test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them(is_streamin
 
     statuses = [client.response.status for client in clients]
     assert (sorted(statuses[:3]), statuses[3:]) == ([200] * 3 if is_streaming else [200, 429, 429], [200, 200])
+
+
+def test_requests_that_arrive_together_keep_to_their_wallets_share():
+    cluster = create_cluster()
+    cluster.add_worker(router=cluster.routers[0], slot_count=8)
+    cluster.advance_time(1.5)
+    cluster.routers[0].processes[0].core.stream_service.set_max_connections(10)
+
+    clients = [cluster.open_stream(router=cluster.routers[0], answer_length=199) for _ in range(10)]
+    cluster.run_until(lambda: all(client.responses[0].status for client in clients))
+
+    assert sorted(client.responses[0].status for client in clients) == [200] * 9 + [503]

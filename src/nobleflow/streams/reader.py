@@ -115,6 +115,15 @@ class Reader:
     def get_start_deadline(self) -> float:
         return self._context.start_deadlines[self]
 
+    def acquire_share(self, owner_wallet_id: str) -> bool:
+        """Count the reader among that wallet's, or fail it and return False."""
+        if error := self._context.shares.check_wallet(owner_wallet_id):
+            self.fail(error)
+            return False
+        self._owner_wallet_id = owner_wallet_id
+        self._context.shares.count_reader(owner_wallet_id, 1)
+        return True
+
     def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
         """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
         self._receipt = receipt
@@ -189,13 +198,9 @@ class Reader:
             if update.end and update.end.is_withdrawn:
                 self.fail(RequestError("unavailable", "the stream of an earlier attempt is being withdrawn"))
                 return
-            # A new stream's caller was checked before its reservation.
-            if not self.is_caller and (error := self._context.shares.check_wallet(update.info.wallet_id)):
-                self.fail(error)
+            if not self._owner_wallet_id and not self.acquire_share(update.info.wallet_id):
                 return
-            self._context.shares.count_reader(update.info.wallet_id, 1)
             self.is_started = True
-            self._owner_wallet_id = update.info.wallet_id
             del self._context.start_deadlines[self]
             self._output.set_enabled(not self._is_paused)
             self.sink.start(update.info, self._output)
@@ -332,7 +337,7 @@ class Reader:
             self._context.reader_counts[self._receipt] -= 1
             if self._context.reader_counts[self._receipt] == 0:
                 del self._context.reader_counts[self._receipt]
-        if self.is_started and not self.is_closed:
+        if self._owner_wallet_id and not self.is_closed:
             self._context.shares.count_reader(self._owner_wallet_id, -1)
         self.is_closed = True
         self._context.start_deadlines.pop(self, None)

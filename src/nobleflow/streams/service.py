@@ -94,8 +94,7 @@ class StreamService:
         reader = self._reader_registry.create_reader(request.wallet_id, 0, sink)
         reader.is_caller = True
         reader.is_buffered, reader.cancels_on_close = request.is_buffered, request.cancels_on_close
-        if error := self._reader_registry.shares.check_wallet(request.wallet_id):
-            reader.fail(error)
+        reader.acquire_share(request.wallet_id)
         return reader
 
     def _attach_reader(self, reader: Reader, receipt: str) -> None:
