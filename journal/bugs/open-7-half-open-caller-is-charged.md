@@ -44,3 +44,6 @@ whichever is second can fail. A repeat with the same key gets the answer.
 
 The caller of a background request is not verified, so it pays if its network fails at any time between its request and
 the receipt's arrival. That is usually milliseconds, but seconds behind a slow ledger.
+
+Behind a proxy, the proxy's TCP answers the verification, so its timeouts decide when a caller is gone. A streaming repeat
+that joins a buffered answer makes it chargeable before that repeat is verified.

@@ -200,3 +200,18 @@ def test_reservation_is_released_if_a_close_crosses_the_receipt(monkeypatch, num
     cluster.advance_time(REATTACHMENT_SECONDS + 1)
 
     assert (client.receipt, get_wallet_amounts(cluster)) == (None, (0, 0))
+
+
+def test_whole_answer_is_free_if_its_half_closed_caller_leaves_after_the_last_probe():
+    cluster = create_cluster()
+    fields = {"api": "chat", "is_streaming": False, "answer_length": 590, "max_tokens": 600}
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    cluster.advance_time(0.1)
+    transport = client.response.transport
+    transport._send_upstream(lambda: transport._protocol.eof_received(is_tls_alert=False))
+    cluster.advance_time(28)
+
+    client.disconnect(is_half_open=True)
+    cluster.advance_time(12)
+
+    assert get_wallet_amounts(cluster) == (0, 0)

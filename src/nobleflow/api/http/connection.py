@@ -21,10 +21,10 @@ HALF_CLOSE_SECONDS = 0.5
 MAX_ALERT_DELAY_SECONDS = 0.1
 """A later close_notify is a timeout or a cancellation. The measurement includes up to one tick."""
 
-_PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0, 20.0)
+_PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0)
 """A TCP proxy passes a reset on only after further writes."""
 _RESPONSE_PREFIX = b"HTTP/1."
-"""One byte for each probe that precedes the response. Every status line starts with these."""
+"""Every status line starts with these bytes: one for each probe of a half-close, and one for the verification."""
 _MAX_WAITING_BYTES = 64 << 10
 """Reading pauses at this much unparsed input, and parsing at this much unsent output."""
 _UNKNOWN_SIZE = sys.maxsize
