@@ -15,7 +15,7 @@ every real disconnect arrives, and billing must pause at those. The two packets 
 
 A closed socket answers any data with a reset, and a half-closed one accepts it. A started stream is probed with its
 keepalive comment. Before that, every response begins with `HTTP/1.`, so the server sends six of those bytes early, one for
-each probe: at once, and six more times over 26 s, because a TCP proxy passes a reset on only after further writes.
+each probe: at once, and five more times over 6 s, because a TCP proxy passes a reset on only after further writes.
 
 If the FIN is already there when a body has been read, the handler waits for 0.5 s. The request of a client that left long
 ago therefore opens no stream. For that, a socket whose poll shows a FIN is read twice in one turn.
