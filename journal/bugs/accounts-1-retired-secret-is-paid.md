@@ -19,3 +19,6 @@ credential during the epoch. The leader does not learn of a renewal.
 **Test.** `test_worker_of_a_leaked_secret_earns_nothing_for_a_stream_that_its_retirement_cancels`.
 
 **Cost.** Nine more bytes in each offer and ASSIGN.
+
+The expected failure in `tests/known_issues/test_operator_issues.py` shows what remains:
+`test_accounts_1_worker_of_a_retired_secret_earns_nothing_for_its_open_stream`.

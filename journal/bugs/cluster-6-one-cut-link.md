@@ -24,3 +24,6 @@ clients resume elsewhere. That needs frames to be relayed, which was not attempt
 
 ## Cost
 While the link is cut, each new segment of the two separated routers changes its leader once.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_cluster_6_router_that_reaches_both_followers_serves_a_resume`.

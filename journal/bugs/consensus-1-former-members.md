@@ -32,3 +32,6 @@ would wait for it, and a restored ledger would be the same problem again. That w
 
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_consensus_1_restored_former_members_commit_nothing`.

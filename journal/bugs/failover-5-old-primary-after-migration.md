@@ -29,3 +29,6 @@ upgraded node. Delaying the migration would need a service that runs on both sch
 ## Cost
 
 Admission stops for at least 5 s each time an old node is promoted.
+
+The expected failure in `tests/known_issues/test_ledger_issues.py` shows what remains:
+`test_failover_5_migrated_ledger_fails_over_to_an_upgraded_node`.

@@ -25,3 +25,6 @@ leader was cut off.
 
 ## Cost
 Release 0.3.0 needed no command in this case.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_history_3_segment_recovers_from_its_only_copy`.

@@ -19,3 +19,6 @@ pays a revocation of the last half second, or withholds the pay of a delayed set
 **Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`.
 
 **Cost.** One more byte in END.
+
+The expected failure in `tests/known_issues/test_ledger_issues.py` shows what remains:
+`test_history_8_stream_that_ended_before_a_revocation_is_paid_after_a_clock_step`.

@@ -29,3 +29,6 @@ that advance today.
 
 ## Cost
 Stopping the last router of a cluster that has just lost one takes `drain_timeout_seconds` while streams are open.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_known_7_stream_continues_after_overlapping_graceful_restarts`.

@@ -22,3 +22,6 @@ an arbiter.
 
 ## Test
 The model's weakening `last_voter_adds_members` is the attempt, and finds two configurations in one generation in 13 steps.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_known_8_stream_continues_on_two_routers_that_never_crashed`.

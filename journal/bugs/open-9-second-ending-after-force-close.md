@@ -19,3 +19,6 @@ anything, and there they must advance. Once they reach A, its forced term wins. 
 ## Other attempts, and limits
 Asking the ledger before each election would prevent it, but streams would then stop whenever the ledger and one router are
 down. It was not built.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_open_9_force_closed_segment_commits_nothing_more`.

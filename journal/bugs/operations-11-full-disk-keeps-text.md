@@ -33,3 +33,6 @@ peers.
 On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
 with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum. Dropping
 that log would be the loss of a second disk. Overwriting single records in place was not attempted.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left`.

@@ -21,7 +21,8 @@ Treating a horizon as a tombstone would restore the [defects of 0.2.0](../tombst
 peers, because a refusal is evidence only from a disk that would otherwise have the copy.
 
 So a horizon is lost with its disk, and those that 0.3.0 discarded cannot be recovered. A router that has been absent
-since 0.2.0 must then be wiped.
+since 0.2.0 must then be wiped. In the simulator, discarded horizons revive its open segment, and a peer with a new disk
+leaves that segment recovering.
 
 The journal cannot do better. Its peers then hold nothing about the segment, as they do for one that they lost with their
 disks or never heard of, which they must recover from that copy. The segment's time cannot decide, because no promise may
@@ -33,3 +34,6 @@ depend on a date, and a stream can stay open for any time.
 
 ## Cost
 Not measured.
+
+The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
+`test_operations_2_expired_segment_is_not_revived_after_its_horizons_were_discarded`.

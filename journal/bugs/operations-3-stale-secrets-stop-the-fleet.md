@@ -24,3 +24,6 @@ refused by nodes of the earlier release.
 `tests/unit/router/test_secrets_sync.py`.
 
 **Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on the nearest routers of one that has them. `status` exits with 4 while a new file is being copied.
+
+The expected failure in `tests/known_issues/test_operator_issues.py` shows what remains:
+`test_operations_3_two_routers_that_missed_a_rotation_refuse_the_retired_secret`.

@@ -1,0 +1,148 @@
+"""Open bugs of the journal. Each test asserts the promised behavior; journal/bugs/ has the causes."""
+
+import pytest
+
+from nobleflow.journal.catalog import Catalog, encode_catalog
+from nobleflow.journal.config import JournalConfig
+from tests.known_issues.setup_checks import check_setup
+from tests.simulation.journal_cluster import JournalCluster
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
+from tests.simulation.test_journal_closing import fill_segment, has_log_payload
+from tests.simulation.test_journal_erasures import PROMPT
+from tests.simulation.test_journal_identities import Scenario
+from tests.simulation.test_journal_tombstones import expire_without_third_member, restart_with_horizon
+from tests.simulation.test_router_loss_scenarios import start_stream
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: backups of former members elect a leader")
+def test_consensus_1_restored_former_members_commit_nothing():
+    with check_setup():
+        cluster = Scenario(node_count=6)
+        a, b, c, d, e, f = cluster.nodes
+        cluster.advance_time(1)
+        backups = {node: node.disk.copy() for node in (a, b, c)}
+        a.crash()
+        for change in ((b, c, d), (d, c, e), (d, e, f)):
+            cluster.replace_member(*change)
+        cluster.commit_entry(cluster.segment_id, b"second", d)
+        cluster.partition([a, b, c], [d, e, f])
+        for node, backup in backups.items():
+            node.restart(backup)
+        cluster.checks_agreement = False
+        has_second_history = cluster.can_commit([a, b, c])
+
+    assert not has_second_history
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: two empty disks wait for `force-close`")
+def test_history_3_segment_recovers_from_its_only_copy():
+    with check_setup():
+        cluster = Scenario()
+        cluster.commit_entry(cluster.segment_id, b"second")
+        for follower in cluster.nodes[1:]:
+            follower.restart(MemoryDisk())
+        cluster.advance_time(60)
+        has_recovered = cluster.can_commit(cluster.nodes)
+
+    assert has_recovered
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-7: a slow overlap looks like a full shutdown")
+def test_known_7_stream_continues_after_overlapping_graceful_restarts():
+    with check_setup():
+        cluster, client, (leader, follower, stopped) = start_stream(3)
+        client.disconnect()
+        stop_gracefully(cluster, stopped)
+        cluster.advance_time(3)
+        stop_gracefully(cluster, follower)
+        cluster.events.schedule(20, follower.start)
+        stop_gracefully(cluster, leader)
+        leader.start()
+        cluster.run_until(lambda: follower.is_running)
+        cluster.advance_time(5)
+
+    assert_resumption(cluster, client, leader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-8: a removed voter does not count for a quorum")
+def test_known_8_stream_continues_on_two_routers_that_never_crashed():
+    with check_setup():
+        cluster, client, (leader, follower, paused) = start_stream(3)
+        client.disconnect()
+        paused.pause()
+        cluster.advance_time(35)
+        cluster.lose_router(leader)
+        paused.resume()
+        cluster.advance_time(10)
+
+    assert_resumption(cluster, client, follower)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: members that missed `force-close` continue")
+def test_open_9_force_closed_segment_commits_nothing_more():
+    with check_setup():
+        cluster = Scenario()
+        survivor, *absent_nodes = cluster.nodes
+        for node in absent_nodes:
+            node.is_paused = True
+        cluster.partition([survivor], absent_nodes)
+        cluster.advance_time(3)
+        survivor.journal.force_leadership(cluster.segment_id)
+        cluster.wait_for_leader(cluster.segment_id).journal.close_segment(cluster.segment_id)
+        cluster.run_until(lambda: survivor.journal.get_phase(cluster.segment_id) == "closed", 60)
+        for node in absent_nodes:
+            node.is_paused = False
+        has_second_ending = cluster.can_commit(absent_nodes)
+
+    assert not has_second_ending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: 0.3.0 discarded the horizons of 0.2.0")
+def test_operations_2_expired_segment_is_not_revived_after_its_horizons_were_discarded():
+    with check_setup():
+        cluster = JournalCluster(config=JournalConfig(retention_seconds=1))
+        *upgraded_nodes, absent = cluster.nodes
+        segment_id = expire_without_third_member(cluster)
+        for node in upgraded_nodes:
+            restart_with_horizon(node, cluster.nodes[0])
+        for node in upgraded_nodes:
+            cluster.advance_time(5)
+            node.crash()
+            node.disk.files["catalog"] = bytearray(encode_catalog(Catalog()))
+            node.start()
+        cluster.advance_time(5)
+        absent.start()
+        cluster.advance_time(30)
+
+    assert cluster.get_leader(segment_id) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-11: an open segment keeps the log file")
+def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left():
+    with check_setup():
+        cluster = JournalCluster()
+        leader, full, lost = cluster.nodes
+        segment_id = fill_segment(cluster, [PROMPT, b"kept"])
+        lost.crash()
+        cluster.advance_time(2)
+        cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+        if not has_log_payload(full, PROMPT):
+            pytest.fail("the prompt left the log before the disk was full")
+        full.disk.free_bytes = 0
+        cluster.advance_time(60)
+
+    assert not has_log_payload(full, PROMPT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cluster-6: a read needs a direct link to the leader")
+def test_cluster_6_router_that_reaches_both_followers_serves_a_resume():
+    with check_setup():
+        cluster, client, members = start_stream(4)
+        [non_member] = (router for router in cluster.routers if router not in members)
+        client.disconnect()
+        cluster.isolate_router(non_member, members[:1])
+        cluster.advance_time(10)
+        assert_resumption(cluster, client, non_member)
+
+    assert client.response.process.router is non_member
