@@ -119,9 +119,13 @@ class SecretsSync:
 def _select_version(own: ListVersion, peer_versions: Sequence[ListVersion]) -> ListVersion:
     """Return the newest version. One whose current secret this router lacks counts only if most peers are ahead.
 
-    So one router's wrong file cannot stop the others.
+    So one router's unrelated file cannot stop the others. One peer suffices if it has retired this router's secret.
     """
     newer_versions = [version for version in peer_versions if version.is_newer_than(own)]
     is_outvoted = 2 * len(newer_versions) > len(peer_versions)
-    usable = [version for version in newer_versions if is_outvoted or version.secret_ids[0] in own.secret_ids]
+    usable = [
+        version
+        for version in newer_versions
+        if is_outvoted or version.has_retired(own) or version.secret_ids[0] in own.secret_ids
+    ]
     return max(usable, default=own)

@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secrets
 from nobleflow.protocol.revocations import RevocationList
-from nobleflow.protocol.secret_versions import compute_secret_versions
+from nobleflow.protocol.secret_versions import compute_secret_versions, generate_successor
 from nobleflow.router.secrets_sync import SecretsSync
 
 BASE = generate_secrets()
 OLD, NEW, EDITED = "o" * 32, "g1-" + "n" * 32, "e" * 32
+SUCCESSOR = generate_successor(OLD)
 
 
 async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, RevocationList]:
@@ -35,6 +36,10 @@ async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, Re
         pytest.param([OLD, NEW], [[OLD, NEW], [NEW, OLD]], [NEW, OLD], id="missed_promote"),
         pytest.param([NEW, OLD], [[NEW, OLD], [NEW]], [NEW], id="missed_retire"),
         pytest.param([OLD], [[NEW], [NEW]], [], id="missed_all"),
+        pytest.param([OLD], [[SUCCESSOR], [OLD]], [], id="majority_missed_all"),
+        pytest.param([OLD], [[generate_successor(SUCCESSOR)], [OLD]], [], id="majority_missed_two_rotations"),
+        pytest.param([OLD], [[SUCCESSOR, OLD], [OLD]], [OLD], id="one_early_promote"),
+        pytest.param([EDITED], [[SUCCESSOR], [EDITED]], [EDITED], id="one_file_of_another_origin"),
         pytest.param([NEW], [[OLD], [OLD]], [NEW], id="ahead"),
         pytest.param([EDITED], [[NEW], [EDITED]], [EDITED], id="one_foreign_file"),
         pytest.param([EDITED, OLD], [[OLD], [OLD]], [EDITED, OLD], id="edited_without_generations"),
