@@ -1,7 +1,5 @@
 # failover-3: A restarted process serves the certificate that its router had refused
 
-Status: open
-
 ## Found by
 
 failover-3, independent tester of the fixes to the ledger nodes and the router's runtime (a model).
@@ -16,7 +14,9 @@ Each new process reads the files, and the accepted certificate is only in the me
 
 ## Fix
 
-None yet. It needs the supervisor to keep the last accepted pair for its children.
+The supervisor owns a file in memory, to which its processes append the certificate files that they accept. A new process
+starts from the last version, and treats the present files as a renewal. The same cause kept a router process from starting
+at all after a refused node certificate, and made a ledger node's restarted service serve a refused one. Both are fixed.
 
 ## Other attempts and options
 
@@ -24,4 +24,8 @@ Refusing to start would also take the process's journal copies out of service. T
 
 ## Test
 
-None.
+`tests/integration/test_restarted_certificates.py`. Its three cases fail without the fix.
+
+## Cost
+
+A change that needs a restart now needs one of the whole router or node. Replaced keys stay in its memory until then.

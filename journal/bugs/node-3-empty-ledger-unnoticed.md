@@ -1,7 +1,5 @@
 # node-3: Routers did not notice an empty ledger in place of theirs
 
-Status: open
-
 ## Found by
 
 A review of the ledger's safety (a model).
@@ -20,11 +18,14 @@ Each response has a sum of totals that never fall. A client that finds a lower o
 a critical record, and routers raise a counter that has a critical alert. This also covers SQLite, a managed database
 and an earlier backup. A node logs a warning when it creates a ledger.
 
+Each router process also writes the sum to its file `ledger-progress` every 5 s, so it notices a ledger that was replaced
+while it was down.
+
 ## Other attempts and options
 
 Refusing the ledger would also refuse every intended restore. A flag for the first start would break the documented
-installation. What remains: routers keep the sum only in memory, so nothing but the node's warning shows a new ledger if
-all routers restart at the same time.
+installation. The file is not synced: after a power failure it has an earlier sum, which still shows an empty ledger, but
+not a backup of the last seconds. The alert needs a sample of the counter from the hour before; the log record does not.
 
 ## Test
 
@@ -32,4 +33,4 @@ all routers restart at the same time.
 
 ## Cost
 
-One more integer in each response, which earlier routers ignore.
+One more integer in each response, which earlier routers ignore. One write of 20 bytes every 5 s in each process.

@@ -1,5 +1,6 @@
 """Routers report a ledger that comes back empty, and only such a one."""
 
+from nobleflow.router.ledger_progress import read_progress
 from tests.integration.probe import ProbeFactory
 from tests.support import wait_until
 
@@ -21,3 +22,15 @@ async def test_routers_report_an_empty_ledger_but_not_a_restarted_one(start_prob
     headers = {"Authorization": f"Bearer {cluster.admin_token}"}
     async with probe.session.get(f"{router.url}/metrics", headers=headers) as response:
         assert 'nobleflow_ledger_rollbacks_total{process="0"} 1.0' in await response.text()
+
+
+async def test_routers_that_restart_with_the_ledger_report_an_empty_one(start_probe: ProbeFactory) -> None:
+    cluster = (await start_probe()).cluster
+    paths = [router.data_directory / "process-0" / "ledger-progress" for router in cluster.routers]
+    await wait_until(lambda: all(map(read_progress, paths)))
+    await cluster.kill(cluster.routers)
+    await cluster.restart(cluster.ledger_nodes[0], disk="empty")
+    for router in cluster.routers:
+        await cluster.restart(router)
+
+    await wait_until(lambda: all(MESSAGE in router.read_log() for router in cluster.routers))

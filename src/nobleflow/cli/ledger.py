@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import signal
+import ssl
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -30,8 +32,9 @@ from nobleflow.ledger.service import serve_ledger
 from nobleflow.ledger.sqlite import SqliteStorage
 from nobleflow.ledger.storage import LedgerStorage
 from nobleflow.ledger.writer_process import WriterProcess, start_writer_processes
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import format_address
-from nobleflow.network.certificates import CertificateInstaller, watch_certificates
+from nobleflow.network.certificates import CertificateInstaller, accept_initial_files, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions
@@ -71,6 +74,7 @@ def run_service(
     tls_key_file: TlsKeyFileOption = None,
     allow_plaintext: AllowPlaintextOption = False,
     activity_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
+    accepted_files_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
     storage: LedgerStorage
@@ -82,15 +86,11 @@ def run_service(
     else:
         raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
     retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
-    tls_context = create_server_context(tls_cert_file, tls_key_file)
+    tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
     options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
     address = format_address(host, port)
-
-    reloaders = [partial(watch_secrets, secrets_file, options.secrets)]
-    if tls_context and tls_cert_file and tls_key_file:
-        files = tls_cert_file, tls_key_file
-        reloaders.append(partial(watch_certificates, files, CertificateInstaller(tls_context, *files).load_files))
+    reloaders.append(partial(watch_secrets, secrets_file, options.secrets))
 
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
         service_task = asyncio.create_task(
@@ -155,3 +155,20 @@ def release_receipt(
         (info,) = ledger.execute(GetReceipts([receipt])).receipts
         is_released = info is not None and info.end_reason == "released"
     print_record({"segment_id": segment_id.hex(), "released_count": int(is_released)}, as_json=as_json)
+
+
+def _load_certificate(
+    cert_file: Path | None, key_file: Path | None, descriptor: int | None
+) -> tuple[ssl.SSLContext | None, list[Callable[[], Awaitable[None]]]]:
+    """Return the context and its reloaders. `descriptor` is that of the supervising node's AcceptedFiles."""
+    if not (cert_file and key_file):
+        return create_server_context(cert_file, key_file), []
+    files = str(cert_file), str(key_file)
+    accepted_files = AcceptedFiles.create_empty() if descriptor is None else AcceptedFiles(descriptor)
+    with accepted_files.open_copies() as copy_paths:
+        context = create_server_context(*(copy_paths.get(file, file) for file in files))
+        assert context is not None
+        installer = CertificateInstaller(context, *files, copy_paths=copy_paths)
+    if not copy_paths:
+        accept_initial_files(files, accepted_files)
+    return context, [partial(watch_certificates, files, installer.load_files, accepted_files)]

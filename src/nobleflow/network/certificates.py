@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -13,6 +13,7 @@ from tempfile import TemporaryFile
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
@@ -22,7 +23,11 @@ from nobleflow.network.tls import create_operator_context, create_server_context
 logger = logging.getLogger(__name__)
 
 
-async def watch_certificates(files: Sequence[str | Path | None], load_files: Callable[[], Callable[[], None]]) -> None:
+async def watch_certificates(
+    files: Sequence[str | Path | None],
+    load_files: Callable[[], Callable[[], None]],
+    accepted_files: AcceptedFiles | None = None,
+) -> None:
     """Load `files` after each change, until cancelled. An exception, as for half of a new pair, changes nothing.
 
     `load_files` runs in a thread. It returns the function that applies the result on the event loop.
@@ -41,6 +46,8 @@ async def watch_certificates(files: Sequence[str | Path | None], load_files: Cal
                     known_contents = []
                     continue
                 apply_files()
+                if accepted_files:
+                    await asyncio.to_thread(accepted_files.store_contents, _map_contents(files, contents))
             except Exception as error:  # The parsers of certificates raise many types, and no file may end the process.
                 # The attempt is repeated, because a new certificate may not be valid yet by this machine's clock.
                 known_contents = []
@@ -52,20 +59,34 @@ async def watch_certificates(files: Sequence[str | Path | None], load_files: Cal
                 logger.info("certificates loaded")
 
 
+def accept_initial_files(files: Sequence[str | Path | None], accepted_files: AcceptedFiles) -> None:
+    accepted_files.store_contents(_map_contents(files, _read_files([Path(file) for file in files if file])))
+
+
 class RenewalValidator:
     """Refuses a certificate that clients would reject although they accept the one in use."""
 
-    def __init__(self, cert_file: str | Path, key_file: str | Path, ca_file: str | Path | None = None) -> None:
+    def __init__(
+        self,
+        cert_file: str | Path,
+        key_file: str | Path,
+        ca_file: str | Path | None = None,
+        copy_paths: Mapping[str, str] | None = None,
+    ) -> None:
+        """`copy_paths`, from `AcceptedFiles.open_copies`, has the pair in use if the files may differ from it."""
         self._cert_file = cert_file
         self._key_file = key_file
         self._ca_file = ca_file
+        if copy_paths:
+            cert_file, key_file = copy_paths[str(cert_file)], copy_paths[str(key_file)]
         self._certificate = _read_certificate(cert_file)
-        self._context = self._load_context()
+        self.initial_key_algorithm = self._certificate.public_key_algorithm_oid
+        self._context = self._load_context(cert_file, key_file)
         self._contents = _read_files([Path(cert_file)])
 
     def validate_files(self) -> Callable[[], None]:
         """Raise ConfigError, or return the function to call once the files' present content is in use."""
-        certificate, context = _read_certificate(self._cert_file), self._load_context()
+        certificate, context = _read_certificate(self._cert_file), self._load_context(self._cert_file, self._key_file)
         contents = _read_files([Path(self._cert_file)])
         if contents != self._contents and (reason := self._find_defect(certificate, context)):
             raise ConfigError(f"tls_cert_file={self._cert_file} {reason}")
@@ -97,8 +118,9 @@ class RenewalValidator:
             return f"is not trusted, unlike the certificate in use: {reason}"
         return None
 
-    def _load_context(self) -> ssl.SSLContext:
-        context = create_server_context(self._cert_file, self._key_file)
+    @staticmethod
+    def _load_context(cert_file: str | Path, key_file: str | Path) -> ssl.SSLContext:
+        context = create_server_context(cert_file, key_file)
         assert context is not None
         return context
 
@@ -107,19 +129,23 @@ class CertificateInstaller:
     """Puts a renewed certificate into a listener's context. An SNI callback that swaps contexts crashes aiofastnet."""
 
     def __init__(
-        self, context: ssl.SSLContext, cert_file: str | Path, key_file: str | Path, ca_file: str | Path | None = None
+        self,
+        context: ssl.SSLContext,
+        cert_file: str | Path,
+        key_file: str | Path,
+        ca_file: str | Path | None = None,
+        copy_paths: Mapping[str, str] | None = None,
     ) -> None:
         self._context = context
-        self._validator = RenewalValidator(cert_file, key_file, ca_file)
+        self._validator = RenewalValidator(cert_file, key_file, ca_file, copy_paths)
         self._cert_file = cert_file
         self._key_file = key_file
-        self._key_algorithm = _read_certificate(cert_file).public_key_algorithm_oid
 
     def load_files(self) -> Callable[[], None]:
         """Return a function that installs the files' present content without reading them again."""
         contents = _read_files([Path(self._cert_file), Path(self._key_file)])
         # OpenSSL keeps one certificate for each algorithm, so it would go on serving the old one.
-        if _read_certificate(self._cert_file).public_key_algorithm_oid != self._key_algorithm:
+        if _read_certificate(self._cert_file).public_key_algorithm_oid != self._validator.initial_key_algorithm:
             raise ConfigError(f"tls_cert_file={self._cert_file} has another key algorithm, which needs a restart")
         self._load_contents(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), contents)  # A failure leaves a context unusable.
         record_renewal = self._validator.validate_files()
@@ -186,3 +212,7 @@ def _read_files(paths: list[Path]) -> list[bytes]:
         return [path.read_bytes() for path in paths]
     except OSError:
         return []
+
+
+def _map_contents(files: Sequence[str | Path | None], contents: list[bytes]) -> dict[str, bytes]:
+    return dict(zip((str(file) for file in files if file), contents, strict=False))

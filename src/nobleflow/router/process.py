@@ -22,6 +22,7 @@ from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.records import FormatVersionError
 from nobleflow.journal.startup import ForeignDataError
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.heartbeat import Heartbeat
@@ -40,6 +41,7 @@ from nobleflow.router.defects import guard_methods, install_exception_handlers, 
 from nobleflow.router.driver import Driver
 from nobleflow.router.garbage_collection import run_collections
 from nobleflow.router.huge_pages import maintain_huge_pages
+from nobleflow.router.ledger_progress import read_progress, store_progress
 from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.peer_calls import (
     AcceptNewDisk,
@@ -65,7 +67,7 @@ from nobleflow.router.process_status import (
 from nobleflow.router.retirement import announce_missing_members, restore_lost_processes, wait_for_retirement
 from nobleflow.router.revocation_sync import RevocationSync
 from nobleflow.router.secrets_sync import SecretsSync
-from nobleflow.router.security import load_security, monitor_ledger_certificates, reload_certificates
+from nobleflow.router.security import monitor_ledger_certificates, reload_certificates, restore_security
 from nobleflow.router.segment_copies import describe_copy
 from nobleflow.router.segment_inventory import describe_inventory
 from nobleflow.router.supervisor import DRAIN_SIGNAL, EXIT_RETIRED
@@ -82,12 +84,16 @@ logger = logging.getLogger(__name__)
 
 
 async def serve_process(
-    config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler, heartbeat: Heartbeat
+    config: RouterConfig,
+    process_index: int,
+    log_handler: BoundedQueueHandler,
+    heartbeat: Heartbeat,
+    accepted_files: AcceptedFiles,
 ) -> int:
     """Serve until SIGTERM, drain, and return the exit code."""
     install_exception_handlers(asyncio.get_running_loop())
     try:
-        process = RouterProcess(config, process_index, log_handler)
+        process = RouterProcess(config, process_index, log_handler, accepted_files)
     except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
     heartbeat.start_beating()
@@ -96,14 +102,17 @@ async def serve_process(
 
 
 class RouterProcess:
-    def __init__(self, config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler) -> None:
+    def __init__(
+        self, config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler, accepted_files: AcceptedFiles
+    ) -> None:
         self._config = config
         self._log_handler = log_handler
         self._process_index = process_index
         self._data_directory = DataDirectory(config.data_dir, config.router_id)
         self._process_indexes = self._data_directory.list_process_indexes(config.processes)
         self._peer_port = config.peer_port + process_index
-        self._security = security = load_security(config)
+        self._accepted_files = accepted_files
+        self._security = security = restore_security(config, accepted_files)
         self._drain_requested = asyncio.Event()
         self.loop_monitor = LoopMonitor()
         directory = self._data_directory.get_process_directory(process_index)
@@ -124,6 +133,8 @@ class RouterProcess:
             self._apply_revocations,
             lambda confirmed_at: self._revocation_sync.confirm_by_ledger(confirmed_at),
         )
+        self._progress_file = directory / "ledger-progress"
+        self._ledger.progress = read_progress(self._progress_file)
         self._driver = Driver(
             config=config,
             info=self._info,
@@ -188,7 +199,7 @@ class RouterProcess:
             partial(self._secrets_sync.follow_file, Path(config.secrets_file)),
             self._secrets_sync.follow_peers,
             run_collections,
-            partial(reload_certificates, config, self._security, self._use_public_certificate),
+            partial(reload_certificates, config, self._security, self._accepted_files, self._use_public_certificate),
             self._repeat_revocations,
             self._revocation_sync.follow_peers,
             self._revocation_sync.store_changes,
@@ -199,6 +210,8 @@ class RouterProcess:
             maintain_huge_pages,
             partial(announce_missing_members, self._core.journal, self._driver.membership),
         ]
+        if not self._info.is_retiring:
+            functions.append(partial(store_progress, self._ledger, self._progress_file))
         if self._process_index == 0:
             functions.append(partial(restore_lost_processes, config, self._driver.membership))
             functions.append(partial(monitor_ledger_certificates, config, self._security))

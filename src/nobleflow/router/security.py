@@ -1,13 +1,15 @@
 """The secrets and TLS contexts that a router's settings name, which follow changes of their files."""
 
 import asyncio
+import contextlib
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from nobleflow.connections.tls_context import TlsContext
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.certificates import (
     CertificateInstaller,
     RenewalValidator,
@@ -15,6 +17,7 @@ from nobleflow.network.certificates import (
     read_expiry_time,
     watch_certificates,
 )
+from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.network.tls import create_client_context, create_server_context, verify_own_certificate
 from nobleflow.protocol.credentials import Secrets
@@ -37,24 +40,40 @@ class Security:
     """Each raises ConfigError for invalid files, or returns the function that makes them the current ones."""
 
 
-def load_security(config: RouterConfig) -> Security:
-    security = _load_certificates(config, read_secrets(Path(config.secrets_file)))
+def list_certificate_files(config: RouterConfig) -> list[str]:
+    node_files = [config.tls_cert_file, config.tls_key_file, config.tls_ca_file]
+    return [*node_files, config.public_tls_cert_file, config.public_tls_key_file]
+
+
+def restore_security(config: RouterConfig, accepted_files: AcceptedFiles) -> Security:
+    """Use the certificates that the router last accepted, or the present files if those are no longer valid."""
+    with accepted_files.open_copies() as copy_paths, contextlib.suppress(ConfigError):
+        return load_security(config, copy_paths)
+    return load_security(config)
+
+
+def load_security(config: RouterConfig, copy_paths: Mapping[str, str] | None = None) -> Security:
+    """`copy_paths` has, by certificate file, the path to read in its place."""
+    security = _load_certificates(config, read_secrets(Path(config.secrets_file)), copy_paths or {})
     ca_file = config.tls_ca_file or None
     if context := security.peer_server_context:
-        installer = CertificateInstaller(context, config.tls_cert_file, config.tls_key_file, ca_file)
+        installer = CertificateInstaller(context, config.tls_cert_file, config.tls_key_file, ca_file, copy_paths)
         security.renewal_checks.append(installer.load_files)
     if config.public_tls_cert_file:
         key_file = config.public_tls_key_file or config.tls_key_file
-        security.renewal_checks.append(RenewalValidator(config.public_tls_cert_file, key_file, ca_file).validate_files)
+        validator = RenewalValidator(config.public_tls_cert_file, key_file, ca_file, copy_paths)
+        security.renewal_checks.append(validator.validate_files)
     return security
 
 
-async def reload_certificates(config: RouterConfig, security: Security, handle_reload: Callable[[], None]) -> None:
+async def reload_certificates(
+    config: RouterConfig, security: Security, accepted_files: AcceptedFiles, handle_reload: Callable[[], None]
+) -> None:
     """Update `security` in place, until cancelled. An authority stays trusted until the process restarts."""
 
     def load_files() -> Callable[[], None]:
         installations = [check_renewal() for check_renewal in security.renewal_checks]
-        return partial(apply_certificates, installations, _load_certificates(config, security.secrets))
+        return partial(apply_certificates, installations, _load_certificates(config, security.secrets, {}))
 
     def apply_certificates(installations: list[Callable[[], None]], loaded: Security) -> None:
         for install_certificate in installations:
@@ -66,9 +85,7 @@ async def reload_certificates(config: RouterConfig, security: Security, handle_r
                 security.link_client_context.load_verify_locations(cadata=authority)
         handle_reload()
 
-    files = [config.tls_cert_file, config.tls_key_file, config.tls_ca_file]
-    files += [config.public_tls_cert_file, config.public_tls_key_file]
-    await watch_certificates(files, load_files)
+    await watch_certificates(list_certificate_files(config), load_files, accepted_files)
 
 
 async def monitor_ledger_certificates(config: RouterConfig, security: Security) -> None:
@@ -80,11 +97,12 @@ async def monitor_ledger_certificates(config: RouterConfig, security: Security) 
         await asyncio.sleep(LEDGER_CERTIFICATE_INTERVAL_SECONDS)
 
 
-def _load_certificates(config: RouterConfig, secrets: Secrets) -> Security:
-    server_context = create_server_context(config.tls_cert_file, config.tls_key_file)
-    public_cert_file = config.public_tls_cert_file or config.tls_cert_file
-    public_key_file = config.public_tls_key_file or config.tls_key_file
-    client_context = create_client_context(config.tls_ca_file) if config.tls_ca_file else None
+def _load_certificates(config: RouterConfig, secrets: Secrets, copy_paths: Mapping[str, str]) -> Security:
+    paths = (copy_paths.get(file, file) for file in list_certificate_files(config))
+    cert_file, key_file, ca_file, public_cert_file, public_key_file = paths
+    server_context = create_server_context(cert_file, key_file)
+    public_cert_file, public_key_file = public_cert_file or cert_file, public_key_file or key_file
+    client_context = create_client_context(ca_file) if ca_file else None
     if server_context and client_context:
         verify_own_certificate(server_context, client_context, config.get_advertise_host())
     return Security(
@@ -92,5 +110,9 @@ def _load_certificates(config: RouterConfig, secrets: Secrets) -> Security:
         public_server_context=TlsContext(public_cert_file, public_key_file) if public_cert_file else None,
         peer_server_context=server_context,
         link_client_context=client_context,
-        expiry_times={file: read_expiry_time(file) for file in (config.tls_cert_file, public_cert_file) if file},
+        expiry_times={
+            file: read_expiry_time(copy_paths.get(file, file))
+            for file in (config.tls_cert_file, config.public_tls_cert_file)
+            if file
+        },
     )

@@ -6,6 +6,8 @@ import tempfile
 from functools import partial
 
 from nobleflow.dataplane.kernels.cache import write_errors
+from nobleflow.network.accepted_files import AcceptedFiles
+from nobleflow.network.certificates import accept_initial_files
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.forking import pin_process
 from nobleflow.network.heartbeat import Heartbeat
@@ -15,7 +17,7 @@ from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
 from nobleflow.router.data_directory import DataDirectory
 from nobleflow.router.process import serve_process
-from nobleflow.router.security import load_security
+from nobleflow.router.security import list_certificate_files, load_security
 from nobleflow.router.supervisor import Supervisor
 
 EXIT_TIMEOUT_SECONDS = 5.0
@@ -35,6 +37,8 @@ def run_router(config: RouterConfig) -> int:
     os.environ["TMPDIR"], tempfile.tempdir = "/dev/shm", None
     configure_server_process()
     load_security(config)
+    accepted_files = AcceptedFiles.create_empty()
+    accept_initial_files(list_certificate_files(config), accepted_files)
     directory = DataDirectory(config.data_dir, config.router_id)
     with directory.lock():
         for port in (config.port, config.worker_port):
@@ -43,10 +47,10 @@ def run_router(config: RouterConfig) -> int:
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
         stop_timeout_seconds = config.drain_timeout_seconds + config.drain_answer_timeout_seconds + EXIT_TIMEOUT_SECONDS
         list_indexes = partial(directory.list_process_indexes, config.processes)
-        return Supervisor(list_indexes, partial(_run_process, config), stop_timeout_seconds).run()
+        return Supervisor(list_indexes, partial(_run_process, config, accepted_files), stop_timeout_seconds).run()
 
 
-def _run_process(config: RouterConfig, process_index: int, heartbeat: Heartbeat) -> int:
+def _run_process(config: RouterConfig, accepted_files: AcceptedFiles, process_index: int, heartbeat: Heartbeat) -> int:
     pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
-    return run_event_loop(serve_process(config, process_index, log_handler, heartbeat))
+    return run_event_loop(serve_process(config, process_index, log_handler, heartbeat, accepted_files))

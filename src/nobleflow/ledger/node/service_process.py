@@ -13,6 +13,7 @@ from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, build_dsn
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.heartbeat import HANG_TIMEOUT_SECONDS
 
 _READ_TIMEOUT_SECONDS = 0.5
@@ -28,6 +29,7 @@ class ServiceProcess:
         self.is_startable = False
         """Whether the last completed start of the service ended with a listening socket."""
         self._status = status
+        self._accepted_files = AcceptedFiles.create_empty()
         self._command = [
             *("setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "nobleflow", "ledger", "serve"),
             f"--host={config.member.host}",
@@ -35,12 +37,15 @@ class ServiceProcess:
             f"--dsn={build_dsn([config.member], tls, LEDGER_USER)}",
             f"--secrets-file={config.secrets_file}",
             "--activity-descriptor=1",
+            f"--accepted-files-descriptor={self._accepted_files.descriptor}",
             *config.service_arguments,
         ]
 
     async def run(self) -> None:
         while True:
-            service = await asyncio.create_subprocess_exec(*self._command, stdin=DEVNULL, stdout=PIPE)
+            service = await asyncio.create_subprocess_exec(
+                *self._command, stdin=DEVNULL, stdout=PIPE, pass_fds=[self._accepted_files.descriptor]
+            )
             assert service.stdout
             try:
                 self.is_startable = await self._read_reports(service.stdout)
