@@ -37,3 +37,12 @@ that starts later does not know the limit.
 
 `refused` has one more optional element. Four workers that lie in a row can end a stream, also one with tokens, and
 limit its wallet. Speed was not measured.
+
+## What remains
+
+In the simulator, ten concurrent prompts of one wallet crash 20 of 20 workers. A prototype admitted one request without
+an assignment at each process. The prompts still crashed 12, four for each process, and 7 of 10 valid prompts got 429, so
+it was not kept. A bound of four needs one queue for the whole cluster, in which a wallet's long prompts wait for each other.
+
+Expected to fail, in `tests/known_issues/test_worker_issues.py`:
+`test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers`.

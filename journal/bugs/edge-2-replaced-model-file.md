@@ -1,5 +1,7 @@
 # edge-2: a worker was admitted with the wrong weights
 
+Status: open
+
 ## Found by
 
 edge-2, independent tester of workers and the public ports (a model).
@@ -36,3 +38,10 @@ reference values in the model's entry and a tolerance for each kind of hardware.
 ## Cost
 
 The `worker` extra needs psutil. A `chmod` of the file also changes its ctime, and so needs a restart of the server.
+
+## What remains
+
+A file that is replaced under a server which the worker cannot see as a process.
+
+Expected to fail, in `tests/known_issues/test_worker_issues.py`:
+`test_edge_2_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights`.

@@ -1,5 +1,7 @@
 # known-1: after a 429, an SDK's retry returned an earlier call's answer
 
+Status: open
+
 ## Found by
 
 known-1, independent tester of the known and suspected bugs (a model).
@@ -45,3 +47,10 @@ than the SDK's first backoff of 0.4 s.
 
 Three small messages for each keyless call, and a round trip for each keyless retry, which waits up to 0.3 s for a
 silent holder. Each process keeps at most 20,000 entries. CPU was not measured.
+
+## What remains
+
+A retry whose first attempt reached no router gets the earlier answer.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_known_1_retry_gets_its_own_answer_if_its_first_attempt_reached_no_router`.

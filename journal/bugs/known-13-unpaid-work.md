@@ -38,3 +38,6 @@ process forgets the count.
 The first round is as it was reported. Until a request is closed, it cannot be told from one that will be paid, so a
 wallet can still hold its share of the fleet for as long as its reservations last. It can do that again once its count
 has decayed.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_known_13_first_round_of_closed_requests_stays_within_the_unpaid_allowance`.

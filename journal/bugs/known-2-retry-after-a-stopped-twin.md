@@ -1,5 +1,7 @@
 # known-2: an SDK call was charged twice if an identical request was stopped while it ran
 
+Status: open
+
 ## Found by
 
 known-2, independent tester of the known and suspected bugs (a model).
@@ -38,3 +40,10 @@ The first version recorded every end that had tokens. An existing test showed th
 
 Three small messages for each non-streaming keyless answer. CPU was not measured. Of two identical calls that overlap,
 one whose router dies may now get the other's answer for free instead of a new one.
+
+## What remains
+
+A retry that joins an open identical request pays for both answers.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_known_2_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_after_it`.

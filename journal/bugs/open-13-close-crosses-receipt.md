@@ -36,3 +36,6 @@ Two system calls for each streamed response.
 
 A hedge whose receipt has reached the client's kernel, but not its program, still keeps its reservation. So does one
 that is reset without a FIN. The router cannot tell those from a client that has read the receipt.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_open_13_reservation_is_released_if_a_reset_crosses_the_receipt`.

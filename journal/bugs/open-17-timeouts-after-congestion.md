@@ -34,3 +34,6 @@ A query in a partition that follows late frames gets its 503 up to 2.7 s later.
 ## What remains
 
 For up to half a minute after a congestion, a silent failure is noticed later.
+
+Expected to fail, in `tests/known_issues/test_overload_issues.py`:
+`test_open_17_timeouts_are_normal_5_seconds_after_the_last_late_frame`.

@@ -47,3 +47,6 @@ the receipt's arrival. That is usually milliseconds, but seconds behind a slow l
 
 Behind a proxy, the proxy's TCP answers the verification, so its timeouts decide when a caller is gone. A streaming repeat
 that joins a buffered answer makes it chargeable before that repeat is verified.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_open_7_caller_pays_nothing_if_its_network_fails_as_the_response_is_sent`.

@@ -30,3 +30,6 @@ A client leaves a partition that directly follows late frames after 2.3 s times 
 
 One of four seeds still collapses. Several routers there receive no frame at all, so nothing tells them of the
 congestion. [Earlier attempts](../overload.md#failures-and-wrong-guesses) at that case failed.
+
+Expected to fail, in `tests/known_issues/test_overload_issues.py`:
+`test_overload_1_cluster_recovers_from_a_quarter_of_its_network_capacity`.

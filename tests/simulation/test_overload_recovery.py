@@ -7,15 +7,15 @@ from tests.simulation.cluster.capacity import LimitedCluster
 from tests.simulation.cluster.steady_load import SteadyLoad
 
 
-def congest_routers(router_count):
-    """Return the cluster and its load after 6 s in which that many of 8 routers had a quarter of their network."""
-    cluster = LimitedCluster(router_count=8).start()
+def congest_routers(router_count, *, seed=0, network_slowdown=4):
+    """Return the cluster and its load after 6 s in which that many of 8 routers had that `network_slowdown`."""
+    cluster = LimitedCluster(router_count=8, seed=seed).start()
     load = SteadyLoad(cluster)
     load.add_workers(8 * 36)
     load.start_requests()
     cluster.advance_time(4)
     for index, router in enumerate(cluster.routers):
-        cluster.limit_router(router, network_slowdown=4 if index < router_count else 1)
+        cluster.limit_router(router, network_slowdown=network_slowdown if index < router_count else 1)
     cluster.advance_time(6)
     assert cluster.counts["losses"] > 50
     for router in cluster.routers:

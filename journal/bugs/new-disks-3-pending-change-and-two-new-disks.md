@@ -1,0 +1,25 @@
+# new-disks-3: a segment waits if a member and a proposed member lose their disks
+
+Status: open
+
+Found by seed 272 of `journal_faults.py` with `configurations`.
+
+## How it showed
+
+A proposes the members A, B and D in place of A, B and C. All crash, and B and D return with empty disks. After an
+election the change is decided, and the segment never has a leader again. No entry is lost.
+
+## Cause
+
+B's lost disk may have decided the change, so its recovery does not count in the new generation. B and D then both have
+new disks, and ignore each other's reports.
+
+## Why it is not fixed
+
+It is [the case in which no safe system advances](../new-disks.md#the-same-after-an-election). As in
+[history-3](history-3-two-empty-disks.md), an operator must confirm the surviving copy.
+
+## Test
+
+Expected to fail, in `tests/known_issues/test_overload_issues.py`:
+`test_new_disks_3_segment_advances_if_a_member_and_a_proposed_member_lose_their_disks`.

@@ -1,0 +1,26 @@
+# open-12: a key that was bound just before a partition gets 503 until it heals
+
+Status: open
+
+Listed as open-12 by a review of the project's journal (a model).
+
+## How it showed
+
+In the simulator, a segment's three routers lose the ledger and the other routers right after a reservation. Repeats on
+the ledger's side get 503, while a request with another key is served. If the three still reach the ledger, the repeat is
+served.
+
+## Cause
+
+The ledger's side cannot tell that from a stream that is being delivered on the other side.
+
+## Why it is not fixed
+
+A second stream could bill one key twice. [The options](../failover-phases.md#first-tokens-that-wait-for-the-heal) were
+not built: a release by a deposed leader helps only if it reaches the ledger, and needs the ledger to record who has
+learned the receipt.
+
+## Test
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_open_12_request_is_served_on_the_ledgers_side_of_a_partition_that_follows_its_reservation`.

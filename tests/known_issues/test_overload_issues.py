@@ -1,0 +1,64 @@
+"""Open bugs in the recovery from congestions and lost disks. Each test asserts the promised behavior."""
+
+import pytest
+
+from tests.known_issues.setup_checks import check_setup
+from tests.simulation.journal_cluster import JournalCluster
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.test_overload_recovery import assert_recovery, congest_routers
+from tests.unit.cluster.test_congestion import PEER_IDS, Receiver
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-17: the factor has a half-life of up to 8 s")
+def test_open_17_timeouts_are_normal_5_seconds_after_the_last_late_frame():
+    receiver = Receiver()
+    receiver.receive_frames(2, PEER_IDS[:3])
+
+    receiver.receive_frames(5)
+
+    assert receiver.monitor.timeout_factor == 1
+
+
+def assert_recovery_for_each_seed(seeds, network_slowdown):
+    """A change of the product changes which seeds collapse. The first of those ends the test, after about 25 s each."""
+    for seed in seeds:
+        with check_setup():
+            cluster, load = congest_routers(8, seed=seed, network_slowdown=network_slowdown)
+        assert_recovery(cluster, load)
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overload-1: about one seed in four collapses")
+def test_overload_1_cluster_recovers_from_a_quarter_of_its_network_capacity():
+    assert_recovery_for_each_seed(range(4, 28), network_slowdown=4)
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-16: about four seeds in five collapse")
+def test_open_16_cluster_recovers_from_an_eighth_of_its_network_capacity():
+    assert_recovery_for_each_seed(range(6), network_slowdown=8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-disks-3: two members count as having new disks")
+def test_new_disks_3_segment_advances_if_a_member_and_a_proposed_member_lose_their_disks():
+    with check_setup():
+        cluster = JournalCluster(4)
+        leader, retained, replaced, added = cluster.nodes
+        segment_id = leader.open_segment(retained, replaced)
+        cluster.commit_entry(segment_id, b"first")
+        cluster.run_until(lambda: retained.process_id in leader.journal.list_retainable_voters(segment_id))
+        cluster.isolate(leader)
+        leader.journal.propose_configuration(segment_id, retained.process_id, added.member)
+        cluster.advance_time(0.1)
+
+        leader.restart()
+        replaced.restart()
+        retained.restart(MemoryDisk())
+        added.restart(MemoryDisk())
+        cluster.heal()
+        cluster.run_until(lambda: leader.journal.get_configuration(segment_id).generation == 1)
+        cluster.advance_time(20)
+
+    assert [node.journal.get_phase(segment_id) for node in (leader, retained, added)] == ["active"] * 3

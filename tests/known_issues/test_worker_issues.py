@@ -1,0 +1,92 @@
+"""Open bugs in what routers and workers believe of each other. Each test asserts the promised behavior."""
+
+from contextlib import aclosing, suppress
+from math import inf
+
+import pytest
+
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
+from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
+from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
+from tests.known_issues.setup_checks import check_setup
+from tests.simulation import test_worker_trust
+from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_harmful_prompts import LONG_PROMPT_LENGTH, crash_back_end, replace_long_preparations
+from tests.simulation.test_invalid_output import settle_stream
+from tests.simulation.test_stream_progress import ATTRACTIVE_PROFILE
+from tests.unit.worker.fake_llama_server import FakeLlamaServer
+from tests.unit.worker.test_llama_model import get_fingerprint
+
+
+@pytest.fixture(autouse=True)
+def disable_rebalancing(monkeypatch):
+    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: all are admitted before the first report")
+def test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers():
+    with check_setup():
+        cluster = SimulatedCluster().start(20)
+        affected_workers = replace_long_preparations(cluster, crash_back_end)
+        clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
+        cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-2: the fingerprint is that of the new file")
+async def test_edge_2_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights(tmp_path):
+    """Like a server on another machine, the fake has no local process that is named llama-server."""
+    model_file = tmp_path / "model.gguf"
+    model_file.write_bytes(b"weights")
+    server = FakeLlamaServer(model_file).http_server
+    async with server, aclosing(LlamaClient(str(server.make_url("")))) as client:
+        loaded_fingerprint = await get_fingerprint(client)
+
+        model_file.write_bytes(b"other weights")
+
+        with suppress(LlamaServerError):  # A refusal is correct too.
+            assert await get_fingerprint(client) == loaded_fingerprint
+
+
+def start_stream_beside_liars(trait, liar_count):
+    """Return the cluster and a client. The workers with `trait` are tried before the one correct worker."""
+    cluster = SimulatedCluster().start()
+    for _ in range(liar_count):
+        cluster.add_worker(router=cluster.routers[0], **ATTRACTIVE_PROFILE).behavior = [trait]
+    cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1.5)
+    return cluster, cluster.open_stream(router=cluster.routers[0], answer_length=100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-8: nothing verifies a worker's `stop`")
+def test_open_8_worker_that_reports_a_false_stop_does_not_cut_the_answer():
+    with check_setup():
+        cluster, client = start_stream_beside_liars(FinishEarly("stop", 3), liar_count=1)
+        settle_stream(cluster, client)
+
+    assert client.end == ("stop", 100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-8: four refusals count as proof")
+def test_open_8_false_refusals_do_not_fail_a_valid_prompt_while_a_correct_worker_is_free():
+    with check_setup():
+        cluster, client = start_stream_beside_liars(RefuseJobs("invalid_prompt", "Prepare"), liar_count=40)
+        settle_stream(cluster, client)
+
+    assert client.end == ("stop", 100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-19: each process grants its own allowance")
+def test_open_19_worker_that_serves_no_stream_gets_its_starting_allowance_of_prompts_once():
+    with check_setup():
+        cluster = test_worker_trust.create_cluster(15, standby_slot_count=MAX_SLOTS)
+        collector = cluster.workers[0]
+        for router in cluster.routers:
+            collector.router_urls = [router.url]
+            collector.restart([test_worker_trust.ServeNoStream()])
+            test_worker_trust.count_prompts(cluster, 15, 0.8, router=router, answer_length=10, prompt_length=3000)
+
+    assert len(collector.list_jobs()) <= DEFAULT_MAX_SLOTS / 2
