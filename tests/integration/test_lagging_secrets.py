@@ -35,6 +35,11 @@ async def fetch_wallet_status(probe: Probe, router: RouterNode, api_key: str) ->
         return response.status
 
 
+async def find_settled_receipt(probe: Probe, receipt: str) -> ReceiptInfo | None:
+    (info,) = await probe.cluster.ledger_client.get_receipts([receipt])
+    return info if info.state == "settled" else None
+
+
 async def test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker(
     probe: Probe, tmp_path: Path
 ) -> None:
@@ -92,9 +97,30 @@ async def test_worker_of_a_leaked_secret_earns_nothing_for_a_stream_that_its_ret
     for step in ("promote", "retire"):
         await rotate_signing_secret(probe, step)
 
-    async def get_settled_receipt() -> ReceiptInfo | None:
-        (info,) = await probe.cluster.ledger_client.get_receipts([stream.receipt])
-        return info if info.state == "settled" else None
-
-    assert (await wait_until(get_settled_receipt)).charged > 0
+    assert (await wait_until(lambda: find_settled_receipt(probe, stream.receipt))).charged > 0
     assert await probe.get_earnings(worker.worker_id) == [0]
+
+
+async def test_worker_that_replaces_a_leaked_credential_during_an_answer_is_paid(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker()
+    await rotate_signing_secret(probe, "add", "--leaked")
+    await wait_until(lambda: all("secrets reloaded" in router.read_log() for router in probe.cluster.routers))
+    old_key = probe.wallet.api_key
+    await rotate_signing_secret(probe, "promote")
+    stream = await probe.start_stream(ENDLESS)
+    await wait_until(lambda: (job := worker.jobs.get(stream.receipt)) and job.next_offset > 5)
+    worker._credential = sign_worker_credential(read_secrets(probe.cluster.secrets_file), worker.worker_id)
+    await worker.connect(probe.cluster.routers[1])
+    await wait_until(lambda: worker.jobs[stream.receipt].is_attached)
+    await rotate_signing_secret(probe, "retire")
+
+    async def is_secret_retired() -> bool:
+        return {await fetch_wallet_status(probe, router, old_key) for router in probe.cluster.routers} == {401}
+
+    await wait_until(is_secret_retired)
+    await probe.cancel_stream(stream)
+
+    assert (await wait_until(lambda: find_settled_receipt(probe, stream.receipt))).charged > 0
+    assert await probe.get_earnings(worker.worker_id) > [0]
+    for assignment in (await probe.inspect_stream(stream.receipt))["assignments"]:
+        assert assignment.keys() == {"epoch", "worker_id", "start_offset", "cause", "assigned_at"}

@@ -151,7 +151,8 @@ def test_half_open_connection_of_the_closed_call_is_no_other_reader(router_index
     caller.disconnect()
     caller.connect(cluster.routers[router_index])
     cluster.advance_time(0.5)
-    request = caller.request.encode_http("POST", f"/v1/streams/{caller.receipt}/cancel", {"Nobleflow-Closed": "true"})
+    headers = {"Nobleflow-Closed": "true", "Nobleflow-Attempt": "1"}
+    request = caller.request.encode_http("POST", f"/v1/streams/{caller.receipt}/cancel", headers)
 
     caller.disconnect(is_half_open=True)
     NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
@@ -160,3 +161,15 @@ def test_half_open_connection_of_the_closed_call_is_no_other_reader(router_index
     cluster.advance_time(CANCELLATION_DELAY_SECONDS + 0.5)
 
     assert get_wallet_amounts(cluster) == (token_count, 0)
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+def test_close_that_another_reader_reports_spares_the_caller(is_background):
+    cluster, caller, reader = start_stream_with_second_reader(is_background=is_background, **TRANSPORT_FIELDS)
+    request = caller.request.encode_http("POST", f"/v1/streams/{caller.receipt}/cancel", {"Nobleflow-Closed": "true"})
+
+    reader.disconnect()
+    NativeResponse(cluster.routers[1].select_process(), request, handle_update=lambda _: None)
+    cluster.advance_time(20)
+
+    assert caller.end == ("stop", 190)

@@ -80,3 +80,21 @@ def test_background_attempt_that_arrives_after_its_retry_starts_no_stream(is_hal
     cluster.advance_time(10)
 
     assert get_wallet_amounts(cluster) == (20, 0)
+
+
+def test_retry_of_an_unverified_background_attempt_gets_its_own_answer():
+    cluster = create_cluster()
+    fields = {"api": "responses", "is_streaming": False, "is_background": True, "is_sdk": True, "answer_length": 20}
+    request, process = cluster.build_request(**fields), cluster.routers[1].processes[0]
+
+    def send_attempt(index):
+        return RESPONSE_CLASSES["responses"](process, request.encode_creation(index), handle_update=lambda _: None)
+
+    send_attempt(0)
+    cluster.advance_time(5)
+    send_attempt(0).close(is_half_open=True)
+    cluster.advance_time(2)
+    send_attempt(1)
+    cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster) == (40, 0)

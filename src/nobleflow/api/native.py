@@ -16,7 +16,14 @@ from nobleflow.api.responses import (
     encode_json,
 )
 from nobleflow.api.routing import Request, RouteList
-from nobleflow.api.sinks import EventSourceSink, EventStreamSink, EventWriter, query_stream, record_transport_attempt
+from nobleflow.api.sinks import (
+    ATTEMPT_HEADER,
+    EventSourceSink,
+    EventStreamSink,
+    EventWriter,
+    query_stream,
+    record_transport_attempt,
+)
 from nobleflow.api.validation import (
     NO_TOKEN_IDS,
     GenerationOptions,
@@ -163,7 +170,8 @@ async def resume_stream(request: Request) -> Response | None:
 @routes.add("POST", "/v1/streams/{receipt}/cancel")
 async def cancel_stream(request: Request) -> Response:
     if request.head.headers.get("nobleflow-closed") == "true":  # Our transports report the close of a stream.
-        await query_stream(request, *authorize_stream(request), reports_close=True)
+        is_call = ATTEMPT_HEADER in request.head.headers
+        await query_stream(request, *authorize_stream(request), reports_close="call" if is_call else "reader")
         return Response(204, {})
     summary, _ = await query_stream(request, *authorize_stream(request), cancels=True)
     assert summary.end is not None, f"receipt={summary.info.receipt}: the answer to a cancellation has no end"
@@ -225,7 +233,8 @@ def _describe_stream(summary: StreamSummary) -> dict[str, object]:
 
 
 def _describe_assignment(assignment: Assignment) -> dict[str, object]:
-    return {name: value for name, value in msgspec.structs.asdict(assignment).items() if name != "credential_id"}
+    fields = msgspec.structs.asdict(assignment)
+    return {name: value for name, value in fields.items() if name not in ("credential_id", "secret_id")}
 
 
 def _get_router_id(context: ApiContext, process_id: ProcessId) -> str | None:

@@ -11,7 +11,7 @@ from nobleflow.api.replies import add_common_headers, convert_exception, send_re
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.protocol.streams import CloseReporter, NewStream, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.interface import ReaderControl, StreamSink
 
 ReaderOpener = Callable[[StreamSink], ReaderControl]
@@ -348,7 +348,7 @@ async def query_stream(
     cancels: bool = False,
     includes_prompt: bool = False,
     deletes: bool = False,
-    reports_close: bool = False,
+    reports_close: CloseReporter | None = None,
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()

@@ -97,6 +97,7 @@ class LedgerClient:
         self._queue = CallQueue()
         self._futures: set[asyncio.Future[Any]] = set()
         self._active_endpoint: _Endpoint | None = None
+        self._active_probe_seconds = 0.0
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
@@ -189,13 +190,16 @@ class LedgerClient:
     def handle_probe_success(self, endpoint: "_Endpoint", probe_seconds: float) -> None:
         """Two services in use repeat each other's transactions, so all clients prefer the one with the lower address.
 
-        A call waits for up to two commits, so that service is not left for being as slow as the probed one.
+        That holds unless it is clearly slower. A call waits for up to two commits, so that service is not left for
+        being as slow as the probed one.
         """
-        is_preferred = self._active_endpoint is None or endpoint.address < self._active_endpoint.address
-        if is_preferred or self.get_outage_seconds() > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
+        active, outage_seconds = self._active_endpoint, self.get_outage_seconds()
+        is_slower = probe_seconds > SILENCE_TIMEOUT_SECONDS + max(outage_seconds, self._active_probe_seconds)
+        is_preferred = active is None or (endpoint.address < active.address and not is_slower)
+        if is_preferred or outage_seconds > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
             logger.info("ledger service selected", extra={"address": endpoint.address})
             self._queue.requeue_calls()
-            self._active_endpoint = endpoint
+            self._active_endpoint, self._active_probe_seconds = endpoint, probe_seconds
             self._waiting_since = None
             self._flush_calls(needs_heartbeat=True)
 

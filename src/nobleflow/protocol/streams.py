@@ -6,6 +6,8 @@ from msgspec import Struct
 
 DoneReason = Literal["stop", "length", "invalid_prompt", "cancelled", "abandoned"]
 InterruptionReason = Literal["no_replacement", "journal_lost"]
+CloseReporter = Literal["call", "reader"]
+"""`call` is the transport's call that created the stream."""
 
 
 class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):

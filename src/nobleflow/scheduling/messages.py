@@ -188,6 +188,8 @@ class JobReport(JobMessage, tag="s_report"):
     """False until the registry has heard the leader and another worker since a suspicion: its input may be cut off."""
     is_preparing: bool = False
     """The worker has said that it is still receiving or tokenizing the prompt."""
+    secret_id: str = ""
+    """Of the connection's credential, if the job is restored."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

@@ -121,10 +121,6 @@ class Caller:
         if not self.consumes_without_reader:
             self.has_closed, self._closed_at = True, now
 
-    def handle_reported_close(self, now: float) -> None:
-        self.has_reported_close = True
-        self.handle_cancelling_close(now)
-
     def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
         if self.is_consuming and now > self._closed_at + CANCELLATION_DELAY_SECONDS:

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.protocol.streams import CloseReporter, NewStream, StreamEnd, StreamInfo, StreamSummary
 
 
 class StreamSink(Protocol):
@@ -77,7 +77,7 @@ class StreamServicePort(Protocol):
         cancels: bool = False,
         includes_prompt: bool = False,
         deletes: bool = False,
-        reports_close: bool = False,
+        reports_close: CloseReporter | None = None,
         has_resume_token: bool = False,
     ) -> None:
         """Call back with the summary and the id of the process that answered, the leader if the stream is open.

@@ -8,10 +8,12 @@ The whole object is discarded with the leadership, and a new leader builds its o
 import logging
 from math import inf
 
+from msgspec.structs import replace
+
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
-from nobleflow.protocol.streams import DoneReason, InterruptionReason
+from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.caller import Caller
@@ -41,6 +43,7 @@ class StreamLeader:
         "_is_settlement_refused",
         "_paid_amount",
         "_phase",
+        "_reattached_assignment",
         "_segment",
         "_stream_index",
         "_subscriptions",
@@ -71,6 +74,8 @@ class StreamLeader:
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
+        self._reattached_assignment: Assignment | None = None
+        """With the secret of the credential with which its worker has reconnected."""
         self._is_settlement_refused = self._is_payment_withheld = False
         context.streams[self.receipt] = self
         if state.end is None:
@@ -254,8 +259,10 @@ class StreamLeader:
         ledger = self._context.ledger
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
         # A revocation that this process knows has preceded the end, whatever the ledger's clock has done since.
-        assignments = self.state.assignments
-        revoked_epoch = assignments[-1].epoch if assignments and self._context.is_payee_revoked(assignments[-1]) else 0
+        payee = self._reattached_assignment
+        if payee is None or payee.epoch != self.state.epoch:
+            payee = self.state.assignments[-1] if self.state.assignments else None
+        revoked_epoch = payee.epoch if payee and self._context.is_payee_revoked(payee) else 0
         self._segment.append_record(
             End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
         )
@@ -338,9 +345,11 @@ class StreamLeader:
         if query.cancels:
             self.cancel_stream(now)
         elif query.reports_close and query.request_id not in self._waiting_queries:
-            # The call's connections may be half-open, and must not count as other readers.
-            self._caller.handle_reported_close(now)
-            self._subscriptions.remove_call_attempts()
+            self._caller.handle_cancelling_close(now)
+            if query.reports_close == "call" and not self.request.is_background:
+                # The call's connections may be half-open, and must not count as other readers.
+                self._caller.has_reported_close = True
+                self._subscriptions.remove_call_attempts()
             self._review_consumers(now)
         if self._phase is Phase.ENDING or (query.reports_close and self.has_uncommitted_close):
             self._waiting_queries[query.request_id] = process_id, query
@@ -445,6 +454,10 @@ class StreamLeader:
         self.advance_handoff(now)
 
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        if report.secret_id and report.epoch == self.state.epoch > 0:
+            assignment = self.state.assignments[-1]
+            if report.worker_id == assignment.worker_id:
+                self._reattached_assignment = replace(assignment, secret_id=report.secret_id)
         self._handoff.receive_report(registry_id, report, now)
         self.advance_handoff(now)
 

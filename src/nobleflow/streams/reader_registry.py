@@ -13,7 +13,7 @@ from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
-from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.streams import CloseReporter, StreamSummary
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
@@ -107,7 +107,7 @@ class ReaderRegistry:
         cancels: bool,
         includes_prompt: bool,
         deletes: bool,
-        reports_close: bool,
+        reports_close: CloseReporter | None,
         has_resume_token: bool,
         is_local: bool,
     ) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.streams import CloseReporter, NewStream
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.admission import Admission
@@ -70,7 +70,7 @@ class StreamService:
         cancels: bool = False,
         includes_prompt: bool = False,
         deletes: bool = False,
-        reports_close: bool = False,
+        reports_close: CloseReporter | None = None,
         has_resume_token: bool = False,
     ) -> None:
         self._reader_registry.start_query(

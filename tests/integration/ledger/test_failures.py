@@ -369,6 +369,16 @@ def test_clients_select_the_same_service_whichever_answers_first(monkeypatch):
         assert client._active_endpoint.address == "first:1"
 
 
+def test_client_does_not_return_to_a_preferred_service_that_is_clearly_slower(monkeypatch):
+    client = Client(["first:1", "second:1"], LINK_OPTIONS)
+    first, second = client._endpoints
+    monkeypatch.setattr(client, "_flush_calls", lambda **_: None)
+    monkeypatch.setattr(client, "get_outage_seconds", lambda: 0.9)
+    client.handle_probe_success(second, 0.5)
+    client.handle_probe_success(first, 2.5)
+    assert client._active_endpoint is second
+
+
 async def test_client_without_the_cluster_secret_gets_no_answer(tmp_path, allocate_port):
     async with (
         run_service(Database(tmp_path).create_storage(), allocate_port()) as address,

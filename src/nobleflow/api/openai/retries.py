@@ -61,9 +61,9 @@ class CallAttempt:
         if self._retry_count:
             self._previous_outcomes = await directory.read_outcomes(self._outcome_key)
         elif self._retry_count == 0:
+            directory.add_outcomes(self._outcome_key, AttemptOutcomes(first_attempt_at=self._received_at))
             if is_background:  # It may be late, and would then be charged beside its own retry.
                 await VerificationSink(self._request).wait_for_client()
-            directory.add_outcomes(self._outcome_key, AttemptOutcomes(first_attempt_at=self._received_at))
 
     async def choose_reader_opener(
         self, new_stream: NewStream, complete_request: Callable[[], Awaitable[StreamAttributes]], *, is_streaming: bool

@@ -131,6 +131,7 @@ class JobTable:
             job.is_restored,
             has_heard_leader and (worker.is_silence_confirmed or not worker.is_silent),
             job.is_preparing,
+            self._connection.secret_id if job.is_restored else "",
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

@@ -1,0 +1,15 @@
+# charges-3: the retry of a keyless `background` call returned an earlier call's answer
+
+**Found by** an independent tester of the fixes to charges, pay and rotation (a model).
+
+**How it showed.** The router's packets to the client were lost for 2.1 s during the second of two identical calls.
+
+**Cause.** The fix of [known-3](known-3-late-background-attempt.md) recorded a first attempt only after its
+verification, so the retry knew of no first attempt.
+
+**Fix.** The attempt is recorded on arrival, as for every other request.
+
+**Test.** `test_retry_of_an_unverified_background_attempt_gets_its_own_answer`.
+
+**Cost.** By reasoning, a first attempt that arrives between two retries of its own call, the first of which has ended
+but lost its response, looks like a new call. The second retry then pays again, as it does without `background`.
