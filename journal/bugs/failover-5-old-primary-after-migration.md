@@ -1,5 +1,7 @@
 # failover-5: A node of the previous release that was promoted after the migration stopped the ledger
 
+Status: open
+
 ## Found by
 
 failover-5, independent tester of the fixes to the ledger nodes and the router's runtime (a model).
@@ -15,7 +17,7 @@ Such a node reports no activity, which its upgraded standbys took for progress.
 
 ## Fix
 
-They now report and replace it while clients keep asking them, like any primary that commits nothing.
+Once the schema is migrated, they report and replace it while clients keep asking them, like any primary that commits nothing.
 
 ## Other attempts and options
 

@@ -9,8 +9,8 @@ from nobleflow.protocol.credentials import compute_secret_id
 from tests.unit.router.test_secrets_sync import BASE, NEW, OLD, compare_files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-3: a secret of 0.3.0 names no origin")
-async def test_operations_3_two_routers_that_missed_a_rotation_by_0_3_0_refuse_the_retired_secret():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-3: only a majority of peers retires a secret")
+async def test_operations_3_two_routers_that_missed_a_rotation_refuse_the_retired_secret():
     own_file, *peer_files = (replace(BASE, signing_secrets=[secret]) for secret in (OLD, OLD, NEW))
 
     secrets, _ = await compare_files(own_file, *peer_files)

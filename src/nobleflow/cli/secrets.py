@@ -16,7 +16,7 @@ from nobleflow.protocol.credentials import (
     generate_secret,
     generate_secrets,
 )
-from nobleflow.protocol.secret_versions import compute_list_version, generate_successor, get_secret_generation
+from nobleflow.protocol.secret_versions import compute_list_version, get_secret_generation
 
 app = typer.Typer()
 secrets_app = typer.Typer(no_args_is_help=True, help="Create and rotate the cluster's secrets.")
@@ -56,7 +56,7 @@ def split_ledger_secret(secrets_file: Path) -> None:
     cluster_secret, *other_secrets = read_secrets(secrets_file).cluster_secrets
     if other_secrets:
         raise ConfigError(f"secrets_file={secrets_file} has several cluster_secrets; finish that rotation first")
-    _save_secrets(ledger_secrets_file, LedgerSecrets([cluster_secret, generate_successor(cluster_secret)]))
+    _save_secrets(ledger_secrets_file, LedgerSecrets([cluster_secret, _generate_successor(cluster_secret)]))
     typer.echo(f"wrote {ledger_secrets_file}; `secrets rotate --kind ledger` must still promote and retire", err=True)
 
 
@@ -112,7 +112,7 @@ def rotate_secret(
     if step != next_step:
         raise ConfigError(f"--step {step} is out of order: the next step for --kind {kind} is {next_step}")
     if step == RotationStep.ADD:
-        entries.append(generate_successor(entries[0]))
+        entries.append(_generate_successor(entries[0]))
     elif step == RotationStep.PROMOTE:
         entries.sort(key=get_secret_generation, reverse=True)
     else:
@@ -127,6 +127,10 @@ def rotate_secret(
     if kind == SecretKind.ADMIN and step == RotationStep.PROMOTE:
         typer.echo("Before `retire`, give Prometheus the new output of `nobleflow secrets metrics-token`.", err=True)
     print_record({"kind": kind, "step": step, "accepted_secret_count": len(entries)}, as_json=as_json)
+
+
+def _generate_successor(secret: str) -> str:
+    return f"g{get_secret_generation(secret) + 1}-{generate_secret()}"
 
 
 def _require_missing_file(path: Path) -> None:

@@ -95,7 +95,7 @@ class PostgresStorage:
             connection = self._writer
             if await connection.fetchval("SELECT pg_is_in_recovery()"):
                 raise StandbyError("the database is a standby")
-            has_migrations = bool(read_migrations("postgres", await _read_schema_version(connection)))
+            has_migrations = await has_pending_migrations(connection)
         # Unlike a transaction of the service, a migration may take long.
         async with _translate_errors(None, self.close):
             if has_migrations:
@@ -227,6 +227,11 @@ async def _open_transaction(connection: asyncpg.Connection, begin: str = "BEGIN"
         with suppress(asyncpg.InterfaceError):  # A pool takes a closed connection back by itself.
             connection.terminate()  # A rollback could wait for ever behind a commit that waits for the standbys.
         raise
+
+
+async def has_pending_migrations(connection: asyncpg.Connection) -> bool:
+    """Raise ConfigError if the schema is that of a later release."""
+    return bool(read_migrations("postgres", await _read_schema_version(connection)))
 
 
 async def _read_schema_version(connection: asyncpg.Connection) -> int:

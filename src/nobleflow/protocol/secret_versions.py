@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secret
+from nobleflow.protocol.credentials import Secrets, compute_secret_id
 
 
 class ListVersion(Struct, frozen=True, order=True, array_like=True):
@@ -14,13 +14,6 @@ class ListVersion(Struct, frozen=True, order=True, array_like=True):
     step_index: int
     """0 after `add`, 1 after `promote` and 2 after `retire`."""
     secret_ids: tuple[str, ...]
-    origin_id: str = ""
-    """Equal for lists that `secrets rotate` has derived from one secret."""
-
-    def has_retired(self, other: "ListVersion") -> bool:
-        """Return whether this is a later version of the same list, which no longer accepts its current secret."""
-        is_descendant = self.is_newer_than(other) and self.origin_id == other.origin_id != ""
-        return is_descendant and other.secret_ids[0] not in self.secret_ids
 
     def is_newer_than(self, other: "ListVersion") -> bool:
         """A list that `secrets rotate` has never changed shows no order."""
@@ -47,21 +40,10 @@ def get_secret_generation(secret: str) -> int:
     return int(match[1]) if match else 0
 
 
-def get_origin_id(secret: str) -> str:
-    """Return the id of the first secret in its chain of rotations, which follows the generation since 0.4.0."""
-    match = re.match(r"g[0-9]{1,18}-([0-9a-f]+)-", secret)
-    return match[1] if match else compute_secret_id(secret)
-
-
-def generate_successor(secret: str) -> str:
-    return f"g{get_secret_generation(secret) + 1}-{get_origin_id(secret)}-{generate_secret()}"
-
-
 def compute_list_version(entries: Sequence[str]) -> ListVersion:
     generations = list(map(get_secret_generation, entries))
     step_index = 2 if len(entries) <= 1 else int(generations[0] == max(generations))
-    origin_id = get_origin_id(max(entries, key=get_secret_generation)) if entries else ""
-    return ListVersion(max(generations, default=0), step_index, tuple(map(compute_secret_id, entries)), origin_id)
+    return ListVersion(max(generations, default=0), step_index, tuple(map(compute_secret_id, entries)))
 
 
 def compute_secret_versions(secrets: Secrets) -> SecretVersions:

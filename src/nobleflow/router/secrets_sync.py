@@ -22,7 +22,8 @@ from nobleflow.router.peer_calls import GetSecretVersions, PeerCaller, select_ne
 COMPARISON_INTERVAL_SECONDS = 1.0
 STARTUP_INTERVAL_SECONDS = 0.02
 STARTUP_TIMEOUT_SECONDS = 1.0
-"""For how long a process that has reached no other router admits nobody."""
+"""For how long a process admits nobody while it has reached no other router, or only ones that are ahead."""
+MIN_VOTE_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class SecretsSync:
         self._report_missing_secret = report_missing_secret
         self._peer_versions: dict[str, SecretVersions] = {}
         """By router id. A newer entry outlives its router, whose loss must not bring a retired secret back."""
+        self._required_vote_count = 0
         self._unknown_secret = generate_secret()
         """Stands for a list of which this router has no entry. Nobody holds it."""
         revocations.is_awaiting_secrets = True
@@ -68,9 +70,10 @@ class SecretsSync:
         peers = [peer for peer in self._membership.list_peers() if peer.is_alive]
         processes = select_nearest_routers(self._info, peers)
         absent_ids = self._peer_versions.keys() - {process.router_id for process in processes}
-        if obsolete_ids := [key for key in absent_ids if not self._peer_versions[key].is_ahead_of(self.file_versions)]:
-            for router_id in obsolete_ids:
-                del self._peer_versions[router_id]
+        obsolete_ids = [key for key in absent_ids if not self._peer_versions[key].is_ahead_of(self.file_versions)]
+        for router_id in obsolete_ids:
+            del self._peer_versions[router_id]
+        if obsolete_ids or self._required_vote_count != self._count_required_votes():
             self._apply_versions()
         await asyncio.gather(*map(self._fetch_versions, processes))
 
@@ -80,7 +83,8 @@ class SecretsSync:
             if versions != self._peer_versions.get(peer.router_id):
                 self._peer_versions[peer.router_id] = versions
                 self._apply_versions()
-            self._revocations.is_awaiting_secrets = False
+            if not versions.is_ahead_of(self.file_versions):
+                self._revocations.is_awaiting_secrets = False
 
     def _handle_file_change(self) -> None:
         """The operator may be going back to an earlier file on every router, so the others are asked anew."""
@@ -88,11 +92,17 @@ class SecretsSync:
         self._peer_versions.clear()
         self._apply_versions()
 
+    def _count_required_votes(self) -> int:
+        """A router that is down still counts, so its absence does not make one wrong file a majority."""
+        router_ids = {peer.info.router_id for peer in self._membership.list_peers() if not peer.is_retired}
+        return min(MIN_VOTE_COUNT, len(router_ids.union(self._peer_versions) - {self._info.router_id}))
+
     def _apply_versions(self) -> None:
+        vote_count = self._required_vote_count = self._count_required_votes()
         own, peers, file = self.file_versions, self._peer_versions.values(), self._file_secrets
-        signing = _select_version(own.signing, [peer.signing for peer in peers])
-        admin = _select_version(own.admin, [peer.admin for peer in peers])
-        management = _select_version(own.management, [peer.management for peer in peers])
+        signing = _select_version(own.signing, [peer.signing for peer in peers], vote_count)
+        admin = _select_version(own.admin, [peer.admin for peer in peers], vote_count)
+        management = _select_version(own.management, [peer.management for peer in peers], vote_count)
         self._secrets.cluster_secrets = file.cluster_secrets
         self._secrets.signing_secrets = self._select_entries(file.signing_secrets, signing)
         self._secrets.admin_tokens = self._select_entries(file.admin_tokens, admin)
@@ -116,16 +126,12 @@ class SecretsSync:
         return selected or [self._unknown_secret] * bool(version.secret_ids)
 
 
-def _select_version(own: ListVersion, peer_versions: Sequence[ListVersion]) -> ListVersion:
+def _select_version(own: ListVersion, peer_versions: Sequence[ListVersion], required_vote_count: int) -> ListVersion:
     """Return the newest version. One whose current secret this router lacks counts only if most peers are ahead.
 
-    So one router's unrelated file cannot stop the others. One peer suffices if it has retired this router's secret.
+    So one router's wrong file cannot stop the others.
     """
     newer_versions = [version for version in peer_versions if version.is_newer_than(own)]
-    is_outvoted = 2 * len(newer_versions) > len(peer_versions)
-    usable = [
-        version
-        for version in newer_versions
-        if is_outvoted or version.has_retired(own) or version.secret_ids[0] in own.secret_ids
-    ]
+    is_outvoted = 2 * len(newer_versions) > len(peer_versions) and len(newer_versions) >= required_vote_count
+    usable = [version for version in newer_versions if is_outvoted or version.secret_ids[0] in own.secret_ids]
     return max(usable, default=own)

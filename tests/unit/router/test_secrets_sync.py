@@ -8,12 +8,11 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secrets
 from nobleflow.protocol.revocations import RevocationList
-from nobleflow.protocol.secret_versions import compute_secret_versions, generate_successor
+from nobleflow.protocol.secret_versions import compute_secret_versions
 from nobleflow.router.secrets_sync import SecretsSync
 
 BASE = generate_secrets()
 OLD, NEW, EDITED = "o" * 32, "g1-" + "n" * 32, "e" * 32
-SUCCESSOR = generate_successor(OLD)
 
 
 async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, RevocationList]:
@@ -21,7 +20,9 @@ async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, Re
         return [compute_secret_versions(peer_files[process_ids[0]])]
 
     infos = [SimpleNamespace(router_id=index, process_id=index) for index in range(len(peer_files))]
-    membership = SimpleNamespace(list_peers=lambda: [SimpleNamespace(info=info, is_alive=True) for info in infos])
+    membership = SimpleNamespace(
+        list_peers=lambda: [SimpleNamespace(info=info, is_alive=True, is_retired=False) for info in infos]
+    )
     revocations = RevocationList(secrets := copy(own))
     caller, info = SimpleNamespace(call_processes=call_processes), SimpleNamespace(router_id="own")
     await SecretsSync(secrets, revocations, info, membership, caller, lambda _: None).compare_with_routers()
@@ -36,10 +37,6 @@ async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, Re
         pytest.param([OLD, NEW], [[OLD, NEW], [NEW, OLD]], [NEW, OLD], id="missed_promote"),
         pytest.param([NEW, OLD], [[NEW, OLD], [NEW]], [NEW], id="missed_retire"),
         pytest.param([OLD], [[NEW], [NEW]], [], id="missed_all"),
-        pytest.param([OLD], [[SUCCESSOR], [OLD]], [], id="majority_missed_all"),
-        pytest.param([OLD], [[generate_successor(SUCCESSOR)], [OLD]], [], id="majority_missed_two_rotations"),
-        pytest.param([OLD], [[SUCCESSOR, OLD], [OLD]], [OLD], id="one_early_promote"),
-        pytest.param([EDITED], [[SUCCESSOR], [EDITED]], [EDITED], id="one_file_of_another_origin"),
         pytest.param([NEW], [[OLD], [OLD]], [NEW], id="ahead"),
         pytest.param([EDITED], [[NEW], [EDITED]], [EDITED], id="one_foreign_file"),
         pytest.param([EDITED, OLD], [[OLD], [OLD]], [EDITED, OLD], id="edited_without_generations"),
@@ -64,7 +61,10 @@ async def test_departed_routers_do_not_vote_for_the_old_secret() -> None:
         return [compute_secret_versions(files[process_ids[0]])]
 
     def list_peers():
-        return [SimpleNamespace(info=SimpleNamespace(router_id=key, process_id=key), is_alive=True) for key in files]
+        return [
+            SimpleNamespace(info=SimpleNamespace(router_id=key, process_id=key), is_alive=True, is_retired=False)
+            for key in files
+        ]
 
     revocations = RevocationList(secrets := copy(old_file))
     network = SimpleNamespace(list_peers=list_peers, call_processes=call_processes)
@@ -73,3 +73,27 @@ async def test_departed_routers_do_not_vote_for_the_old_secret() -> None:
     files = dict.fromkeys(range(2), new_file)
     await sync.compare_with_routers()
     assert revocations.is_signing_secret_missing
+
+
+@pytest.mark.parametrize("is_wrong_router_removed", [False, True])
+async def test_one_wrong_file_retires_no_secret_while_the_third_router_is_down(is_wrong_router_removed) -> None:
+    files = [replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW)]
+    infos = [SimpleNamespace(router_id=index, process_id=index) for index in range(2)]
+    correct_peer, wrong_peer = peers = [SimpleNamespace(info=info, is_alive=True, is_retired=False) for info in infos]
+
+    async def call_processes(process_ids, request):
+        return [compute_secret_versions(files[process_ids[0]])]
+
+    revocations = RevocationList(secrets := copy(files[0]))
+    network = SimpleNamespace(list_peers=lambda: peers, call_processes=call_processes)
+    sync = SecretsSync(secrets, revocations, SimpleNamespace(router_id="own"), network, network, lambda _: None)
+    await sync.compare_with_routers()
+    correct_peer.is_alive = False
+    wrong_peer.is_alive, wrong_peer.is_retired = not is_wrong_router_removed, is_wrong_router_removed
+    await sync.compare_with_routers()
+    assert secrets.signing_secrets == [OLD]
+
+
+async def test_wrong_file_that_responds_first_is_never_followed(caplog) -> None:
+    await compare_files(*(replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW, OLD)))
+    assert caplog.messages == []

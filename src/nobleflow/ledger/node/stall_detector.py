@@ -19,6 +19,8 @@ _MAX_IDLE_SAMPLE_COUNT = 3
 
 class StallDetector:
     def __init__(self) -> None:
+        self.is_schema_migrated = False
+        """Whether the database has the schema of this release, which a service of the previous release refuses."""
         self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
         self._stall_seconds = 0.0
         self._idle_sample_count = 0
@@ -54,9 +56,11 @@ class StallDetector:
             self._stall_seconds += SAMPLE_INTERVAL_SECONDS + (STATUS_TIMEOUT_SECONDS if primary is None else 0.0)
 
     def _has_progress(self, primary: NodeStatus | None) -> bool:
-        # A node of the previous release reports no activity, so the waiting clients are the only evidence.
-        if primary is None or (activity := primary.service) is None:
+        if primary is None:
             return False
+        # A node of the previous release reports no activity. Clients are no evidence: a new one probes every node.
+        if (activity := primary.service) is None:
+            return not self.is_schema_migrated
         previous, self._primary_activity = self._primary_activity, activity
         if previous and activity.failure_count != previous.failure_count:
             self._is_recovering = True

@@ -21,9 +21,11 @@ from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
-from nobleflow.ledger.node.server_config import SUPERUSER
+from nobleflow.ledger.node.server_config import LEDGER_USER, SUPERUSER
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, STATUS_TIMEOUT_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+from nobleflow.ledger.postgres import has_pending_migrations
+from nobleflow.network.errors import ConfigError
 
 FAILURE_TIMEOUT_SECONDS = 1.0
 
@@ -68,6 +70,9 @@ class Watchdog:
         while leader != self._config.member:
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
             statuses = await fetch_statuses(self._session, [leader], STATUS_TIMEOUT_SECONDS)
+            if not detector.is_schema_migrated and any(status.service is None for status in statuses.values()):
+                with contextlib.suppress(ConfigError, *_POSTGRES_ERRORS):
+                    detector.is_schema_migrated = await self._is_schema_migrated(leader)
             state = self._state
             if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
                 detector.reset_samples()
@@ -123,16 +128,26 @@ class Watchdog:
                 pass
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
 
-    async def _query_until_failure(self, leader: Member) -> None:
-        connection = await asyncpg.connect(
+    async def _connect_database(self, leader: Member, user: str) -> asyncpg.Connection:
+        return await asyncpg.connect(
             host=leader.host,
             port=leader.postgres_port,
-            user=SUPERUSER,
-            database=SUPERUSER,
+            user=user,
+            database=user,
             ssl=self._context,
             timeout=FAILURE_TIMEOUT_SECONDS,
             command_timeout=FAILURE_TIMEOUT_SECONDS,
         )
+
+    async def _is_schema_migrated(self, leader: Member) -> bool:
+        connection = await self._connect_database(leader, LEDGER_USER)
+        try:
+            return not await has_pending_migrations(connection)
+        finally:
+            connection.terminate()
+
+    async def _query_until_failure(self, leader: Member) -> None:
+        connection = await self._connect_database(leader, SUPERUSER)
         try:
             await (self._watch_standbys if leader == self._config.member else self._ping_server)(connection)
         finally:
