@@ -207,15 +207,27 @@ def test_wallet_below_its_share_keeps_many_streams_against_a_flood():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares(seed):
-    """The wallet that is a millisecond earlier fills the empty fleet, so the run must outlast those streams by far."""
+    """The wallet whose requests reach the pools first fills the empty fleet. Every later slot is contended."""
     cluster = create_cluster(seed=seed)
     fast = RequestLoops(cluster, 40, 0.1, router=cluster.routers[0], answer_length=10)
     slow = RequestLoops(cluster, 25, 0.5, router=cluster.routers[1], wallet_id=OTHER_WALLET_ID, answer_length=10)
 
-    cluster.advance_time(24)
+    def compute_share_ratio(excluded_receipts=()):
+        fast_count, slow_count = (
+            count_outcomes(client for client in loops.clients if client.receipt not in excluded_receipts)["stop"]
+            for loops in (fast, slow)
+        )
+        return slow_count / fast_count
 
-    fast_count, slow_count = (count_outcomes(loops.clients)["stop"] for loops in (fast, slow))
-    assert 0.75 < slow_count / fast_count < 1.33
+    cluster.advance_time(1)
+    initial_receipts = {client.receipt for client in fast.clients + slow.clients if client.receipt}
+    assert len(initial_receipts) <= SLOT_COUNT
+
+    cluster.advance_time(11)
+    assert 0.67 < compute_share_ratio(initial_receipts) < 1.5
+
+    cluster.advance_time(12)
+    assert 0.75 < compute_share_ratio() < 1.33
 
 
 def test_prefill_counts_toward_the_share():

@@ -15,7 +15,7 @@ from nobleflow.streams import segment_allocator
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
-from tests.simulation.cluster.timing_checks import check_latency, list_emissions
+from tests.simulation.cluster.timing_checks import MAX_ADDED_SECONDS, check_latency, list_emissions
 
 ROUND_TRIP_SECONDS = 0.02
 ANSWER_TOKENS = 70
@@ -51,7 +51,7 @@ def run_streams(stream_count):
     cluster.run_until(lambda: not cluster.describe_remaining_work())
     latencies, checked_count = [], 0
     for stream in cluster.checker.check_final_state():
-        checked_count += check_latency(cluster, stream)
+        checked_count += check_latency(cluster, stream, MAX_ADDED_SECONDS)
         emissions = list_emissions(cluster, stream)
         latencies += [time - emissions[count - 1].time for time, count in stream.clients[0].response.arrivals]
     assert checked_count > stream_count * ANSWER_TOKENS / 2

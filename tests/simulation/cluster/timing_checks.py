@@ -21,6 +21,11 @@ TICK_SHARES = (1.1, 1.1, 0.0, 0.35)
 """The waits of a token: for a flush of its worker's process and of its leader, and for each of two writes."""
 COMMIT_SECONDS = 0.008
 """Two disk writes and up to four messages between routers."""
+MAX_ADDED_SECONDS = 0.135
+"""The latency that batching may add while no CPU is nearly full, whatever the product's defaults are."""
+MAX_FLUSH_INTERVAL_SECONDS = 0.06
+MAX_TOKEN_HOLD_SECONDS = 0.1
+"""Larger settings than these two do not raise the latency limit, so a larger default fails the check."""
 SLOW_STEP_SECONDS = 0.1
 """A worker whose steps take longer when all its slots are used may be replaced, although it has no fault."""
 READER_LEASE_SECONDS = 2.5
@@ -35,13 +40,13 @@ class Emission(NamedTuple):
     """False for an early token whose assignment never reached the worker."""
 
 
-def check_latency(cluster, stream):
+def check_latency(cluster, stream, limit_seconds=inf):
     """Every token that no fault delayed must arrive within the configured batching. Return how many were checked."""
     config = cluster.config
-    tick_seconds = sum(
-        max(share * config.max_flush_interval_seconds, cluster.min_flush_seconds) for share in TICK_SHARES
-    )
-    max_added_seconds = config.max_token_hold_seconds + tick_seconds + COMMIT_SECONDS
+    flush_seconds = min(config.max_flush_interval_seconds, MAX_FLUSH_INTERVAL_SECONDS)
+    hold_seconds = min(config.max_token_hold_seconds, MAX_TOKEN_HOLD_SECONDS)
+    tick_seconds = sum(max(share * flush_seconds, cluster.min_flush_seconds) for share in TICK_SHARES)
+    max_added_seconds = min(hold_seconds + tick_seconds + COMMIT_SECONDS, limit_seconds)
     emissions, checked_count = list_emissions(cluster, stream), 0
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
