@@ -117,6 +117,7 @@ class WorkerRecord(Struct):
     claims: list[Claim] = []
     available_intervals: list[Interval] = []
     disconnected_intervals: list[Interval] = []
+    connections: list[tuple[float, str]] = []  # The time of each `welcome`, and its router's URL.
     misbehavior_counts: dict[str, int] = {}
     earnings: int = 0
 

@@ -5,6 +5,7 @@ process itself was stalled for as long, or if the faults are unknown.
 """
 
 import itertools
+import math
 import re
 
 from audit.records import (
@@ -18,6 +19,7 @@ from audit.records import (
     JsonObject,
     Request,
     ResponseCall,
+    WorkerRecord,
 )
 from audit.safety_checker import Verdict
 from audit.tokens import get_answer_length
@@ -31,6 +33,8 @@ REATTACH_SECONDS = 3
 FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
 UNREACHABLE_KINDS |= {"kill_process", "pause_process", "retire", "replace_dead", "broken_disk"}
+# These can separate a leader that still has a quorum from a router that has no fault.
+LINK_KINDS = {"partition_link", "packet_loss"}
 # A reader that is gone is billed for these at most, under any fault.
 CLOSE_SECONDS = 3
 SILENT_ROUTER_SECONDS = 4.5
@@ -40,6 +44,18 @@ ALWAYS_READ_BEHAVIORS = ("read", "duplicate", "background")
 
 def measure_overlap(intervals: list[Interval], start_time: float, end_time: float) -> list[float]:
     return [max(0, min(end, end_time) - max(start, start_time)) for start, end in intervals]
+
+
+def subtract_intervals(intervals: list[Interval], removed_intervals: list[Interval]) -> list[Interval]:
+    for removed_start, removed_end in removed_intervals:
+        parts = [((start, min(end, removed_start)), (max(start, removed_end), end)) for start, end in intervals]
+        intervals = [(start, end) for start, end in itertools.chain(*parts) if start < end]
+    return intervals
+
+
+def list_router_urls(worker: WorkerRecord, start_time: float, end_time: float) -> list[str]:
+    connections = itertools.pairwise([*worker.connections, (math.inf, "")])
+    return [url for (start, url), (end, _) in connections if start < end_time and start_time < end]
 
 
 class TimingChecker:
@@ -80,6 +96,24 @@ class TimingChecker:
             for fault in self.router_faults
             if fault.start_time < end_time and start_time < fault.end_time + FAULT_AFTERMATH_SECONDS
         ]
+
+    def list_outages(self, router_urls: list[str], start_time: float, end_time: float) -> list[Interval]:
+        """Return the intervals in which one of `router_urls` may have had no link to a leader with a quorum.
+
+        The failure of one other router is none: either it is not the leader, or a new leader restarts the timeouts.
+        """
+        faults = self.list_faults(start_time, end_time)
+        outages = [
+            (fault.start_time, fault.end_time + FAULT_AFTERMATH_SECONDS)
+            for fault in faults
+            if fault.kind in LINK_KINDS or not router_urls or any(f"//{fault.host}:" in url for url in router_urls)
+        ]
+        outages += [
+            (max(first.start_time, second.start_time), min(first.end_time, second.end_time) + FAULT_AFTERMATH_SECONDS)
+            for first, second in itertools.combinations(faults, 2)
+            if first.host != second.host
+        ]
+        return [(start, end) for start, end in outages if start < end]
 
     def get_assignment_time(self, receipt: str, assignment: JsonObject) -> float:
         """Prefer the worker's record if the leader's wall clock was wrong."""
@@ -156,8 +190,10 @@ class TimingChecker:
 
     def check_interrupted_call(self, call: ResponseCall) -> None:
         [receipt] = set(re.findall(r"nf_\w+", str(call.response)))
-        used_worker_ids = {seen.worker_id for seen in self.assignments.values() if seen.receipt == receipt}
-        self.check_idle_workers(receipt, MAIN_MODEL, call.end_time, used_worker_ids)
+        assignments = [seen for seen in self.assignments.values() if seen.receipt == receipt]
+        token_times = [seen.token_times[0] for seen in assignments if seen.token_times]
+        loss_time = min(token_times, default=-math.inf)
+        self.check_idle_workers(receipt, MAIN_MODEL, loss_time, call.end_time, {seen.worker_id for seen in assignments})
 
     def find_last_token(self, request: Request, final: FinalStream) -> tuple[Assignment | None, float]:
         """Return the last assignment if it was recorded, and a time that is no later than the loss of its worker."""
@@ -181,31 +217,57 @@ class TimingChecker:
         used_worker_ids = {assignment["worker_id"] for assignment in final.details["assignments"]}
         if last and 0 < last.stop_time < end_time - SEARCH_SECONDS:
             used_worker_ids.remove(last.worker_id)  # It was preempted, and never replaced.
-        self.check_idle_workers(receipt, request.model, end_time, used_worker_ids)
+        if self.has_attached_reader(request, end_time - REATTACH_SECONDS, end_time):  # It got the end without a delay.
+            earliest_loss_time = end_time - SEARCH_SECONDS
+        self.check_idle_workers(receipt, request.model, earliest_loss_time, end_time, used_worker_ids)
 
-    def check_idle_workers(self, receipt: str, model: str, end_time: float, used_worker_ids: set[str]) -> None:
-        window = (end_time - SEARCH_SECONDS, end_time - 0.5)
-        idle_worker_ids = [
-            worker.worker_id
+    def has_attached_reader(self, request: Request, start_time: float, end_time: float) -> bool:
+        """One response lasted for the whole interval, from a router that had no outage."""
+        return any(
+            reading.status == 200 and not self.list_outages([reading.router_url], start_time, end_time)
+            for reading in request.readings
+            if reading.start_time <= start_time and end_time <= reading.close_time
+        )
+
+    def check_idle_workers(
+        self, receipt: str, model: str, earliest_loss_time: float, end_time: float, used_worker_ids: set[str]
+    ) -> None:
+        window = certain_window = (end_time - SEARCH_SECONDS, end_time - 0.5)
+        if self.list_faults(*window):  # The client may have got the end late.
+            certain_window = (window[0], min(window[1], earliest_loss_time + SEARCH_SECONDS - 0.5))
+        idle_workers = [
+            worker
             for worker in self.workers.values()
             if worker.is_honest and worker.model == model and worker.worker_id not in used_worker_ids
             if max(measure_overlap(worker.available_intervals, *window), default=0) > 2
         ]
+
+        def is_reachable(worker: WorkerRecord) -> bool:
+            outages = self.list_outages(list_router_urls(worker, *window), *window)
+            intervals = subtract_intervals(worker.available_intervals, outages)
+            return max(measure_overlap(intervals, *certain_window), default=0) > 2
+
+        reachable_workers = list(filter(is_reachable, idle_workers))
+        idle_worker_ids = [worker.worker_id for worker in reachable_workers or idle_workers]
         evidence = {"end_time": end_time, "model": model, "idle_worker_ids": idle_worker_ids[:3]}
-        self.require("needless_interruption", not idle_worker_ids, self.list_faults(*window), receipt, **evidence)
+        self.require("needless_interruption", not idle_workers, not reachable_workers, receipt, **evidence)
 
     def check_preemptions(self, request: Request, final: FinalStream) -> None:
         """The cause `preempted` lets a worker continue and be paid for both epochs, so it must be true."""
         for assignment in final.details["assignments"]:
-            if assignment["cause"] == "preempted":
-                is_possible = request.behavior not in ALWAYS_READ_BEHAVIORS or assignment["start_offset"] == 0
-                start_time, assigned_time = (
-                    request.readings[0].start_time,
-                    self.get_assignment_time(request.receipt, assignment),
-                )
-                # A time before the request is from a wrong clock.
-                faults = self.list_faults(start_time, assigned_time if assigned_time > start_time else request.end_time)
-                self.require("preemption", is_possible, faults, request.receipt, assignment=assignment)
+            if assignment["cause"] != "preempted":
+                continue
+            offset, start_time = assignment["start_offset"], request.readings[0].start_time
+            is_possible = request.behavior not in ALWAYS_READ_BEHAVIORS or offset == 0
+            # The preemption is between the last token of the previous worker and this assignment.
+            if not is_possible:
+                start_time = self.find_token_time(request.receipt, final, offset - 1) or start_time
+            assigned_time = self.get_assignment_time(request.receipt, assignment)
+            # A time outside the request is from a wrong clock.
+            window = (start_time, assigned_time if start_time < assigned_time < request.end_time else request.end_time)
+            needs_worker = request.behavior == "background" or self.has_attached_reader(request, *window)
+            is_excused = self.list_faults(*window) and not needs_worker
+            self.require("preemption", is_possible, is_excused, request.receipt, assignment=assignment)
 
     def check_reattachment(self, request: Request, final: FinalStream) -> None:
         """An honest worker that re-attached in time is not replaced."""
@@ -227,7 +289,8 @@ class TimingChecker:
                 # A late report may be this process's own delay, and a connection to a router that cannot reach the
                 # leader is not yet an attachment.
                 faults = self.list_faults(*window)
-                is_excused = successor["cause"] not in ("lost", "detached") or len(faults) > 1
-                is_excused |= any(fault.kind not in ("kill", "drain") for fault in faults)
+                is_single_restart = len(faults) == 1 and faults[0].kind in ("kill", "drain")
+                outages = [] if is_single_restart else self.list_outages(list_router_urls(worker, *window), *window)
+                is_excused = successor["cause"] not in ("lost", "detached") or outages
                 evidence = {"handoff": successor, "worker_id": worker.worker_id, "outage_seconds": outage_seconds}
                 self.require("reattachment", False, is_excused, request.receipt, **evidence)

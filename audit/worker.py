@@ -223,6 +223,7 @@ class Worker:
 
     def adopt_connection(self, connection: Connection) -> None:
         self.connection, self.needs_connection, self.is_hello_sent = connection, False, False
+        self.record.connections.append((time.time(), connection.url))
         self.move_url = self.ping = None
         for job in self.jobs.values():
             job.send_offset, job.is_prefill_reported = None, False

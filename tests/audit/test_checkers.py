@@ -73,3 +73,81 @@ def test_payment_for_a_deleted_response_is_checked(payee_id, amount, is_violatio
     SafetyChecker([host], None, verdict).check_all()
 
     assert ("payee" in verdict.violations) == is_violation
+
+
+FAULT_CASES = [
+    pytest.param([("kill", "other")], True, id="kill-of-another-router"),
+    pytest.param([("pause", "other")], True, id="pause-of-another-router"),
+    pytest.param([("partition_peers", "other")], True, id="partition-of-another-router"),
+    pytest.param([("partition_peers", "own")], False, id="partition-of-its-router"),
+    pytest.param([("partition_link", "other")], False, id="one-link"),
+    pytest.param([("pause", "other"), ("kill", "third")], False, id="no-quorum"),
+]
+
+
+def build_checker(worker, fault_targets):
+    """The worker is connected to the host `own`, and the faults last from 100 to 120."""
+    worker.connections = [(0, "ws://other:8401"), (50, "ws://own:8401")]
+    faults = [Fault(kind, f"router-{host}", host, "intact", 100, 120) for kind, host in fault_targets]
+    return TimingChecker([HostRecord(30, workers=[worker])], FaultRecord(faults), Verdict())
+
+
+def build_replaced_stream(cause, behavior="read", close_time=130):
+    """The reader is connected to the host `own`, and the second assignment is at 110."""
+    reading = Reading("create", "http://own:8400", 0, 90, close_time=close_time, status=200)
+    request = Request("wallet", MAIN_MODEL, [0, 0, 50], 50, behavior, None, RECEIPT, [reading], end_time=130)
+    assignments = [
+        {"epoch": 1, "start_offset": 0, "cause": None, "worker_id": "worker", "assigned_at": 90},
+        {"epoch": 2, "start_offset": 1, "cause": cause, "worker_id": "successor", "assigned_at": 110},
+    ]
+    return request, FinalStream(Reading("final", "", 0, 200), {"assignments": assignments})
+
+
+def assert_verdict(checker, check, is_violation):
+    expected = ([check], []) if is_violation else ([], [check])
+    assert (list(checker.verdict.violations), list(checker.verdict.inconclusive)) == expected
+
+
+@pytest.mark.parametrize(("fault_targets", "is_violation"), FAULT_CASES)
+def test_interruption_beside_a_reachable_idle_worker_is_decided_under_a_fault(fault_targets, is_violation):
+    checker = build_checker(WorkerRecord("idle", MAIN_MODEL, True, available_intervals=[(0, 200)]), fault_targets)
+
+    checker.check_idle_workers(RECEIPT, MAIN_MODEL, 105, 115, set())
+
+    assert_verdict(checker, "needless_interruption", is_violation)
+
+
+def test_worker_that_may_have_returned_after_the_interruption_is_inconclusive():
+    worker = WorkerRecord("idle", MAIN_MODEL, True, available_intervals=[(111, 200)])
+    checker = build_checker(worker, [("pause", "other")])
+
+    checker.check_idle_workers(RECEIPT, MAIN_MODEL, 100, 115, set())
+
+    assert_verdict(checker, "needless_interruption", is_violation=False)
+
+
+@pytest.mark.parametrize(("fault_targets", "is_violation"), FAULT_CASES)
+def test_preemption_despite_an_attached_reader_is_decided_under_a_fault(fault_targets, is_violation):
+    checker = build_checker(build_worker(token_times=[105]), fault_targets)
+
+    checker.check_preemptions(*build_replaced_stream("preempted"))
+
+    assert_verdict(checker, "preemption", is_violation)
+
+
+@pytest.mark.parametrize(("behavior", "is_violation"), [("read", False), ("background", True)])
+def test_lost_connection_excuses_no_preemption_of_a_background_stream(behavior, is_violation):
+    checker = build_checker(build_worker(token_times=[105]), [("kill", "own")])
+
+    checker.check_preemptions(*build_replaced_stream("preempted", behavior, close_time=100))
+
+    assert_verdict(checker, "preemption", is_violation)
+
+
+@pytest.mark.parametrize(("fault_targets", "is_violation"), FAULT_CASES)
+def test_replacement_of_a_connected_worker_is_decided_under_a_fault(fault_targets, is_violation):
+    checker = build_checker(build_worker(token_times=[105]), fault_targets)
+
+    checker.check_reattachment(*build_replaced_stream("detached"))
+
+    assert_verdict(checker, "reattachment", is_violation)
