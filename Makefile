@@ -3,12 +3,17 @@ BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint requirements.lock
 # Tests with real processes mostly wait, so even two cores run three of them.
 TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
+# A test with a wall-clock limit gets four cores.
+REAL_TIME_TEST_PROCESSES ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 6 ? 6 : n)))
 # The tests start hundreds of interpreters, which must not compile the package again each time.
 unexport PYTHONDONTWRITEBYTECODE
+# PYTEST_ARGUMENTS may select no test of one step, for which pytest exits with 5.
+run_pytest = $(BIN)/pytest -m '$(1)' --numprocesses $(2) --dist worksteal --durations 10 \
+	$(if $(PYTEST_ARGUMENTS),$(PYTEST_ARGUMENTS) || [ $$? = 5 ])
 FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
 CPP_SOURCES := $(FAST_PATH_SOURCES) $(wildcard tests/simulation/fleet/model/*.h tests/simulation/fleet/model/*.cpp)
 
-.PHONY: demo dev test lint format install fastpath lock clean
+.PHONY: demo dev test test-parallel test-real-time lint format install fastpath lock clean
 
 demo: .venv/installed
 	@$(BIN)/nobleflow demo
@@ -16,8 +21,14 @@ demo: .venv/installed
 dev: .venv/installed
 	@$(BIN)/nobleflow dev
 
-test: install lint
-	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal --durations 10 $(PYTEST_ARGUMENTS)
+test: test-parallel
+	$(MAKE) test-real-time
+
+test-parallel: install lint
+	$(call run_pytest,not real_time,$(TEST_PROCESSES))
+
+test-real-time: .venv/installed-dev
+	$(call run_pytest,real_time,$(REAL_TIME_TEST_PROCESSES))
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check

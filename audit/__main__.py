@@ -55,7 +55,6 @@ def parse_arguments() -> argparse.Namespace:
     scenarios.add_argument("patterns", nargs="*", default=["*"], help="such as 'billing.*'")
     scenarios.add_argument("--output-directory", type=Path, required=True)
     scenarios.add_argument("--jobs", type=int, default=2)
-    scenarios.add_argument("--slack-seconds", type=float, default=0, help="added to stall limits on a busy machine")
     scenarios.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     models = commands.add_parser("models", help="write the vocabulary, and print the routers' `models` setting")
     models.add_argument("vocabulary_file", type=Path)
@@ -68,12 +67,9 @@ def run_main() -> int:
         print(export_models(options.vocabulary_file))
         return 0
     if options.command == "scenarios" and options.is_isolated:
-        scenario = run_scenario(options.patterns[0], options.output_directory, options.slack_seconds)
-        return 0 if asyncio.run(scenario) else 1
+        return 0 if asyncio.run(run_scenario(options.patterns[0], options.output_directory)) else 1
     if options.command == "scenarios":
-        return (
-            0 if run_scenarios(options.patterns, options.output_directory, options.jobs, options.slack_seconds) else 1
-        )
+        return 0 if run_scenarios(options.patterns, options.output_directory, options.jobs) else 1
     if options.command == "doctor":
         return 0 if check_doctored_records(options.directories) else 1
     if options.command == "local":

@@ -1,6 +1,7 @@
 """Whatever one sender does within the limits, other streams stall by at most 0.5 s more, and other users are served."""
 
 import asyncio
+import math
 import sys
 import time
 from collections import Counter
@@ -12,6 +13,7 @@ from audit.worker import STEP_SECONDS
 
 FLOOD_SECONDS = 10
 MAX_STALL_SECONDS = STEP_SECONDS + 0.5
+MAX_JOIN_SECONDS = 3
 
 
 async def start_sender(testbed: ClusterTestbed, name: str, *arguments: str) -> asyncio.subprocess.Process:
@@ -39,12 +41,13 @@ async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
         requests.append(testbed.start_task(request))
         await asyncio.sleep(0.4)
     (new_worker,) = await testbed.start_workers(1, worker_urls=testbed.worker_urls[:1])
-    outcomes = Counter(map(describe_outcome, await asyncio.gather(*requests)))
-    has_joined, end_time = await wait_until(lambda: new_worker.connection), time.time() + 2
+    outcomes = Counter(reading.error or describe_outcome(reading) for reading in await asyncio.gather(*requests))
+    end_time = time.time() + 2
     have_advanced = await wait_until(lambda: all(reading.events[-1].time > end_time for reading, _ in streams))
     testbed.expect("the sender was running", sender.returncode is None, log=testbed.read_log("sender")[-300:])
     testbed.expect("other users are served", outcomes.keys() == {"length"}, outcomes=outcomes)
-    testbed.expect("another worker can join", has_joined)
+    join_seconds = next((end - start for start, end in new_worker.record.disconnected_intervals), math.inf)
+    testbed.expect("another worker can join", join_seconds < MAX_JOIN_SECONDS, seconds=round(join_seconds, 2))
     for _, task in streams:
         task.cancel()
     await asyncio.wait([task for _, task in streams])

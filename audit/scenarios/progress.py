@@ -56,9 +56,11 @@ async def check_only_one_member_can_write(testbed: ClusterTestbed) -> None:
         members = await testbed.list_members(reading.receipt)
         await members[2].kill()
         await getattr(members[index // 2], method_name)(True)
-        await asyncio.wait([task], timeout=MAX_STALL_SECONDS + testbed.slack_seconds)
+        start_time = time.time()
+        await asyncio.wait([task], timeout=MAX_STALL_SECONDS)
         task.cancel()
         subject = f"{method_name} on member {index // 2}"
+        testbed.expect_stall(subject, round(time.time() - start_time, 2), MAX_STALL_SECONDS)
         testbed.expect(f"{subject} gives `unavailable`", "unavailable" in reading.error, error=reading.error[:60])
         await asyncio.sleep(6)
         await getattr(members[index // 2], method_name)(False)
@@ -243,6 +245,5 @@ async def check_only_copy_is_briefly_unreadable(testbed: ClusterTestbed) -> None
     await failing.remount_disk()
     await failing.start()
     await asyncio.sleep(10)
-    await testbed.cluster.wait_for_recovery([failing])
     outcomes = [describe_outcome(await testbed.resume_stream(api_key, reading.receipt)) for reading in readings]
     testbed.expect("the charged answers are readable", outcomes == ["length"] * 5, outcomes=outcomes)

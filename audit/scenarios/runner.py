@@ -50,13 +50,12 @@ def measure_longest_iteration(log: str) -> float:
     return max((seconds.get("code", 0) + seconds.get("garbage_collection", 0) for seconds in stalls), default=0)
 
 
-async def run_scenario(name: str, directory: Path, slack_seconds: float) -> bool:
+async def run_scenario(name: str, directory: Path) -> bool:
     ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     connector = aiohttp.TCPConnector(limit=0, force_close=True, ssl=ssl_context)
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
         scenario = find_scenarios()[name]
         testbed = inspect.signature(scenario).parameters["testbed"].annotation(directory, session, ssl_context)
-        testbed.slack_seconds = slack_seconds
         async with asyncio.timeout(SCENARIO_TIMEOUT_SECONDS):
             await testbed.start()
             await scenario(testbed)
@@ -73,16 +72,15 @@ async def run_scenario(name: str, directory: Path, slack_seconds: float) -> bool
         return not testbed.has_failed
 
 
-def build_scenario_command(name: str, directory: Path, slack_seconds: float) -> list[str]:
-    options = [f"--output-directory={directory}", f"--slack-seconds={slack_seconds}"]
-    return build_isolated_command(["scenarios", name, *options])
+def build_scenario_command(name: str, directory: Path) -> list[str]:
+    return build_isolated_command(["scenarios", name, f"--output-directory={directory}"])
 
 
-def run_scenarios(patterns: list[str], output_directory: Path, job_count: int, slack_seconds: float) -> bool:
+def run_scenarios(patterns: list[str], output_directory: Path, job_count: int) -> bool:
     def run_isolated(name: str) -> bool:
         directory = output_directory.resolve() / name
         directory.mkdir(parents=True)
-        command = build_scenario_command(name, directory, slack_seconds)
+        command = build_scenario_command(name, directory)
         start_time = time.monotonic()
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
         outcome = "FAILED" if result.returncode else "passed"

@@ -77,7 +77,6 @@ class Testbed:
         self.tasks: list[asyncio.Task] = []
         self.worker_count = 0
         self.has_failed = False
-        self.slack_seconds = 0.0
         self.environment = os.environ | {
             "NOBLEFLOW_SECRETS_FILE": str(self.secrets_file),
             "NOBLEFLOW_LEDGER_ADDRESSES": LEDGER_ADDRESS,
@@ -88,7 +87,6 @@ class Testbed:
         print(f"{'ok    ' if condition else 'FAILED'} {expectation} {evidence or ''}", flush=True)
 
     def expect_stall(self, subject: str, seconds: float, limit_seconds: float) -> None:
-        limit_seconds += self.slack_seconds
         self.expect(f"{subject}: the stall is below {limit_seconds} s", seconds < limit_seconds, seconds=seconds)
 
     def start_task(self, coroutine: Coroutine) -> asyncio.Task:

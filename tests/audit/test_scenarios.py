@@ -10,16 +10,25 @@ from audit.cluster import REPOSITORY
 from audit.scenarios.runner import SCENARIO_TIMEOUT_SECONDS, build_scenario_command, find_scenarios
 from nobleflow.localcluster import PrivilegeError
 
-SLACK_SECONDS = 5
-"""Other tests share the machine, so a stall limit is only a timeout here. The CPU time of the event loop is bounded."""
+REAL_TIME_PREFIXES = (
+    "floods.",
+    "progress.",
+    "admission.many_readers",
+    "admission.streams_without_readers",
+    "resources.references_to_large_prompt",
+)
+SCENARIOS = [
+    pytest.param(name, marks=[pytest.mark.real_time] if name.startswith(REAL_TIME_PREFIXES) else [])
+    for name in find_scenarios()
+]
 
 
 @pytest.mark.timeout(SCENARIO_TIMEOUT_SECONDS + 60)
-@pytest.mark.parametrize("name", find_scenarios())
+@pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario_meets_its_expectations(name, tmp_path):
     if os.geteuid():
         raise PrivilegeError("a scenario's namespaces need root")
-    command = build_scenario_command(name, tmp_path, SLACK_SECONDS)
+    command = build_scenario_command(name, tmp_path)
 
     result = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
