@@ -1,5 +1,7 @@
 # known-3: a `background` call was charged twice if its first attempt arrived after its retry
 
+Status: open
+
 Found as known-3 by the independent tester of the known and suspected bugs (a model).
 
 ## How it showed
@@ -29,3 +31,5 @@ first attempt never arrives, the next deliberate repeat would get the old answer
 
 A keyless `background` call waits for one more round trip and a delayed ACK; not measured. A proxy that acknowledges for
 its client, and has not yet noticed the close, still passes the check.
+`test_known_3_late_background_attempt_is_free_behind_a_proxy` shows that, and is expected to fail. The router then sees the
+same as for a deliberate repeat.

@@ -80,7 +80,8 @@ async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, wo
     await assert_wallet_is_usable(cluster, 123)
 
 
-async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFactory, work_directory: Path) -> None:
+async def start_archiving_cluster(start_cluster: ClusterFactory, work_directory: Path) -> LocalCluster:
+    """Its backup has a wallet with 123 credits."""
     archive_directory = work_directory / "archive"
     prepare_server_directory(archive_directory)
     parameters = [
@@ -90,16 +91,56 @@ async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFa
     cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options={"postgres_parameter": parameters})
     await cluster.create_wallet(123, "saved")
     await create_backups(cluster, work_directory)
+    return cluster
+
+
+async def wait_for_archiver(cluster: LocalCluster, work_directory: Path) -> None:
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    segment_name = await fetch_value(primary, "SELECT pg_walfile_name(pg_switch_wal())")
+    await wait_until((work_directory / "archive" / str(segment_name)).exists, 60)
+
+
+async def replay_archive(cluster: LocalCluster, work_directory: Path, target_time: str = "") -> None:
+    await wait_for_archiver(cluster, work_directory)
+    variables = {"ARCHIVE": str(work_directory / "archive"), "TARGET_TIME": target_time}
+    await restore_backup(cluster, work_directory, "Restore from a WAL archive", **variables)
+
+
+async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
     await cluster.ledger_client.execute(Deposit("saved", "before-target", 700), timeout_seconds=60)
     target_time = str(datetime.now(UTC))
     await cluster.ledger_client.execute(Deposit("saved", "after-target", 5), timeout_seconds=60)
-    primary, *_ = await wait_until_fully_replicated(cluster)
-    segment_name = await fetch_value(primary, "SELECT pg_walfile_name(pg_switch_wal())")
-    await wait_until((archive_directory / str(segment_name)).exists, 60)
-
-    variables = {"ARCHIVE": str(archive_directory), "TARGET_TIME": target_time}
-    await restore_backup(cluster, work_directory, "Restore from a WAL archive", **variables)
+    await replay_archive(cluster, work_directory, target_time)
     await assert_wallet_is_usable(cluster, 823)
+
+    # The whole archive now leads to the restored ledger, and not to the deposit after the target.
+    await cluster.ledger_client.execute(Deposit("saved", "after-restore", 40), timeout_seconds=60)
+    for name in ("backup", "replayed"):
+        shutil.rmtree(work_directory / name)
+    (work_directory / "original").rename(work_directory / "backup")
+    await replay_archive(cluster, work_directory)
+    await assert_wallet_is_usable(cluster, 863)
+
+
+async def test_wal_archive_is_usable_after_the_restore_of_a_base_backup(
+    start_cluster: ClusterFactory, work_directory: Path
+) -> None:
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
+    for _ in range(2):  # The archive gets a higher timeline than the restored node will begin.
+        primary, *_ = await wait_until_fully_replicated(cluster)
+        await cluster.kill([primary])
+        await cluster.ledger_client.execute(Deposit("saved", "abandoned", 5), timeout_seconds=60)
+        await cluster.restart(primary)
+    await wait_for_archiver(cluster, work_directory)
+
+    await restore_backup(cluster, work_directory, "Start a new WAL archive", ARCHIVE=str(work_directory / "archive"))
+    await wait_until_fully_replicated(cluster)
+    shutil.rmtree(work_directory / "backup")
+    await create_backups(cluster, work_directory)
+    await cluster.ledger_client.execute(Deposit("saved", "after-restore", 40), timeout_seconds=60)
+    await replay_archive(cluster, work_directory)
+    await assert_wallet_is_usable(cluster, 163)
 
 
 async def test_pg_upgrade_keeps_the_ledger(start_cluster: ClusterFactory, work_directory: Path) -> None:

@@ -11,6 +11,7 @@ from nobleflow.streams.unpaid_work import UNPAID_TOKEN_ALLOWANCE
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation import test_wallet_limits
 from tests.simulation.cluster import client_sockets
+from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
@@ -50,6 +51,43 @@ def test_known_2_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_sto
         cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
 
     assert get_wallet_amounts(cluster) == (100, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="charges-7: the retry continues the closed request")
+def test_charges_7_retry_of_a_lost_answer_pays_once_if_an_identical_request_has_just_closed():
+    with check_setup():
+        cluster = create_cluster()
+        call = cluster.open_stream(answer_length=100, **SDK_CALL)
+        cluster.advance_time(4)
+        identical_call = cluster.send_request(call.request)
+        cluster.run_until(lambda: call.end)
+        identical_call.disconnect()
+        cluster.advance_time(0.5)
+
+        call.receipt = call.end = None  # The response is lost.
+        call.connect()
+        cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
+
+    assert get_wallet_amounts(cluster) == (100, 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known-3: a proxy acknowledges for a client that has left"
+)
+def test_known_3_late_background_attempt_is_free_behind_a_proxy():
+    with check_setup():
+        cluster = create_cluster()
+        fields = {"api": "responses", "is_streaming": False, "is_background": True, "is_sdk": True, "answer_length": 20}
+        request, process = cluster.build_request(**fields), cluster.routers[1].processes[0]
+        for retry_count in (1, 0):
+            response = RESPONSE_CLASSES["responses"](
+                process, request.encode_creation(retry_count), handle_update=lambda _: None
+            )
+            cluster.advance_time(0.5)
+            response.close()
+        cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster) == (20, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the retry joins the other call's stream")
