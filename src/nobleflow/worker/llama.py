@@ -54,6 +54,8 @@ class LlamaGenerator:
         """Oldest first. The value is None until the job is accepted."""
         self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._tokenizations: dict[Job, asyncio.Task[None]] = {}
+        self.predicted_step_seconds = 0.0
+        """Of the running step; 0 if there is none."""
         self._stepping_jobs: list[Job] = []
         """The job that the running step prefills, or else those that it decodes."""
         self._has_work = asyncio.Event()
@@ -152,7 +154,8 @@ class LlamaGenerator:
         """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
         step = Step(len(decoding), self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0))
         self.step_count += 1
-        self.step_end_time = time.monotonic() + self._predictor.predict_upper_bound(step)
+        self.predicted_step_seconds = self._predictor.predict_upper_bound(step)
+        self.step_end_time = time.monotonic() + self.predicted_step_seconds
         self._listener.handle_step(has_tokens, is_urgent or prefilling is not None)
         start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.
         self._stepping_jobs = [prefilling.job] if prefilling else [state.job for state in decoding]
@@ -163,7 +166,7 @@ class LlamaGenerator:
                 tasks.create_task(self._advance_job(state, state.get_context(), token_count))
             if prefilling is not None:
                 tasks.create_task(self._advance_job(prefilling, prefilling.get_context()[: step.chunk.stop], 1))
-        self._stepping_jobs = []
+        self._stepping_jobs, self.predicted_step_seconds = [], 0.0
         self.step_count += 1
         self._predictor.record_duration(step, time.perf_counter() - start_time)
 

@@ -7,12 +7,21 @@ from pathlib import Path
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.interface import WorkerError
 from nobleflow.worker.llama import LlamaGenerator
-from nobleflow.worker.llama_client import LlamaClient, LlamaUnavailableError
+from nobleflow.worker.llama_client import (
+    SHARED_CONTEXT_ADVICE,
+    LlamaClient,
+    LlamaServerError,
+    LlamaUnavailableError,
+    SharedContextError,
+)
 from nobleflow.worker.llama_model import identify_model
 from nobleflow.worker.llama_startup import create_llama_generator
-from nobleflow.worker.status import ContextLimited, Event
+from nobleflow.worker.status import ContextLimited, Event, SlotsLimited
 
 SERVER_CHECK_INTERVAL_SECONDS = 0.5
+HANG_TIMEOUT_SECONDS = 30.0
+_HANG_PREDICTION_FACTOR = 10
+"""A step gets this multiple of its predicted duration, in addition to HANG_TIMEOUT_SECONDS."""
 
 
 class LlamaBackEnd:
@@ -32,6 +41,7 @@ class LlamaBackEnd:
         self._model_file = model_file
         self._slot_count = slot_count
         self._print_event = print_event
+        self._answered_check_count = 0
 
     async def create_generator(self) -> LlamaGenerator:
         """A restarted server may have another model or other options, so it is examined anew."""
@@ -53,14 +63,35 @@ class LlamaBackEnd:
         except* LlamaUnavailableError:
             self._generator.report_crash()
             raise
+        except* SharedContextError as errors:
+            if self._generator.profile.slot_count == 1:
+                raise LlamaServerError(SHARED_CONTEXT_ADVICE) from errors
+            self._slot_count = 1
+            self._print_event(SlotsLimited(self._properties.total_slots))
+            raise
 
     async def _watch_generator(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._generator.run())
+            tasks.create_task(self._detect_hang())
             # Without this, an idle worker would offer slots that it cannot serve.
             while await self._client.get_properties() == self._properties:
+                self._answered_check_count += 1
                 await asyncio.sleep(SERVER_CHECK_INTERVAL_SECONDS)
             raise LlamaUnavailableError("llama-server has restarted with other options")
+
+    async def _detect_hang(self) -> None:
+        """Raise if the running step, or else the request for the properties, gets no answer.
+
+        It counts its own intervals, so a suspension of this process or its machine is not a timeout.
+        """
+        generator, previous_progress, waited_seconds = self._generator, None, 0.0
+        while waited_seconds < HANG_TIMEOUT_SECONDS + _HANG_PREDICTION_FACTOR * generator.predicted_step_seconds:
+            await asyncio.sleep(SERVER_CHECK_INTERVAL_SECONDS)
+            progress = generator.step_count, 0 if generator.predicted_step_seconds else self._answered_check_count
+            waited_seconds = waited_seconds + SERVER_CHECK_INTERVAL_SECONDS if progress == previous_progress else 0.0
+            previous_progress = progress
+        raise LlamaUnavailableError(f"llama-server has not answered for {waited_seconds:.0f} s")
 
     def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
         model = next((model for model in models if model.name == self._model), None)

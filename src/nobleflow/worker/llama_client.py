@@ -34,6 +34,10 @@ class LlamaUnavailableError(LlamaServerError, BackEndUnavailableError):
     """The server does not listen, or is loading its model."""
 
 
+class SharedContextError(LlamaServerError, BackEndUnavailableError):
+    """The slots' shared context has overflowed. The server is usable with one slot."""
+
+
 class LlamaRequestError(LlamaServerError):
     """The server refused one request."""
 
@@ -226,7 +230,7 @@ class LlamaClient:
             ) as response:
                 reply = await response.read()
             if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
-                raise LlamaServerError(SHARED_CONTEXT_ADVICE)
+                raise SharedContextError(SHARED_CONTEXT_ADVICE)
             if response.status in (502, 503, 504):
                 raise LlamaUnavailableError(f"{url} answered with status {response.status}")
             if response.status != 200:

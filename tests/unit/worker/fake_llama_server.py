@@ -1,5 +1,6 @@
 """A fake with the behaviour of llama.cpp's tools/server/server-context.cpp (build 9222)."""
 
+import asyncio
 import json
 
 from aiohttp import web
@@ -31,7 +32,7 @@ class FakeLlamaServer:
         self.before_completion = lambda body: None
         self.completions = []
         self.tokenized_texts = []
-        self.crashing_text = None
+        self.crashing_text = self.hung_path = None
         self.evaluated_token_count = 0
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self.handle_request)
@@ -39,6 +40,8 @@ class FakeLlamaServer:
 
     async def handle_request(self, request):
         body = await request.json() if request.method == "POST" else None
+        if request.path == self.hung_path:
+            await asyncio.Future()
         if request.path == "/tokenize":
             self.tokenized_texts.append(body["content"])
             self.is_loading |= self.crashing_text is not None and self.crashing_text in body["content"]

@@ -8,6 +8,7 @@ import pytest
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.worker import Accepted, Assign, Extend, Refused, Report, Stop
 from nobleflow.worker.agent import WorkerAgent
+from nobleflow.worker.interface import BackEndUnavailableError
 from nobleflow.worker.llama_back_end import LlamaBackEnd
 from nobleflow.worker.llama_client import LlamaServerError
 from nobleflow.worker.llama_timing import MIN_CHUNK_TOKENS
@@ -43,6 +44,7 @@ async def router(server, client):
 
     WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
     connection = connections[0].welcome()
+    connection.back_end = back_end
     connection.generator_task = asyncio.create_task(back_end.run_generator())
     yield connection
     connection.generator_task.cancel()
@@ -251,6 +253,31 @@ async def test_shared_context_that_overflows_ends_the_generator(router, server):
     with pytest.raises(ExceptionGroup) as error:
         await router.generator_task
     assert error.group_contains(LlamaServerError, match="share one context")
+
+
+async def test_worker_continues_with_one_slot_after_a_shared_context_has_overflowed(router, server):
+    server.is_context_full = True
+    router.prepare("a", request=REQUEST)
+    with pytest.raises(ExceptionGroup) as error:
+        await router.generator_task
+    server.is_context_full = False
+
+    assert error.value.split(BackEndUnavailableError)[1] is None, "any other error ends the worker"
+    assert (await router.back_end.create_generator()).profile.slot_count == 1
+    assert not router.list_frames(Refused)
+
+
+@pytest.mark.parametrize("hung_path", ["/props", "/completion"])
+async def test_hung_server_counts_as_unavailable(router, server, monkeypatch, hung_path):
+    monkeypatch.setattr("nobleflow.worker.llama_back_end.HANG_TIMEOUT_SECONDS", 1, raising=False)
+    server.hung_path = hung_path
+    if hung_path == "/completion":
+        router.prepare("a", request=REQUEST)
+
+    with pytest.raises(ExceptionGroup) as error:
+        await asyncio.wait_for(router.generator_task, 60)
+
+    assert error.group_contains(BackEndUnavailableError, match="has not answered")
 
 
 async def test_crash_is_reported_for_the_prompt_that_was_being_tokenized(router, server):
