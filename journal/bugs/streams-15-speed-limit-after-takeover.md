@@ -17,22 +17,23 @@ A member notes on its monotonic clock when it applies an ASSIGN, and as a new le
 member that has restarted learns of the epoch late, so the age has a lower bound: the time that the journaled tokens
 need at the limit, plus the time without a leader, the recorded time without a reader and 3 s.
 
+A leader that has heard no other since its start, as after a restart of all routers, cannot know how long the outage was.
+It counts none, and defers the tokens beyond the limit instead of rejecting them: it asks for them again every 0.15 s.
+
 ## Failed attempts and rejected options
 
 The first fix took the age from the date in ASSIGN, so a new leader whose date was ahead still allowed the whole resume
-window. The lower bound alone is too low after several short leaderships without a token.
+window. The lower bound alone is too low after several short leaderships without a token. The second fix allowed
+a whole resume window after a restart of all routers, so as not to quarantine a correct worker.
 
 ## Test
 
 `test_speed_limit_applies_after_a_takeover`, and `test_backlog_within_the_speed_limit_is_accepted_after_a_takeover` for
-the opposite error, in `tests/simulation/test_worker_verdicts.py`.
+the opposite error, in `tests/simulation/test_worker_verdicts.py`. For a restart of all routers,
+`test_speed_limit_applies_after_a_restart_of_all_routers` and
+`test_backlog_of_a_correct_worker_is_delivered_and_paid_after_a_long_outage`.
 
 ## Cost
 
-Not measured.
-
-## What remains
-
-A leader that has heard no other since its own restart, as after a restart of all routers, allows the tokens of one
-resume window. Without trusting a date it cannot know how long the outage was, and a correct worker may have decoded
-throughout. A lower allowance would quarantine that worker.
+After a restart of all routers, a backlog of over about 6,000 tokens arrives at the default limit of 2,000 per second,
+and is sent repeatedly. CPU was not measured.

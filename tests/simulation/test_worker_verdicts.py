@@ -9,6 +9,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Notice, Report
 from nobleflow.router.core_config import CoreConfig
+from nobleflow.streams.caller import REATTACHMENT_SECONDS
 from nobleflow.worker import simulated
 from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -167,6 +168,52 @@ def test_backlog_within_the_speed_limit_is_accepted_after_a_takeover(clock_offse
     client.connect(cluster.routers[1])
 
     assert settle_stream(cluster, client) == {worker.worker_id: 2500}
+
+
+def restart_all_routers(cluster, outage_seconds):
+    for router in cluster.routers:
+        router.kill()
+    cluster.advance_time(outage_seconds)
+    for router in cluster.routers:
+        router.start()
+
+
+def test_speed_limit_applies_after_a_restart_of_all_routers():
+    cluster = SimulatedCluster().start(1)
+    [worker], started_at = cluster.workers, cluster.events.now
+    client = cluster.open_stream(answer_length=30_000, max_tokens=30_000)
+    cluster.run_until(lambda: client.token_ids)
+    restart_all_routers(cluster, outage_seconds=0)
+    cluster.run_until(lambda: len(client.token_ids) > 60)
+
+    job = worker.agent.jobs[client.receipt]
+    for offset in range(0, 30_000, MAX_RUN_TOKENS):
+        token_ids = [7] * min(MAX_RUN_TOKENS, 30_000 - offset)
+        worker.link.send_frame(Report([JobRun(job.handle, job.epoch, offset, token_ids)], 0, 0.0))
+    cluster.advance_time(2)
+
+    allowed_seconds = cluster.events.now - started_at + REATTACHMENT_SECONDS
+    assert len(client.token_ids) < allowed_seconds * SIMULATED_MODEL.max_tokens_per_second
+
+
+@pytest.mark.parametrize(("tokens_per_second", "answer_length"), [(20, 500), (20, 900), (200, 2500), (200, 8000)])
+def test_backlog_of_a_correct_worker_is_delivered_and_paid_after_a_long_outage(
+    monkeypatch, tokens_per_second, answer_length
+):
+    monkeypatch.setattr("nobleflow.worker.link.MAX_BACKOFF_SECONDS", 1)  # It must reconnect within 3 s.
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, max_tokens_per_second=1.05 * tokens_per_second),))
+    cluster = SimulatedCluster(config=config).start()
+    worker = cluster.add_worker(decode_tokens_per_second=tokens_per_second)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(answer_length=answer_length, max_tokens=10_000)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.add_worker()
+
+    restart_all_routers(cluster, outage_seconds=30)
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=10 + answer_length / tokens_per_second)
+
+    assert settle_stream(cluster, client) == {worker.worker_id: answer_length}
+    assert client.end == ("stop", answer_length) and not list_quarantined_ids(cluster)
 
 
 def test_warm_standby_confirms_a_full_context(monkeypatch):

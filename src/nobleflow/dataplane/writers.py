@@ -98,6 +98,8 @@ class WriterRow(TableRow):
     has_epoch_text: bool
     """Until a token of the epoch renders text, none is accepted, so that no blank output is charged or paid."""
     is_open: bool
+    is_paced: bool
+    """The epoch may be older than `epoch_started_at`, so tokens beyond the speed limit are deferred, not invalid."""
 
 
 class WriterTable(Generic[Owner]):
@@ -147,6 +149,20 @@ class WriterTable(Generic[Owner]):
 
 
 @compile_helper
+def _compute_token_limit(writer: WriterRow, now: float) -> float:
+    return BURST_TOKENS + (now - writer.epoch_started_at) * writer.max_tokens_per_second
+
+
+@compile_helper
+def _count_deferred_tokens(writer: WriterRow, token_count: int, now: float) -> int:
+    """Return how many of the next `token_count` tokens the worker must send again later."""
+    if not writer.is_paced:
+        return 0
+    allowed_count = _compute_token_limit(writer, now) - writer.epoch_token_count
+    return token_count - int(max(0.0, min(allowed_count, float(token_count))))
+
+
+@compile_helper
 def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, now: float) -> int:
     """Count `token_ids[start:end]` toward the epoch's limits, and return the violation, if any."""
     if writer.next_offset + end - start > writer.max_tokens:
@@ -166,7 +182,7 @@ def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, bou
         return WriterEvent.EMPTY_ANSWER.value
     writer.epoch_token_count += end - start
     writer.epoch_empty_token_count += empty_count
-    if writer.epoch_token_count > BURST_TOKENS + (now - writer.epoch_started_at) * writer.max_tokens_per_second:
+    if writer.epoch_token_count > _compute_token_limit(writer, now):
         return WriterEvent.IMPOSSIBLE_SPEED.value
     return WriterEvent.NONE.value
 
@@ -249,6 +265,8 @@ def _accept_runs(
             continue
         if writer.context_end_offset:
             end = min(end, start + max(0, int(writer.context_end_offset - writer.next_offset)))
+        deferred_count = _count_deferred_tokens(writer, end - start, now)
+        end -= deferred_count
         event = _check_tokens(writer, token_ids, start, end, boundaries, now)
         end_offset = writer.context_end_offset or writer.max_tokens
         if event == WriterEvent.EMPTY_ANSWER.value and writer.next_offset + end - start < end_offset:
@@ -265,9 +283,11 @@ def _accept_runs(
                 _record_progress(writer, end - start, now)
             if not event and 0 < writer.context_end_offset <= writer.next_offset:
                 event = WriterEvent.CONTEXT_FULL.value
-            if not event and (run.finish_code or writer.next_offset == writer.max_tokens):
+            if not event and ((run.finish_code and not deferred_count) or writer.next_offset == writer.max_tokens):
                 event = WriterEvent.FINISHED.value
         if event:
             writer.is_open = False
             event_count = append_event(events, event_count, event, writer.handle, run.finish_code)
+        elif deferred_count:
+            event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
     return segment_numbers[:run_count], accepted_runs[:run_count], accepted_ids[:id_count], events[:event_count]

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import pairwise
-from math import ceil
+from math import ceil, inf
 from typing import TYPE_CHECKING
 
 from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
@@ -38,7 +38,10 @@ class StreamWriter:
         row.has_epoch_text = bool(state.assignments) and state.token_count > state.assignments[-1].start_offset
         row.max_tokens_per_second = model.max_tokens_per_second
         if state.assignments:
-            row.epoch_started_at = now - self._estimate_epoch_age(context, now - segment.missed_heartbeat_at, now)
+            # A process that has heard no leader since its start cannot know for how long there was none.
+            row.is_paced = segment.missed_heartbeat_at == -inf
+            leaderless_seconds = 0.0 if row.is_paced else now - segment.missed_heartbeat_at
+            row.epoch_started_at = now - self._estimate_epoch_age(context, leaderless_seconds, now)
         self._set_context_end(state.prompt_token_count)
 
     def _estimate_epoch_age(self, context: LeaderContext, leaderless_seconds: float, now: float) -> float:
@@ -108,7 +111,7 @@ class StreamWriter:
         row.epoch += 1
         row.epoch_started_at = decodes_since
         self._reset_epoch_counts(cause)
-        self._is_fenced = row.has_epoch_text = False
+        self._is_fenced = row.has_epoch_text = row.is_paced = False
         self._set_context_end(prompt_token_count)
         self._update_row()
         return row.epoch
