@@ -4,13 +4,15 @@ from pathlib import Path
 
 from audit.commands import run_command
 
+# The `faketime` command instead fails if a killed one with the same process id has left its semaphore.
+FAKETIME = ["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 # Certificates are dated 400 days back, so that they are valid at every offset of a node's wall clock.
-REQUEST = "faketime -f -400d openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 3650"
+REQUEST = "FAKETIME=-400d openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 3650"
 
 
 async def create_authority(directory: Path) -> Path:
     files = ["-keyout", directory / "ca.key", "-out", directory / "ca.pem"]
-    await run_command(*REQUEST.split(), "-subj", "/CN=audit-ca", *files, "-addext", "keyUsage=keyCertSign")
+    await run_command(*FAKETIME, *REQUEST.split(), "-subj", "/CN=audit-ca", *files, "-addext", "keyUsage=keyCertSign")
     return directory / "ca.pem"
 
 
@@ -22,7 +24,7 @@ async def issue_certificate(directory: Path, host: str) -> list[object]:
         directory / "ca.pem",
     )
     await run_command(
-        *(*REQUEST.split(), "-subj", f"/CN={host}", "-keyout", key_file, "-out", certificate_file),
+        *(*FAKETIME, *REQUEST.split(), "-subj", f"/CN={host}", "-keyout", key_file, "-out", certificate_file),
         *("-CA", authority_file, "-CAkey", directory / "ca.key", "-addext", "basicConstraints=CA:FALSE"),
         *("-addext", f"subjectAltName=IP:{host}"),
     )

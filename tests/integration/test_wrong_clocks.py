@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from audit.certificates import FAKETIME
 from nobleflow.protocol.ledger import RevokeWorker
 from nobleflow.protocol.worker import Rejected
 from tests.integration.probe import ENDLESS, build_done
@@ -16,7 +17,7 @@ async def restart_with_clock_offsets(cluster, offsets):
     """`offsets` has the seconds for each node to restart."""
     for node, offset_seconds in offsets.items():
         command = node.command
-        node.command = ["faketime", "-m", "--exclude-monotonic", "-f", f"{offset_seconds:+}", *command]
+        node.command = [*FAKETIME, f"FAKETIME={offset_seconds:+}", *command]
         await cluster.restart(node)
         node.command = command
     await cluster.wait_until_ready()
