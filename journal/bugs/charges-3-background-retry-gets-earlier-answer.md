@@ -1,6 +1,7 @@
 # charges-3: the retry of a keyless `background` call returned an earlier call's answer
 
-**Found by** an independent tester of the fixes to charges, pay and rotation (a model).
+**Found by** an independent tester of the fixes to charges, pay and rotation (a model), and as trace-1 by an
+independent tester of a recorded load (a model).
 
 **How it showed.** The router's packets to the client were lost for 2.1 s during the second of two identical calls.
 

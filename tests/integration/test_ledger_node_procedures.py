@@ -22,6 +22,7 @@ from tests.integration.test_ledger_node_durability import fetch_value
 from tests.support import wait_until
 
 MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
+PAUSE_FILE_NAME = "pause-archiver"
 
 
 @pytest.fixture
@@ -84,10 +85,10 @@ async def start_archiving_cluster(start_cluster: ClusterFactory, work_directory:
     """Its backup has a wallet with 123 credits."""
     archive_directory = work_directory / "archive"
     prepare_server_directory(archive_directory)
-    parameters = [
-        "archive_mode=on",
-        f"archive_command=cp %p {archive_directory}/new && mv {archive_directory}/new {archive_directory}/%f",
-    ]
+    settings = read_commands("Archive the WAL").replace("/mnt/archive", str(archive_directory))
+    parameters = settings.replace(
+        "archive_command=", f"archive_command=test ! -e ../{PAUSE_FILE_NAME} && "
+    ).splitlines()
     cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options={"postgres_parameter": parameters})
     await cluster.create_wallet(123, "saved")
     await create_backups(cluster, work_directory)
@@ -141,6 +142,21 @@ async def test_wal_archive_is_usable_after_the_restore_of_a_base_backup(
     await cluster.ledger_client.execute(Deposit("saved", "after-restore", 40), timeout_seconds=60)
     await replay_archive(cluster, work_directory)
     await assert_wallet_is_usable(cluster, 163)
+
+
+async def test_wal_archive_has_no_gap_after_a_failover(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    (primary.data_directory / "servers" / PAUSE_FILE_NAME).touch()
+    await cluster.ledger_client.execute(Deposit("saved", "in-pending-segment", 700), timeout_seconds=60)
+    await fetch_value(primary, "SELECT pg_switch_wal()")
+    await cluster.ledger_client.execute(Deposit("saved", "in-next-segment", 40), timeout_seconds=60)
+    await cluster.kill([primary])
+    await cluster.ledger_client.execute(Deposit("saved", "after-failover", 5), timeout_seconds=60)
+    await cluster.restart(primary)
+
+    await replay_archive(cluster, work_directory)
+    await assert_wallet_is_usable(cluster, 868)
 
 
 async def test_pg_upgrade_keeps_the_ledger(start_cluster: ClusterFactory, work_directory: Path) -> None:

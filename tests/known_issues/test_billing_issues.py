@@ -90,6 +90,23 @@ def test_known_3_late_background_attempt_is_free_behind_a_proxy():
     assert get_wallet_amounts(cluster) == (20, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trace-2: a proxy acknowledges for a vanished client")
+def test_trace_2_streaming_call_pays_once_if_a_proxy_took_its_first_response():
+    with check_setup():
+        cluster = create_cluster()
+        proxy = cluster.open_stream(api="chat", is_sdk=True, answer_length=190)
+        cluster.advance_time(5)
+        proxy.disconnect()
+        cluster.advance_time(5)
+
+        retry = proxy.request.encode_creation(retry_count=1)
+        RESPONSE_CLASSES["chat"](cluster.routers[1].processes[0], retry, handle_update=lambda _: None)
+        cluster.advance_time(30)
+        assert not cluster.ledger.count_open_reservations()
+
+    assert get_wallet_amounts(cluster) == (190, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the retry joins the other call's stream")
 def test_open_11_concurrent_identical_calls_get_separate_answers_if_one_is_retried():
     with check_setup():

@@ -140,7 +140,13 @@ def test_ledger_is_degraded_while_the_standbys_cannot_reach_each_other() -> None
 
 @pytest.mark.parametrize(
     ("name", "value"),
-    [("max_connections", "50"), ("fsync", "off"), ("synchronous_commit", "local"), ("wal_level", "minimal")],
+    [
+        ("max_connections", "50"),
+        ("fsync", "off"),
+        ("synchronous_commit", "local"),
+        ("wal_level", "minimal"),
+        ("archive_mode", "on"),
+    ],
 )
 def test_parameter_that_endangers_commits_or_their_replay_is_refused(name: str, value: str) -> None:
     with pytest.raises(ConfigError, match=name):

@@ -60,5 +60,10 @@ def validate_overrides(parameters: Mapping[str, str]) -> None:
             raise ConfigError(f"postgres_parameter={name} cannot be set, because replication depends on its value")
         if name == "wal_level" and value not in ("replica", "logical"):
             raise ConfigError(f"postgres_parameter {name}={value} must be replica or logical")
+        if name == "archive_mode" and value not in ("always", "off"):
+            raise ConfigError(
+                f"postgres_parameter {name}={value} must be always or off, because a failover would leave a gap in the "
+                "archive; archive_command must allow all nodes to store the same file"
+            )
         if name in REPLAY_LIMITS and not (value.isdecimal() and int(value) >= REPLAY_LIMITS[name][1]):
             raise ConfigError(f"postgres_parameter {name}={value} must be at least {REPLAY_LIMITS[name][1]}")
