@@ -16,3 +16,6 @@ records that no primary of its cluster has sent, which the election's proof excl
 **Test.** `test_wal_archive_is_usable_after_the_restore_of_a_base_backup`.
 
 **Cost.** One more step. Nothing detects that an operator has left it out.
+
+The tester's reading led to three more changes, none reproduced: `pg_upgrade` needs a new archive too, the replay removes a
+standby's `standby.signal`, and the conversion of a dump no longer exits with 0 after a failure.
