@@ -17,20 +17,26 @@ Such a node reports no activity, which its upgraded standbys took for progress.
 
 ## Fix
 
-Once the schema is migrated, they report and replace it while clients keep asking them, like any primary that commits nothing.
+Once the schema is migrated, they report and replace it while clients keep asking them, like any primary that commits
+nothing. That proved insufficient: in two runs with a real node of 0.3.0, it took the leader lock back each time, and nothing
+was committed for 40 s.
+
+So an upgraded primary makes an old node synchronous only while no upgraded standby is connected. Five crashes of the primary
+in a row then cost 1.4 to 2.1 s each.
 
 ## Other attempts and options
 
-What remains: old nodes are still candidates after the migration, so it can take more than one failover to reach an
-upgraded node. Delaying the migration would need a service that runs on both schemas.
+What remains: an old node is still promoted if it is the only standby, or after a restart of all three, whose choice must
+match that of the old code. The ledger may then stop until that node is stopped or upgraded.
+Delaying the migration would need a service that runs on both schemas.
 
 ## Test
 
-`tests/unit/ledger/test_stall_detector.py`.
+`tests/unit/ledger/test_stall_detector.py` and `test_standby_selection.py`.
 
 ## Cost
 
-Admission stops for at least 5 s each time an old node is promoted.
+Beside two upgraded nodes, an old standby is `catching_up`, and `ledger status` exits with 4 until it is upgraded.
 
 The expected failure in `tests/known_issues/test_ledger_issues.py` shows what remains:
-`test_failover_5_migrated_ledger_fails_over_to_an_upgraded_node`.
+`test_failover_5_migrated_ledger_restarts_with_an_upgraded_primary`.

@@ -1,11 +1,9 @@
 """Open bugs of the ledger. Each test asserts the promised behavior; journal/bugs/ has the causes."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from nobleflow.ledger.node.history import read_history
-from nobleflow.ledger.node.patroni_loop import _TIMELINE_TAG, _format_timeline_tag, select_following_members
+from nobleflow.ledger.activity import ServiceActivity
+from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
 from nobleflow.protocol.ledger import RevokeWorker
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -30,15 +28,12 @@ def test_history_8_stream_that_ended_before_a_revocation_is_paid_after_a_clock_s
     assert ledger.get_record(client.receipt).paid == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failover-5: a node of 0.3.0 stays a failover candidate")
-def test_failover_5_migrated_ledger_fails_over_to_an_upgraded_node(tmp_path):
-    history = read_history(tmp_path)
-    data = {"replication_state": "streaming", "timeline": history[-1].number}
-    upgraded = SimpleNamespace(data=data, tags={_TIMELINE_TAG: _format_timeline_tag(history)})
-    outdated = SimpleNamespace(data=data, tags={})
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failover-5: a full restart may promote a node of 0.3.0")
+def test_failover_5_migrated_ledger_restarts_with_an_upgraded_primary():
+    copy = ReadableCopy("system", timeline=1, wal_position=100)
+    statuses = {name: NodeStatus(attempt_id=name, copy=copy, service=ServiceActivity()) for name in "abc"}
+    statuses["a"].service = None  # A node of release 0.3.0 reports no activity.
 
-    candidates = select_following_members(SimpleNamespace(members=[upgraded, outdated], sync=None), str(tmp_path))
+    primary_name = propose_formation(statuses).primary_name
 
-    if upgraded not in candidates.members:
-        pytest.fail("the upgraded standby is not a candidate")
-    assert candidates.members == [upgraded]
+    assert statuses[primary_name].service is not None

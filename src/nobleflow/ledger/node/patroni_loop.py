@@ -49,6 +49,11 @@ def select_following_members(cluster: Any, data_directory: str) -> Any:
     )
 
 
+def select_upgraded_members(cluster: Any) -> Any:
+    """Return the sync key, and the members that do not run release 0.3.0."""
+    return SimpleNamespace(members=[item for item in cluster.members if _TIMELINE_TAG in item.tags], sync=cluster.sync)
+
+
 def _is_following(member: Any, history: History) -> bool:
     if _TIMELINE_TAG in member.tags:
         return bool(member.tags[_TIMELINE_TAG] == _format_timeline_tag(history))
