@@ -8,7 +8,7 @@ before `retire`, wrote all 600 tokens and earned 0.
 **Cause.** The fix of [accounts-1](accounts-1-retired-secret-is-paid.md) judged the secret of ASSIGN, which a
 reconnection does not change. It had also put that secret's id into the `assignments` that users read.
 
-**Fix.** The reports of a restored job name its connection's secret, and the leader judges that one. `assignments` omits
+**Fix.** The reports of a restored job name its connection's secret, and one valid secret suffices. `assignments` omits
 the id.
 
 **Test.** `test_worker_that_replaces_a_leaked_credential_during_an_answer_is_paid`.

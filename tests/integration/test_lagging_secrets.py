@@ -11,7 +11,7 @@ from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.ledger import ReceiptInfo
 from tests.integration.commands import run_command
-from tests.integration.probe import ENDLESS, Probe
+from tests.integration.probe import ENDLESS, Probe, ProbeFactory
 from tests.integration.test_renewals import rotate_signing_secret, wait_for_totals
 from tests.support import wait_until
 
@@ -124,3 +124,34 @@ async def test_worker_that_replaces_a_leaked_credential_during_an_answer_is_paid
     assert await probe.get_earnings(worker.worker_id) > [0]
     for assignment in (await probe.inspect_stream(stream.receipt))["assignments"]:
         assert assignment.keys() == {"epoch", "worker_id", "start_offset", "cause", "assigned_at"}
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+async def test_stream_that_a_retirement_cancels_pays_only_a_worker_that_renewed(
+    start_probe: ProbeFactory, is_renewed: bool
+) -> None:
+    probe = await start_probe(worker_count=int(is_renewed))
+    worker_id = probe.cluster.workers[0].node_id if is_renewed else (await probe.add_scripted_worker()).worker_id
+    stream = await probe.start_stream(ENDLESS)
+    await rotate_signing_secret(probe, "add")
+    await wait_until(lambda: all("secrets reloaded" in router.read_log() for router in probe.cluster.routers))
+    await rotate_signing_secret(probe, "promote")
+    await wait_until(lambda: all(router.read_log().count("secrets reloaded") == 2 for router in probe.cluster.routers))
+    await wait_for_totals(probe, worker_count=1, old_credential_worker_count=int(not is_renewed))
+    await rotate_signing_secret(probe, "retire")
+
+    charged = (await probe.wait_for_settlement(stream.receipt))["charged"]
+    assert charged > 0
+    assert await probe.get_earnings(worker_id) == [charged if is_renewed else 0]
+
+
+async def test_leak_that_is_first_reported_at_retire_is_refused(tmp_path: Path) -> None:
+    path = tmp_path / "secrets.json"
+    await run_command("secrets", "generate", path)
+    command = "secrets", "rotate", path, "--kind", "signing", "--force", "--step"
+    for step in ("add", "promote"):
+        await run_command(*command, step)
+    await run_command(*command, "retire", "--leaked", expected_code=2)
+    await run_command(*command, "retire")
+    for step in ("add", "promote", "retire"):
+        await run_command(*command, step, "--leaked")

@@ -111,6 +111,11 @@ def rotate_secret(
     next_step = (RotationStep.PROMOTE, RotationStep.RETIRE, RotationStep.ADD)[compute_list_version(entries).step_index]
     if step != next_step:
         raise ConfigError(f"--step {step} is out of order: the next step for --kind {kind} is {next_step}")
+    if leaked and step == RotationStep.RETIRE and isinstance(secrets, Secrets) and not secrets.is_signing_secret_leaked:
+        raise ConfigError(
+            "--leaked is too late at --step retire, because forged credentials may have been renewed: "
+            "retire without it, and then rotate again with `--step add --leaked`"
+        )
     if step == RotationStep.ADD:
         entries.append(_generate_successor(entries[0]))
     elif step == RotationStep.PROMOTE:

@@ -37,6 +37,8 @@ class RevocationList:
         """The latest monotonic time at which the list is known to have been complete."""
         self.is_awaiting_secrets = False
         """Until the first comparison with another router's secrets."""
+        self.loaded_secret_ids: set[str] = set()
+        """Of the signing secrets that this process has had. Any other may be a new one instead of a retired one."""
         self.missing_secret_ids: set[str] = set()
         """Of the signing secrets that the other routers accept and this one lacks."""
         self.is_signing_secret_missing = False
@@ -100,13 +102,15 @@ class RevocationList:
     def is_credential_replaced(self, worker_id: str, credential_id: str | None) -> bool:
         return ("replaced", worker_id, credential_id) in self._entry_set
 
-    def is_payee_revoked(self, assignment: Assignment) -> bool:
-        """A secret counts only if it has leaked. Otherwise the worker may have renewed its credential meanwhile."""
+    def is_payee_revoked(self, assignment: Assignment, is_secret_confirmed: bool) -> bool:
+        """Unless a job's report has confirmed the secret, the worker may have renewed, so only a leaked one counts."""
         worker_id, secret_id = assignment.worker_id, assignment.secret_id
+        is_leaked = ("leaked", secret_id, "") in self._entry_set
+        is_in_use = is_secret_confirmed and secret_id in self.loaded_secret_ids
         return (
             ("worker", worker_id, "") in self._entry_set
             or self.is_credential_replaced(worker_id, assignment.credential_id)
-            or (("leaked", secret_id, "") in self._entry_set and self.is_secret_retired(secret_id))
+            or ((is_leaked or is_in_use) and self.is_secret_retired(secret_id))
         )
 
     def is_credential_unknown(self, credential: WorkerCredential) -> bool:

@@ -332,7 +332,7 @@ class RouterCore:
         for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
             stream.cancel_stream(self._clock.monotonic())
 
-    def set_payee_check(self, is_payee_revoked: Callable[[Assignment], bool]) -> None:
+    def set_payee_check(self, is_payee_revoked: Callable[[Assignment, bool], bool]) -> None:
         self._leader_context.is_payee_revoked = is_payee_revoked
 
     def force_close_segment(self, segment_id: SegmentId) -> None:

@@ -113,6 +113,7 @@ class SecretsSync:
         if self._secrets.is_signing_secret_leaked:
             old_secrets = sorted(file.signing_secrets, key=get_secret_generation)[:-1]
             self._revocations.add_entries(("leaked", compute_secret_id(secret), "") for secret in old_secrets)
+        self._revocations.loaded_secret_ids.update(own.signing.secret_ids)
         was_missing = self._revocations.is_signing_secret_missing
         self._revocations.missing_secret_ids = set(signing.secret_ids) - set(own.signing.secret_ids)
         is_missing = self._revocations.is_signing_secret_missing = signing.secret_ids[0] not in own.signing.secret_ids

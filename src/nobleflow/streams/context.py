@@ -63,4 +63,4 @@ class LeaderContext:
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""
-    is_payee_revoked: Callable[[Assignment], bool] = lambda _: False
+    is_payee_revoked: Callable[[Assignment, bool], bool] = lambda *_: False

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
-from nobleflow.protocol.streams import Assignment, DoneReason, InterruptionReason
+from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.caller import Caller
@@ -43,7 +43,8 @@ class StreamLeader:
         "_is_settlement_refused",
         "_paid_amount",
         "_phase",
-        "_reattached_assignment",
+        "_reported_epoch",
+        "_reported_secrets",
         "_segment",
         "_stream_index",
         "_subscriptions",
@@ -74,8 +75,10 @@ class StreamLeader:
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
-        self._reattached_assignment: Assignment | None = None
-        """With the secret of the credential with which its worker has reconnected."""
+        self._reported_epoch = 0
+        """The newest epoch whose job has reported to this leader."""
+        self._reported_secrets: tuple[tuple[str, str], ...] = ()
+        """The worker id and the secret id of each credential with which a job was restored."""
         self._is_settlement_refused = self._is_payment_withheld = False
         context.streams[self.receipt] = self
         if state.end is None:
@@ -259,12 +262,18 @@ class StreamLeader:
         ledger = self._context.ledger
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
         # A revocation that this process knows has preceded the end, whatever the ledger's clock has done since.
-        payee = self._reattached_assignment
-        if payee is None or payee.epoch != self.state.epoch:
-            payee = self.state.assignments[-1] if self.state.assignments else None
-        revoked_epoch = payee.epoch if payee and self._context.is_payee_revoked(payee) else 0
+        revoked_epoch = self.state.epoch if self.state.assignments and self._is_payee_revoked() else 0
         self._segment.append_record(
             End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
+        )
+
+    def _is_payee_revoked(self) -> bool:
+        """One valid secret suffices, so the order of the reports from a worker's connections does not matter."""
+        payee = self.state.assignments[-1]
+        secret_ids = [secret_id for worker_id, secret_id in self._reported_secrets if worker_id == payee.worker_id]
+        return all(
+            self._context.is_payee_revoked(replace(payee, secret_id=secret_id), self._reported_epoch == payee.epoch)
+            for secret_id in (payee.secret_id, *secret_ids)
         )
 
     def _record_unpaid_work(self, end: End) -> None:
@@ -436,6 +445,7 @@ class StreamLeader:
                     self._writer.start_epoch(prompt_token_count, decodes_since, cause),
                     self._context.clock.time(),
                 )
+                self._reported_epoch = epoch
                 record = Assign(
                     self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time, credential_id, secret_id
                 )
@@ -454,10 +464,10 @@ class StreamLeader:
         self.advance_handoff(now)
 
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
-        if report.secret_id and report.epoch == self.state.epoch > 0:
-            assignment = self.state.assignments[-1]
-            if report.worker_id == assignment.worker_id:
-                self._reattached_assignment = replace(assignment, secret_id=report.secret_id)
+        if self._reported_epoch < report.epoch <= self.state.epoch:
+            self._reported_epoch = report.epoch
+        if report.secret_id and (entry := (report.worker_id, report.secret_id)) not in self._reported_secrets:
+            self._reported_secrets += (entry,)
         self._handoff.receive_report(registry_id, report, now)
         self.advance_handoff(now)
 

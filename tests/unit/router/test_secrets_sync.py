@@ -97,3 +97,10 @@ async def test_one_wrong_file_retires_no_secret_while_the_third_router_is_down(i
 async def test_wrong_file_that_responds_first_is_never_followed(caplog) -> None:
     await compare_files(*(replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW, OLD)))
     assert caplog.messages == []
+
+
+async def test_router_that_missed_add_withholds_no_pay_for_the_new_secret() -> None:
+    files = (replace(BASE, signing_secrets=entries) for entries in ([OLD], [OLD], [NEW, OLD]))
+    _, revocations = await compare_files(*files)
+    assignment = SimpleNamespace(worker_id="worker", credential_id="", secret_id=compute_secret_id(NEW))
+    assert not revocations.is_payee_revoked(assignment, is_secret_confirmed=True)
