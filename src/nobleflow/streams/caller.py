@@ -117,6 +117,9 @@ class Caller:
         self.has_closed &= not is_new
         self._lacks_receipt &= not self.is_acknowledgement_committed
 
+    def record_reported_close(self) -> None:
+        self.has_reported_close = True
+
     def handle_cancelling_close(self, now: float) -> None:
         if not self.consumes_without_reader:
             self.has_closed, self._closed_at = True, now

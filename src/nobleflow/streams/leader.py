@@ -357,7 +357,7 @@ class StreamLeader:
             self._caller.handle_cancelling_close(now)
             if query.reports_close == "call" and not self.request.is_background:
                 # The call's connections may be half-open, and must not count as other readers.
-                self._caller.has_reported_close = True
+                self._caller.record_reported_close()
                 self._subscriptions.remove_call_attempts()
             self._review_consumers(now)
         if self._phase is Phase.ENDING or (query.reports_close and self.has_uncommitted_close):
