@@ -41,11 +41,13 @@ async def run_with_flood(sender_name: str, testbed: ClusterTestbed) -> None:
         requests.append(testbed.start_task(request))
         await asyncio.sleep(0.4)
     (new_worker,) = await testbed.start_workers(1, worker_urls=testbed.worker_urls[:1])
-    outcomes = Counter(reading.error or describe_outcome(reading) for reading in await asyncio.gather(*requests))
+    readings = await asyncio.gather(*requests)
+    outcomes = Counter(reading.error or describe_outcome(reading) for reading in readings)
+    max_seconds = round(max(reading.close_time - reading.start_time for reading in readings), 2)
     end_time = time.time() + 2
     have_advanced = await wait_until(lambda: all(reading.events[-1].time > end_time for reading, _ in streams))
     testbed.expect("the sender was running", sender.returncode is None, log=testbed.read_log("sender")[-300:])
-    testbed.expect("other users are served", outcomes.keys() == {"length"}, outcomes=outcomes)
+    testbed.expect("other users are served", outcomes.keys() == {"length"}, outcomes=outcomes, max_seconds=max_seconds)
     join_seconds = next((end - start for start, end in new_worker.record.disconnected_intervals), math.inf)
     testbed.expect("another worker can join", join_seconds < MAX_JOIN_SECONDS, seconds=round(join_seconds, 2))
     for _, task in streams:

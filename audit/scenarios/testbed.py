@@ -195,7 +195,9 @@ class Testbed:
     async def enroll_worker(self, max_slots: int = 2 * SLOT_COUNT) -> tuple[str, str]:
         self.worker_count += 1
         worker_id = f"volunteer-w{self.worker_count}"
-        _, response = await self.manage("/volunteers", {"worker_ids": [worker_id], "max_slots": max_slots})
+        status, response = await self.manage("/volunteers", {"worker_ids": [worker_id], "max_slots": max_slots})
+        if "credentials" not in response:
+            raise RuntimeError(f"the enrolment of {worker_id=} failed with {status=}, {response=}")
         return worker_id, response["credentials"][0]["credential"]
 
     async def start_workers(

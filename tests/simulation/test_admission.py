@@ -262,6 +262,24 @@ def test_empty_wallet_holds_no_slot_and_stores_no_prompt():
     assert len(cluster.ledger.state.receipts) == row_count + 20
 
 
+def test_requests_of_an_empty_wallet_do_not_count_toward_the_cpu_limit():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("empty", 0)
+    fields = {"router": cluster.routers[0], "answer_length": 1}
+    core = cluster.routers[0].processes[0].core
+    for _ in range(50):
+        core._shedder.record_timer_lag(0.2)
+    core.report_cpu_utilization(1.0)
+    assert core._shedder.stream_limit < 100
+
+    flood = [cluster.open_stream(wallet_id="empty", **fields) for _ in range(100)]
+    client = cluster.open_stream(**fields)
+    wait_for_answers(cluster, [*flood, client])
+
+    assert client.error is None
+    assert count_outcomes(flood) == {"insufficient_balance": 100}
+
+
 @pytest.mark.parametrize(("slot_count", "delay_seconds"), [(2, 0), (1, 0.05)])
 def test_many_empty_wallets_that_start_together_do_not_shut_out_another(slot_count, delay_seconds):
     cluster = create_cluster(worker_count=3, slot_count=slot_count)

@@ -303,7 +303,7 @@ class RouterCore:
         self._deliver_local_messages()
 
     def report_cpu_utilization(self, ratio: float) -> None:
-        self._shedder.record_utilization(ratio, len(self._reader_registry.readers))
+        self._shedder.record_utilization(ratio, self._count_load_readers())
 
     # Operations.
 
@@ -401,11 +401,15 @@ class RouterCore:
             return RequestError("unavailable", "this router's disk is slow or full")
         if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
             return RequestError("unavailable", "the ledger is unreachable")
-        if len(self._reader_registry.readers) > self._shedder.stream_limit:
+        if self._count_load_readers() > self._shedder.stream_limit:
             return RequestError("overloaded", "this router is at its CPU limit")
         return None
 
     # Internals.
+
+    def _count_load_readers(self) -> int:
+        """Exclude the requests that wait for a read of their wallet, which an empty wallet can send without limit."""
+        return max(len(self._reader_registry.readers) - self._admission.count_requests_in_precheck(), 0)
 
     def _read_input(self) -> None:
         now = self._clock.monotonic()

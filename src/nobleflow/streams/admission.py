@@ -101,6 +101,9 @@ class Admission:
         else:
             self._queue_request(request, reader)
 
+    def count_requests_in_precheck(self) -> int:
+        return self._precheck.request_count
+
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
         self._context.prompt_quota.remove_expired_prompts(now)

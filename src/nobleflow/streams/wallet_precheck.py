@@ -46,6 +46,8 @@ class WalletPrecheck:
         """For each wallet with a read in flight, the requests that arrived after it was sent."""
         self._waiting_checks: dict[str, list[_Check]] = {}
         self._next_recheck_at = 0.0
+        self.request_count = 0
+        """The requests whose callback has not been called yet."""
 
     def record_refusal(self, wallet_id: str, now: float) -> None:
         self.refused_wallet_ids.add(wallet_id, now)
@@ -57,6 +59,7 @@ class WalletPrecheck:
     def check_request(self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool) -> None:
         """Call back with the refusal that a reservation would get, or None."""
         deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
+        self.request_count += 1
         self._queue_checks(request.wallet_id, [_Check(request, callback, deadline)])
 
     def check_timeouts(self, now: float) -> None:
@@ -83,6 +86,7 @@ class WalletPrecheck:
             if wallet and (refusal or _is_shortened(check.request, wallet)) and self._can_wait(check, wallet):
                 self._waiting_checks.setdefault(wallet_id, []).append(check)
             else:
+                self.request_count -= 1
                 check.callback(refusal)
 
     def _can_wait(self, check: _Check, wallet: WalletInfo) -> bool:
