@@ -106,7 +106,9 @@ class Stream:
             request = self._probe.session.get(url, params=parameters, headers=headers)
         else:
             headers |= {"Idempotency-Key": self._idempotency_key} if self._idempotency_key else {}
-            request = self._probe.session.post(f"{router.url}/v1/streams", json=self._body, headers=headers)
+            request = self._probe.session.post(
+                f"{router.url}/v1/streams", json=self._body, headers=headers, timeout=self._probe.creation_timeout
+            )
         async with request as response:
             if not response.ok:
                 code = (await response.json())["error"]["code"]
@@ -164,6 +166,7 @@ class Probe:
             timeout=aiohttp.ClientTimeout(sock_connect=IDLE_TIMEOUT_SECONDS, sock_read=IDLE_TIMEOUT_SECONDS),
             read_bufsize=1 << 22,
         )
+        self.creation_timeout = self.session.timeout
         self._streams: list[Stream] = []
         self._workers: list[ScriptedWorker] = []
 
