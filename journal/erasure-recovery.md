@@ -25,9 +25,13 @@ not served until another intact holder, or every holder, has answered.
 A and B confirm a deletion while C is down. B crashes, A returns from a backup, and C returns. To A and C that is the same as
 a run without the deletion, in which they must serve (replicas-2). So no rule among the holders is both safe and available.
 
-Unless every holder has stored a deletion, it is confirmed only once the ledger has recorded it. A holder that may have
-missed one is *stale* until all other holders have answered, or one that is not stale. Meanwhile it asks the ledger before
-each read, and erases what the ledger lists. The record is a row of `fences`, so the schema is unchanged.
+A deletion is confirmed only once the ledger has recorded it, because any holder can return from a backup. A copy is *stale*
+after a restart or a stall, and whenever holders on two routers are silent, former members included. It stays so until those
+have answered, or a member that is not stale. Meanwhile the holder asks the ledger before each read, and erases what the
+ledger lists. The record is a row of `fences`, so the schema is unchanged.
+
+A holder that `nobleflow drain` has retired never answers. The catalog lists those. If only their answers are missing, the
+holder still asks the ledger, but serves without it during an outage.
 
 | Option | Verdict |
 |---|---|
@@ -36,5 +40,7 @@ each read, and erases what the ledger lists. The record is a row of `fences`, so
 | Send deletions to all routers, like revocations | Clients could grow every router's memory without a bound. |
 
 ## What remains
+- During an outage of the ledger, a deletion is missed if each holder that stored it was retired or has an old disk.
+- A dead holder that is not retired keeps the others stale after they all restart, so their reads need the ledger.
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

@@ -6,8 +6,9 @@ With one member failed, a restarted one can recover only through a leader that h
 journal-9 and procedures-1.
 
 ## Rule
-In a segment of three members of which one has *failed* (it is dead, and had not announced a drain), a process exits with 0
-only once a leader has confirmed its resignation. So a leader first hands over, a recovering member first recovers, and a
+In a segment of three members, a process exits with 0 only once a leader has confirmed its resignation. There are two
+exceptions: both others keep running, or both have announced a drain, as in a shutdown of the cluster.
+So a leader first hands over, a recovering member first recovers, and a
 member without a leader waits for one. The limit is `drain_timeout_seconds`, after which the exit code is 1.
 
 A member that is recovering and has no leader waits only 10 s: its segment may be stranded already.

@@ -19,8 +19,8 @@ def query_stream(cluster, router, client, *, deletes=False):
     return outcomes[0].code if isinstance(outcomes[0], RequestError) else None
 
 
-def store_two_streams():
-    cluster = SimulatedCluster().start(worker_count=2)
+def store_two_streams(router_count=3):
+    cluster = SimulatedCluster(router_count=router_count).start(worker_count=2)
     clients = [cluster.open_stream(router=cluster.routers[0], answer_length=5) for _ in range(2)]
     cluster.run_until(lambda: all(client.is_finished for client in clients))
     segment_id = parse_receipt(clients[0].receipt).segment_id
@@ -62,8 +62,106 @@ def test_holders_that_have_all_answered_each_other_need_no_ledger():
     for router in cluster.routers:
         router.start()
         cluster.advance_time(2)
+    assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
     cluster.ledger.outage_started_at = cluster.events.now
 
-    assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
+    for router in cluster.routers:
+        assert query_stream(cluster, router, deleted) == "not_found"
+        assert query_stream(cluster, router, kept) is None
+
+
+def list_holder_routers(cluster, client):
+    holder_ids = cluster.routers[0].processes[0].core.journal.list_holders(parse_receipt(client.receipt).segment_id)
+    return [cluster.network.processes[holder_id].router for holder_id in holder_ids]
+
+
+def retire_router(cluster, retired):
+    cluster.lose_router(retired)
+    cluster.advance_time(1)
+    for process in cluster.list_processes():
+        process._membership.retire_router(retired.router_id)
+    cluster.advance_time(10)
+
+
+def test_deletion_is_not_confirmed_without_the_ledger():
+    cluster, deleted, _ = store_two_streams()
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "unavailable"
+
+
+def test_old_disk_does_not_undo_a_deletion_that_every_holder_stored():
+    cluster, deleted, kept = store_two_streams()
+    restored = cluster.routers[0]
+    backup = restored.disks[0].copy()
+    assert query_stream(cluster, restored, deleted, deletes=True) == "not_found"
+    for router in cluster.routers:
+        router.kill()
+    restored.disks[0] = backup
+    restored.start()
+    cluster.advance_time(5)
+
+    assert query_stream(cluster, restored, deleted) == "not_found"
+    assert query_stream(cluster, restored, kept) is None
+
+
+@pytest.mark.parametrize("downtime_seconds", [0, 20])
+@pytest.mark.parametrize("router_count", [3, 4])
+def test_holders_that_are_cut_off_while_another_is_down_serve_no_deleted_stream(router_count, downtime_seconds):
+    cluster, deleted, kept = store_two_streams(router_count)
+    deleting, restarted, _ = list_holder_routers(cluster, deleted)
+    restarted.kill()
+    cluster.advance_time(downtime_seconds)
+    isolated_routers = list_holder_routers(cluster, deleted)[2:]
+    for router in cluster.routers:
+        if router not in (deleting, restarted):
+            cluster.isolate_router(router, [deleting, restarted])
+    restarted.start()
+    cluster.advance_time(5)
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+
+    for router in isolated_routers:
+        assert query_stream(cluster, router, deleted) == "not_found"
+        assert query_stream(cluster, router, kept) is None
+
+
+@pytest.mark.parametrize("fault", ["restart of all", "crash of one"])
+def test_retired_holder_does_not_make_reads_depend_on_the_ledger(fault):
+    cluster, _, kept = store_two_streams(4)
+    retire_router(cluster, list_holder_routers(cluster, kept)[2])
+    if fault == "crash of one":
+        cluster.lose_router(cluster.routers[1])
+    else:
+        for router in cluster.routers:
+            router.kill()
+        for router in cluster.routers:
+            router.start()
+    cluster.advance_time(5)
+    cluster.ledger.outage_started_at = cluster.events.now
+
     for router in cluster.routers:
         assert query_stream(cluster, router, kept) is None
+
+
+def test_deletion_outlives_the_retirement_of_both_holders_that_stored_it():
+    cluster, deleted, _ = store_two_streams()
+    absent, *retired_routers = cluster.routers
+    absent.kill()
+    assert query_stream(cluster, retired_routers[0], deleted, deletes=True) == "not_found"
+    for router in retired_routers:
+        router.kill()
+    absent.start()
+    for router in retired_routers:
+        retire_router(cluster, router)
+
+    assert query_stream(cluster, absent, deleted) == "not_found"
+
+
+def test_holder_that_is_cut_off_from_peers_and_ledger_serves_nothing():
+    cluster, _, kept = store_two_streams(4)
+    retire_router(cluster, list_holder_routers(cluster, kept)[2])
+    cluster.isolate_router(cluster.routers[0])
+    cluster.advance_time(5)
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    assert query_stream(cluster, cluster.routers[0], kept) == "unavailable"

@@ -5,6 +5,7 @@ import pytest
 from nobleflow.cluster.interface import ProcessLoad
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.retirement import RetiringMembership
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_router_loss_scenarios import assert_progress, get_generation, start_stream
 
 
@@ -28,6 +29,25 @@ def start_stream_on_two_routers():
     return cluster, client, leader, follower
 
 
+def start_stream_after_graceful_stop():
+    """The stopped router is a voter of the stream's segment, and no leader holds its resignation."""
+    cluster = SimulatedCluster().start()
+    leader, follower, stopped = cluster.routers
+    cluster.add_worker(router=leader, decode_tokens_per_second=10)
+    cluster.add_worker(router=follower, decode_tokens_per_second=10)
+    stop_gracefully(cluster, stopped)
+    cluster.advance_time(3)
+    client = cluster.open_stream(router=leader, answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    return cluster, client, leader, follower
+
+
+with_absent_router = pytest.mark.parametrize(
+    "start_scenario", [start_stream_on_two_routers, start_stream_after_graceful_stop], ids=["failed", "stopped"]
+)
+
+
 def assert_resumption(cluster, client, router):
     client.connect(router)
     assert_progress(cluster, client)
@@ -43,8 +63,9 @@ def test_leader_waits_for_a_slow_restart_of_its_only_follower():
 
 
 @pytest.mark.parametrize("restart_seconds", [2 + step / 100 for step in range(0, 30, 5)])
-def test_leader_does_not_exit_during_the_election_of_its_successor(restart_seconds):
-    cluster, client, leader, follower = start_stream_on_two_routers()
+@with_absent_router
+def test_leader_does_not_exit_during_the_election_of_its_successor(restart_seconds, start_scenario):
+    cluster, client, leader, follower = start_scenario()
     stop_gracefully(cluster, follower)
     cluster.events.schedule(restart_seconds, follower.start)
     journal = leader.processes[0].core.journal
@@ -56,8 +77,9 @@ def test_leader_does_not_exit_during_the_election_of_its_successor(restart_secon
     assert_resumption(cluster, client, leader)
 
 
-def test_boot_that_is_stopped_at_once_recovers_before_it_exits():
-    cluster, client, leader, follower = start_stream_on_two_routers()
+@with_absent_router
+def test_boot_that_is_stopped_at_once_recovers_before_it_exits(start_scenario):
+    cluster, client, leader, follower = start_scenario()
     stop_gracefully(cluster, follower)
     cluster.network.blocked_links.append((leader.router_id, follower.router_id))
     cluster.events.schedule(0.5, cluster.network.blocked_links.clear)
@@ -69,8 +91,9 @@ def test_boot_that_is_stopped_at_once_recovers_before_it_exits():
 
 @pytest.mark.parametrize("fault_seconds", [0.6, 2.5, 12])
 @pytest.mark.parametrize("fault", ["pause", "packet loss"])
-def test_follower_waits_until_the_leader_has_its_resignation(fault, fault_seconds):
-    cluster, client, leader, follower = start_stream_on_two_routers()
+@with_absent_router
+def test_follower_waits_until_the_leader_has_its_resignation(fault, fault_seconds, start_scenario):
+    cluster, client, leader, follower = start_scenario()
     core = follower.processes[0].core
     core.start_drain()
     cluster.run_until(core.is_drained)

@@ -86,3 +86,17 @@ def test_member_that_cannot_reach_the_leader_serves_a_resume():
     assert_progress(cluster, client)
 
     assert client.response.process.router is separated
+
+
+def test_cut_link_does_not_return_the_leadership_to_a_draining_router():
+    cluster, client, (leader, draining, separated) = start_stream(3)
+    core, segment_id = draining.processes[0].core, parse_receipt(client.receipt).segment_id
+    cluster.isolate_router(leader, [separated])
+    cluster.run_until(lambda: core.journal.is_leading(segment_id))
+    core.start_drain()
+    cluster.run_until(lambda: not core.journal.is_leading(segment_id))
+    cluster.advance_time(1)
+    term = core.journal.get_log_position(segment_id).last_term
+    cluster.advance_time(10)
+
+    assert core.journal.get_log_position(segment_id).last_term == term

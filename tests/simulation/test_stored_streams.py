@@ -10,6 +10,7 @@ from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.requests import SECRETS
 from tests.simulation.cluster.responses import NativeResponse
+from tests.simulation.test_deletions_in_the_ledger import query_stream
 
 
 def count_missing_items(cluster):
@@ -92,15 +93,11 @@ def test_stream_that_is_deleted_before_its_settlement_is_still_billed_and_never_
     cluster.run_until(lambda: client.token_ids)
     cluster.ledger.outage_started_at = cluster.events.now
     cluster.run_until(lambda: client.is_finished)
-    outcomes = []
-    for index, process in enumerate(cluster.list_processes()):
-        process.core.stream_service.query_stream(
-            client.receipt, client.request.wallet_id, lambda outcome, _: outcomes.append(outcome), deletes=index == 0
-        )
-        cluster.advance_time(1)
-    assert [outcome.code for outcome in outcomes] == ["not_found"] * 3
+    assert query_stream(cluster, cluster.routers[0], client, deletes=True) == "unavailable"
+    assert [query_stream(cluster, router, client) for router in cluster.routers] == ["not_found"] * 3
 
     cluster.ledger.outage_started_at = None
+    assert query_stream(cluster, cluster.routers[0], client, deletes=True) == "not_found"
     cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
     cluster.advance_time(3)
     record = cluster.ledger.get_record(client.receipt)

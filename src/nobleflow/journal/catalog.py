@@ -45,6 +45,8 @@ class Catalog(msgspec.Struct, array_like=True):
     """The copies that are not served, because they may lack a confirmed deletion."""
     item_countdowns: dict[SegmentId, list[tuple[float, bytes]]] = {}
     """For each open segment, bitmaps of its items after their remaining retention in seconds, the oldest first."""
+    retired_ids: list[ProcessId] = []
+    """The holders of these segments that an operator has removed. Gossip forgets that when all routers restart."""
 
 
 def encode_catalog(catalog: Catalog) -> bytes:

@@ -3,8 +3,9 @@
 Two holders store each deletion, so a holder that was absent learns it from either of the others. That fails if one of
 them has lost its disk. The copy is then suspended until another intact holder, or every holder, has answered.
 
-An old disk looks intact. So a copy stays possibly stale until every holder, or one that is not stale, has answered.
-Its reads meanwhile ask the ledger, which records each deletion that a holder has missed.
+An old disk looks intact, and two silent holders may run beyond a partition. So a copy is stale after a start, and
+whenever holders on two routers are silent. It stays so until they, or one that is not stale, have answered. Its reads
+meanwhile ask the ledger, which records every deletion.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -16,13 +17,13 @@ from nobleflow.journal.erasures import CopyTrust
 from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 
 QUERY_INTERVAL_SECONDS = 0.25
 MIN_STALL_SECONDS = 2.0
 """After a longer stall, the peers may have reset their links and dropped an announcement."""
 RECENTLY_ALIVE_SECONDS = 5.0
-"""Peers that fall silent within this time of each other may be running together beyond a partition."""
+"""Peers that fall silent within this time of each other are awaited, so a lost disk among them suspends the copy."""
 
 
 class ErasureRecovery:
@@ -33,17 +34,19 @@ class ErasureRecovery:
         replicas: Mapping[SegmentId, Replica],
         clock: Clock,
         list_alive_peers: Callable[[], Iterable[ProcessId]],
+        is_peer_retired: Callable[[ProcessId], bool],
     ) -> None:
         self._context = context
         self._store = store
         self._replicas = replicas
         self._clock = clock
         self._list_alive_peers = list_alive_peers
+        self._is_peer_retired = is_peer_retired
         self._unverified_ids = store.catalog.unverified_ids
         self._awaited_ids = {key: set(self._list_peers(key)) for key in (*replicas, *store.catalog.markers)}
         """For each segment whose deletions this process may have missed, the holders that have not answered since."""
-        self._stale_ids = {key: set(peer_ids) for key, peer_ids in self._awaited_ids.items()}
-        """The same, but the answer of a holder that was absent too does not stand for the others."""
+        self._stale_ids = {key: set(context.list_other_holders(key)) for key in self._awaited_ids}
+        """The same, but former members count, and the answer of a stale holder does not stand for the others."""
         self._alive_ids: set[ProcessId] = set()
         self._failure_times: dict[ProcessId, float] = {}
         self._checked_at = clock.monotonic()
@@ -53,10 +56,11 @@ class ErasureRecovery:
         self._detect_stall()
         new_ids = sorted(self._unverified_ids.keys() - self._awaited_ids.keys()) if self._unverified_ids else []
         self._awaited_ids.update({key: set(self._list_peers(key)) for key in new_ids})
-        self._stale_ids.update({key: set(self._list_peers(key)) for key in new_ids})
+        self._stale_ids.update({key: set(self._context.list_other_holders(key)) for key in new_ids})
         if self._context.clock.now >= self._query_time:
             self._query_time = self._context.clock.now + QUERY_INTERVAL_SECONDS
             self._update_alive_peers(set(self._list_alive_peers()))
+            self._review_silent_holders()
             self._awaited_ids = {key: value for key, value in self._awaited_ids.items() if self._has_copy(key)}
             for segment_id in self._unverified_ids.keys() - self._awaited_ids.keys():
                 self.accept_copy(segment_id)
@@ -66,9 +70,10 @@ class ErasureRecovery:
         else:
             self._send_queries(new_ids)
 
-    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
+    def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         self._detect_stall()
-        return segment_id in self._stale_ids
+        retired_ids = self._store.catalog.retired_ids
+        return any(includes_retired or key not in retired_ids for key in self._stale_ids.get(segment_id, ()))
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""
@@ -94,11 +99,13 @@ class ErasureRecovery:
         for segment_id, trust, erasures in reply.segments:
             if self._has_copy(segment_id):
                 self._store.add_erasures(segment_id, erasures)
+            is_former_member = sender not in self._list_peers(segment_id)
             if (silent_ids := self._stale_ids.get(segment_id)) is not None:
                 silent_ids.discard(sender)
-                if segment_id not in sender_stale_ids or silent_ids.isdisjoint(self._list_peers(segment_id)):
+                if not silent_ids or not (is_former_member or segment_id in sender_stale_ids):
                     del self._stale_ids[segment_id]
-            if (awaited_ids := self._awaited_ids.get(segment_id)) is None:
+                self._update_staleness(segment_id)
+            if is_former_member or (awaited_ids := self._awaited_ids.get(segment_id)) is None:
                 continue
             are_both_intact = trust == "suspended" and self._get_trust(segment_id) in ("verified", "suspended")
             is_last_answer = awaited_ids.intersection(self._list_peers(segment_id)) <= {sender}
@@ -117,6 +124,30 @@ class ErasureRecovery:
         checked_at, self._checked_at = self._checked_at, self._clock.monotonic()
         if self._checked_at - checked_at > MIN_STALL_SECONDS:
             self._update_alive_peers(set())
+            self._review_silent_holders()
+
+    def _review_silent_holders(self) -> None:
+        catalog = self._store.catalog
+        segment_ids = *self._replicas, *catalog.markers
+        silent_ids = {key for segment_id in segment_ids for key in self._list_silent_holders(segment_id)}
+        retired_ids = sorted(key for key in silent_ids if key in catalog.retired_ids or self._is_peer_retired(key))
+        if retired_ids != catalog.retired_ids:
+            catalog.retired_ids = retired_ids
+            self._store.writer.write_catalog()
+        if silent_ids:
+            for segment_id in segment_ids:
+                self._update_staleness(segment_id)
+
+    def _update_staleness(self, segment_id: SegmentId) -> None:
+        """Holders on two routers can confirm a deletion. If that takes a retired one, only its answer is missing."""
+        silent_ids = self._list_silent_holders(segment_id)
+        if count_routers(silent_ids) > 1:
+            retired_ids = silent_ids.intersection(self._store.catalog.retired_ids)
+            missing_ids = silent_ids if count_routers(silent_ids - retired_ids) > 1 else retired_ids
+            self._stale_ids.setdefault(segment_id, set()).update(missing_ids)
+
+    def _list_silent_holders(self, segment_id: SegmentId) -> set[ProcessId]:
+        return set(self._context.list_other_holders(segment_id)) - self._alive_ids
 
     def _update_alive_peers(self, alive_ids: set[ProcessId]) -> None:
         failed_ids, self._alive_ids = self._alive_ids - alive_ids, alive_ids
@@ -132,12 +163,11 @@ class ErasureRecovery:
             }
             if len(silent_ids) > 1:
                 self._awaited_ids.setdefault(segment_id, set()).update(silent_ids)
-                self._stale_ids.setdefault(segment_id, set()).update(silent_ids)
 
     def _send_queries(self, segment_ids: Iterable[SegmentId]) -> None:
         segments_by_peer: dict[ProcessId, list[tuple[SegmentId, CopyTrust]]] = {}
         for segment_id in segment_ids:
-            for peer_id in filter(self._alive_ids.__contains__, self._list_peers(segment_id)):
+            for peer_id in filter(self._alive_ids.__contains__, self._context.list_other_holders(segment_id)):
                 segments_by_peer.setdefault(peer_id, []).append((segment_id, self._get_trust(segment_id)))
         for peer_id, segments in segments_by_peer.items():
             self._context.send_message(peer_id, ErasureQuery(self._context.member.boot_id, segments))

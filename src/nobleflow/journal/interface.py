@@ -107,11 +107,11 @@ class JournalPort(Protocol):
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         """Erase the item on all holders, also if it is written later. Return whether two routers have stored that."""
 
-    def is_deleted_everywhere(self, segment_id: SegmentId, item_index: int) -> bool:
-        """Return whether every holder has stored the item's deletion."""
+    def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
+        """Return whether a holder that may have confirmed a deletion without this process has not answered since.
 
-    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
-        """Return whether this process has been absent, and has not yet heard enough holders to know what it missed."""
+        Holders that an operator has removed count only with `includes_retired`.
+        """
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 
@@ -131,7 +131,7 @@ class JournalPort(Protocol):
 
     def list_open_segments(self) -> list[SegmentId]: ...
 
-    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> set[ProcessId]:
+    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> list[list[ProcessId]]:
         """Return the peers in those segments of three members in which no leader holds or can take a resignation.
 
         `includes_recovering` adds the segments in which this member is recovering and has no leader.

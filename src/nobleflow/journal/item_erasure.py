@@ -29,11 +29,6 @@ class ItemEraser:
         reports = self._reports.get(segment_id, {})
         return count_routers(key for key, report in reports.items() if has_bitmap_index(report.deleted, item_index)) > 1
 
-    def is_deleted_everywhere(self, segment_id: SegmentId, item_index: int) -> bool:
-        reports = self._reports.get(segment_id, {})
-        holder_ids = self._context.member.process_id, *self._context.list_other_holders(segment_id)
-        return all(has_bitmap_index(reports.get(key, NO_ERASURES).deleted, item_index) for key in holder_ids)
-
     def receive_erasures(self, sender: ProcessId, message: ItemsErased) -> None:
         self._store.add_erasures(message.segment_id, message.erasures)
         self._reports.setdefault(message.segment_id, {})[sender] = message.erasures

@@ -63,6 +63,7 @@ class Journal:
         list_alive_peers: Callable[[Iterable[ProcessId]], Sequence[ProcessId]],
         get_timeout_factor: Callable[[], float] = lambda: 1.0,
         list_neighbors: Callable[[], Iterable[ProcessId]] | None = None,
+        is_peer_retired: Callable[[ProcessId], bool] = lambda _: False,
     ) -> None:
         """Scan the disk. No callback runs yet. Raises OSError, or FormatVersionError for files of another release.
 
@@ -100,7 +101,7 @@ class Journal:
         self._snapshot_sender = SnapshotSender(context, store)
         self._snapshot_receiver = SnapshotReceiver(context, self._replicas, store, self._anti_entropy, self._compactor)
         list_all_peers = partial(list_alive_peers, ())
-        self._erasure_recovery = ErasureRecovery(context, store, self._replicas, clock, list_all_peers)
+        self._erasure_recovery = ErasureRecovery(context, store, self._replicas, clock, list_all_peers, is_peer_retired)
         self._inventory = InventoryExchange(context, store, self._replicas, list_neighbors or list_all_peers)
         self._dispatcher = MessageDispatcher(
             context,
@@ -164,15 +165,15 @@ class Journal:
     def has_unconfirmed_resignation(self) -> bool:
         return any(item.can_resign() and not item.is_resignation_confirmed for item in self._replicas.values())
 
-    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> set[ProcessId]:
-        return {
-            peer_id
+    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> list[list[ProcessId]]:
+        """Return the other members of each segment in which the next boot would need an answer from all of them."""
+        return [
+            replica.peer_ids
             for replica in self._replicas.values()
             if not (replica.can_resign() or replica.is_resignation_confirmed or replica.is_forced())
             and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable())
             and (includes_recovering or replica.leader_id is not None or not replica.is_recovering())
-            for peer_id in replica.peer_ids
-        }
+        ]
 
     def list_retainable_voters(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the followers that `propose_configuration` accepts now, which are none unless this process leads."""
@@ -267,11 +268,8 @@ class Journal:
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         return self._eraser.delete_item(segment_id, item_index)
 
-    def is_deleted_everywhere(self, segment_id: SegmentId, item_index: int) -> bool:
-        return self._eraser.is_deleted_everywhere(segment_id, item_index)
-
-    def may_lack_deletions(self, segment_id: SegmentId) -> bool:
-        return self._erasure_recovery.may_lack_deletions(segment_id)
+    def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
+        return self._erasure_recovery.may_lack_deletions(segment_id, includes_retired=includes_retired)
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
         if segment_id in self._store.catalog.unverified_ids:

@@ -98,17 +98,19 @@ class Drain:
         return journal.is_repairing() and len(healthy_router_ids) + journal.is_storage_healthy() >= REPLICA_COUNT
 
     def _would_exit_strand_segment(self) -> bool:
-        """With one member failed, the next boot can recover only through a leader that holds the resignation.
+        """With one member absent, the next boot can recover only through a leader that holds the resignation.
 
         A member that is still recovering and has no leader may be stranded already, so it waits only for a while.
         """
         includes_recovering = self._elapsed_seconds < _PEER_RESTART_SECONDS
-        peer_ids = self._table.journal.list_peers_needed_after_restart(includes_recovering=includes_recovering)
-        return any(map(self._has_failed, peer_ids))
+        peer_groups = self._table.journal.list_peers_needed_after_restart(includes_recovering=includes_recovering)
+        return any(map(self._requires_resignation, peer_groups))
 
-    def _has_failed(self, process_id: ProcessId) -> bool:
-        peer = self._membership.get_peer(process_id)
-        return peer is None or not (peer.is_alive or peer.load.is_draining)
+    def _requires_resignation(self, peer_ids: list[ProcessId]) -> bool:
+        """Return False only if all `peer_ids` keep running, or all stop gracefully, as in a shutdown of the cluster."""
+        peers = [self._membership.get_peer(peer_id) for peer_id in peer_ids]
+        are_all_running = all(peer and peer.is_alive and not peer.load.is_draining for peer in peers)
+        return not (are_all_running or all(peer and peer.load.is_draining for peer in peers))
 
     def _awaits_other_restart(self) -> bool:
         """With a third member absent, the other one must be back, or the two must have removed the third."""

@@ -56,7 +56,7 @@ class EndedStreams:
         elif item_state == "deleted":
             if is_deletion(request) and not journal.delete_archive_item(*key):
                 return
-            if not is_deletion(request) or has_asked_ledger or journal.is_deleted_everywhere(*key):
+            if not is_deletion(request) or has_asked_ledger:
                 send(process_id, build_not_found(request))
             else:
                 self._call_ledger(RecordDeletion(request.receipt), process_id, request)
@@ -66,7 +66,7 @@ class EndedStreams:
             is_leaderless = journal.get_phase(key.segment_id) == "active" and journal.get_leader(key.segment_id) is None
             if is_leaderless and isinstance(request, Subscribe) and request.needs_info:
                 send(process_id, ReleaseReader(request.reader_id, is_leaderless=True))
-        elif journal.may_lack_deletions(key.segment_id) and not (has_asked_ledger or is_deletion(request)):
+        elif self._needs_deletion_lookup(key) and not (has_asked_ledger or is_deletion(request)):
             self._call_ledger(CountDeletions(request.receipt), process_id, request)
         elif (state := self._get_ended_state(key)) is not None:
             self._send_answer(
@@ -82,8 +82,13 @@ class EndedStreams:
         segment = self._table.segments.get(key.segment_id)
         return segment is not None and key.stream_index in segment.rejected_indexes
 
+    def _needs_deletion_lookup(self, key: StreamKey) -> bool:
+        """A retired holder never answers, so its silence alone must not make a read wait for the ledger's return."""
+        is_ledger_available = not self._context.ledger.get_outage_seconds()
+        return self._table.journal.may_lack_deletions(key.segment_id, includes_retired=is_ledger_available)
+
     def _call_ledger(self, operation: DeletionOperation, process_id: ProcessId, request: _Request) -> None:
-        """The ledger has the deletions that a holder has missed. See journal/erasure-recovery.md."""
+        """The ledger has every confirmed deletion. See journal/erasure-recovery.md."""
         key = parse_receipt(request.receipt)
         call_key = key, isinstance(operation, RecordDeletion)
 

@@ -94,11 +94,11 @@ class RedundancyController:
             return
         kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
-        if not is_draining and self._journal.has_cut_link(segment_id):
+        leaving_count = is_draining + retained_voter.load.is_draining
+        if not leaving_count and self._journal.has_cut_link(segment_id):
             self._journal.transfer_leadership(segment_id)
             return
         # With the third member down, the segment would wait for the restart of a second one.
-        leaving_count = is_draining + retained_voter.load.is_draining
         if removed_id is not None and not self._has_failed(removed_id, 0 if leaving_count else REPLACE_AFTER_SECONDS):
             return
         added = self._select_holder(segment_id, [self._info, retained_voter.info], self._info.process_id)
