@@ -62,6 +62,19 @@ def test_leader_waits_for_a_slow_restart_of_its_only_follower():
     assert_resumption(cluster, client, leader)
 
 
+@pytest.mark.parametrize("restart_seconds", [2, 7])
+def test_leader_waits_for_its_follower_although_the_third_router_stopped_gracefully(restart_seconds):
+    cluster, client, (leader, follower, stopped) = start_stream(3)
+    client.disconnect()
+    stop_gracefully(cluster, stopped)
+    cluster.advance_time(3)
+    stop_gracefully(cluster, follower)
+    cluster.events.schedule(restart_seconds, follower.start)
+    stop_gracefully(cluster, leader)
+    leader.start()
+    assert_resumption(cluster, client, leader)
+
+
 @pytest.mark.parametrize("restart_seconds", [2 + step / 100 for step in range(0, 30, 5)])
 @with_absent_router
 def test_leader_does_not_exit_during_the_election_of_its_successor(restart_seconds, start_scenario):

@@ -342,7 +342,7 @@ class Journal:
             serving_count, leadership = replica.count_serving_members(), replica.leadership
             if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT or replica.has_resigned:
                 continue
-            is_peer_stopped = leadership is not None and serving_count == leadership.count_resigned_followers() == 1
+            is_peer_stopped = leadership is not None and serving_count == 1 and leadership.count_resigned_followers()
             if is_peer_stopped or len(draining_ids.intersection(replica.peer_ids)) == 1:
                 return True
         return False
