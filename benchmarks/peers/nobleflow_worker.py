@@ -42,6 +42,9 @@ class PacedGenerator:
         job.prompt_token_count = count_prompt_tokens(job.request)
         self._listener.handle_job_accepted(job)
 
+    def is_preparing_job(self, job: Job) -> bool:
+        return True
+
     def update_job(self, job: Job) -> None:
         job.prefill_position = job.context_token_count
         if job.epoch:

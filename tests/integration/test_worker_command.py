@@ -111,6 +111,25 @@ async def test_pause_hands_off_the_answer_and_resume_takes_new_ones(start_cluste
         assert (await client.wait_for_settlement(stream.receipt)).paid_worker_id == worker.node_id
 
 
+async def test_worker_remembers_discovered_routers_across_a_pause(start_cluster, start_worker, tmp_path) -> None:
+    async def read_event(name: str) -> None:
+        while json.loads(await read_line(worker))["event"] != name:
+            pass
+
+    cluster: LocalCluster = await start_cluster()
+    credential = sign_worker_credential(cluster.secrets, "volunteer")
+    worker = await start_worker("--router", cluster.worker_urls[0], "--json", credential=credential)
+    await read_event("connected")
+    cluster.routers[0].kill()
+    await read_event("connected")
+    await run_command("pause", "--pause-dir", tmp_path)
+    await read_event("paused")
+
+    await run_command("resume", "--pause-dir", tmp_path)
+
+    await asyncio.wait_for(read_event("connected"), 30)
+
+
 async def test_worker_follows_the_restarts_of_its_llama_server(
     start_cluster, start_worker, allocate_port, tmp_path
 ) -> None:

@@ -49,17 +49,45 @@ def test_cut_off_router_moves_its_worker_in_time_although_earlier_delays_raised_
     assert settle_stream(cluster, client) == {worker.worker_id: 200}
 
 
-@pytest.mark.parametrize("fault", ["drain", "kill", "partition"])
-def test_answer_continues_on_routers_that_do_not_serve_its_model(fault):
+def create_cluster_with_one_old_router():
+    """Only the first router serves the model of the workers."""
     cluster = SimulatedCluster().start()
     cluster.config = replace(cluster.config, models=(NEW_MODEL,))
-    old_router, *new_routers = cluster.routers
-    for router in new_routers:
+    for router in cluster.routers[1:]:
         drain_router(cluster, router)
         router.kill()
         router.start()
         cluster.run_until(cluster.is_ready)
         cluster.advance_time(2)
+    return cluster
+
+
+def test_busy_worker_offers_its_slots_again_when_a_router_with_its_model_returns():
+    cluster = create_cluster_with_one_old_router()
+    old_router, new_router, _ = cluster.routers
+    worker = cluster.add_worker(router=old_router)
+    client = start_stream(cluster, 600)
+    drain_router(cluster, old_router)
+    old_router.kill()
+    client.disconnect()
+    client.connect(new_router)
+    cluster.config = replace(cluster.config, models=(SIMULATED_MODEL,))
+    old_router.start()
+    cluster.run_until(cluster.is_ready)
+    cluster.advance_time(4)
+    assert not client.is_finished
+
+    new_client = cluster.open_stream(router=old_router, answer_length=5)
+    cluster.advance_time(2)
+
+    assert new_client.end == ("stop", 5)
+    assert settle_stream(cluster, client) == {worker.worker_id: 605}
+
+
+@pytest.mark.parametrize("fault", ["drain", "kill", "partition"])
+def test_answer_continues_on_routers_that_do_not_serve_its_model(fault):
+    cluster = create_cluster_with_one_old_router()
+    old_router, *new_routers = cluster.routers
     worker = cluster.add_worker(router=old_router)
     worker.drop()
     worker.router_urls = [router.url for router in cluster.routers]
@@ -131,6 +159,26 @@ def test_only_worker_continues_a_stream_that_had_no_reader_during_its_restart():
     client.connect()
 
     assert settle_stream(cluster, client) == {worker.worker_id: 200}
+
+
+@pytest.mark.parametrize(("crash_count", "expected_reason"), [(1, "stop"), (2, "no_replacement")])
+def test_stream_without_a_reader_returns_once_to_a_worker_whose_back_end_crashed(crash_count, expected_reason):
+    cluster = SimulatedCluster().start(1)
+    [worker] = cluster.workers
+    client = start_stream(cluster)
+    for _ in range(crash_count):
+        client.disconnect()
+        cluster.advance_time(1)
+        worker.agent.handle_harmful_job(worker.agent.jobs[client.receipt])
+        cluster.advance_time(0.2)
+        worker.restart()
+        cluster.advance_time(2)
+        client.connect()
+        cluster.advance_time(0.7)
+
+    settle_stream(cluster, client)
+
+    assert client.end[0] == expected_reason
 
 
 def test_prefill_that_is_predicted_to_take_minutes_gets_a_rival():

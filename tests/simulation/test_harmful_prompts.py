@@ -24,6 +24,8 @@ def replace_long_preparations(cluster, prepare_long_job):
 
         worker.generator.prepare_job = select_preparation
         worker.generator.remove_job = lambda job: job.is_accepted and remove_job(job)
+        update_job = worker.generator.update_job
+        worker.generator.update_job = lambda job: job.is_accepted and update_job(job)
 
     for worker in cluster.workers:
         patch_worker(worker)
@@ -57,6 +59,21 @@ def test_harmful_prompt_reaches_four_workers_and_its_wallet_cannot_repeat_it(har
     assert run_stream(cluster).end == ("stop", 5)
     assert not any(client.receipt for client in repeats)
     assert len(affected_workers) == 4 and not list_quarantined_ids(cluster)
+
+
+def test_stream_whose_slot_was_lent_gets_an_end_after_four_reports_of_harm():
+    cluster = SimulatedCluster().start(8)
+    client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=2000, max_tokens=2000)
+    cluster.run_until(lambda: client.token_ids, timeout_seconds=60)
+    client.disconnect()
+    cluster.advance_time(12)
+    cluster.open_stream(answer_length=4000, max_tokens=4000)
+    affected_workers = replace_long_preparations(cluster, block_back_end)
+    client.connect()
+
+    cluster.run_until(lambda: client.is_finished, timeout_seconds=45)
+
+    assert client.end[0] == "no_replacement" and len(affected_workers) == 4
 
 
 def test_workers_that_vanish_with_a_prompt_do_not_fail_it():

@@ -349,8 +349,7 @@ def test_long_prompt_gets_the_fast_worker_and_a_short_one_leaves_it_free():
     assert start_stream(cluster, prompt_length=3400)[1] is fast_worker
 
 
-def test_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token():
-    """The slot is free again within 10 s. test_promised_capacity.py has the case in which it is not."""
+def test_stream_whose_slot_a_handoff_takes_completes_if_the_slot_is_free_within_10_seconds():
     cluster = create_cluster(warm_standbys="never", slot_count=1)
     client, worker = start_stream(cluster, ANSWER_LENGTH - 150, prompt_length=20)
     new_client = open_stream(cluster)

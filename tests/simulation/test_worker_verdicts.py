@@ -51,23 +51,31 @@ def test_earlier_empty_answers_do_not_end_an_answer_whose_worker_is_lost(empty_a
     assert client.end == (("stop", 100) if has_replacement else ("no_replacement", len(client.token_ids)))
 
 
-def mark_workers_as_proven(cluster):
-    for process in cluster.list_processes():
-        for session in process.core.get_worker_sessions().values():
-            session.worker.history.is_proven = True
+def complete_answer_on_every_worker(cluster):
+    def are_all_proven():
+        sessions = [s for process in cluster.list_processes() for s in process.core.get_worker_sessions().values()]
+        return all(session.worker.history.is_proven for session in sessions)
+
+    for _ in range(40):
+        if not are_all_proven():
+            for _ in range(60):
+                cluster.open_stream(answer_length=5, max_tokens=10)
+            cluster.advance_time(2)
+    assert are_all_proven()
 
 
 @pytest.mark.parametrize(("are_proven", "max_worker_count"), [(True, 8), (False, 32)])
-def test_empty_answer_reaches_few_workers(are_proven, max_worker_count):
+def test_empty_answer_reaches_a_bounded_number_of_workers(are_proven, max_worker_count):
     cluster = SimulatedCluster().start(60)
     if are_proven:
-        mark_workers_as_proven(cluster)
+        complete_answer_on_every_worker(cluster)
     client = cluster.open_stream(answer_length=0)
 
     settle_stream(cluster, client)
 
     assert client.end == ("stop", 0)
-    assert 4 <= sum(bool(worker.list_jobs()) for worker in cluster.workers) <= max_worker_count
+    receipt_sets = [{job.receipt for job in worker.list_jobs()} for worker in cluster.workers]
+    assert 4 <= sum(client.receipt in receipts for receipts in receipt_sets) <= max_worker_count
 
 
 @pytest.mark.parametrize("defective_count", [3, 12, 40])
@@ -87,11 +95,27 @@ def test_workers_whose_answers_are_always_empty_empty_none_and_are_quarantined(d
 def test_workers_that_agree_on_an_empty_answer_are_not_quarantined():
     cluster = create_cluster_with_empty_answers(2)
     for wallet_id in ("first", "second"):
-        mark_workers_as_proven(cluster)
         cluster.ledger.create_wallet(wallet_id, 1000)
         client = cluster.open_stream(router=cluster.routers[0], wallet_id=wallet_id, answer_length=30)
         settle_stream(cluster, client)
         assert len(cluster.query_stream(client.receipt).assignments) == 3
+
+    assert not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize("answer_length", [1, 30])
+def test_prompts_that_rarely_give_text_quarantine_no_worker(answer_length):
+    """Each stream's text comes from another worker, whose earlier answers were empty."""
+    cluster = SimulatedCluster().start(12)
+    for index, writer in enumerate(cluster.workers[:6]):
+        for worker in cluster.workers:
+            worker.behavior = [] if worker is writer else [FinishEarly("stop", 0)]
+        cluster.ledger.create_wallet(f"wallet-{index}", 1000)
+        client = cluster.open_stream(
+            router=cluster.routers[0], wallet_id=f"wallet-{index}", answer_length=answer_length
+        )
+        settle_stream(cluster, client)
+        assert client.end == ("stop", answer_length)
 
     assert not list_quarantined_ids(cluster)
 

@@ -27,3 +27,8 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
 def build_pool_key(model: str, model_version: bytes) -> str:
     """While `models` changes, one name may mean two models. Ids of the wrong one would render as wrong text."""
     return f"{model}@{model_version.hex()}"
+
+
+def matches_pool_key(pool_key: str, model: str, version_suffix: bytes) -> bool:
+    name, _, version = pool_key.rpartition("@")
+    return name == model and version.endswith(version_suffix.hex())

@@ -70,7 +70,11 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     def compute_fingerprint_digest(self) -> bytes:
-        return hashlib.sha256(self.fingerprint.encode()).digest()[:8]
+        return compute_fingerprint_digest(self.fingerprint)
+
+
+def compute_fingerprint_digest(fingerprint: str) -> bytes:
+    return hashlib.sha256(fingerprint.encode()).digest()[:8]
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

@@ -53,18 +53,24 @@ class WorkerAgent:
         timers: Timers,
         random: Random,
         observer: WorkerObserver | None = None,
+        directory: RouterDirectory | None = None,
     ) -> None:
-        """Without `uses_discovery` the agent dials only `router_urls`, as it must behind a load balancer."""
+        """Without `uses_discovery` the agent dials only `router_urls`, as it must behind a load balancer.
+
+        `directory` replaces both, so that successive agents share the routers that they have discovered.
+        """
         self.jobs: dict[str, Job] = {}
         self.is_departing = False
         self._generator = generator
         self._timers = timers
         self._observer = observer or WorkerObserver()
-        directory = RouterDirectory(router_urls, uses_discovery=uses_discovery, random=random)
+        directory = directory or RouterDirectory(router_urls, uses_discovery=uses_discovery, random=random)
         self._link = RouterLink(self, directory, dialer=dialer, clock=clock, timers=timers, random=random)
         self._reporter = Reporter(self.jobs, generator, self._link, clock=clock, timers=timers)
         self._claims = ClaimTracker(self._link.send, clock=clock, timers=timers, observer=self._observer)
-        self._preparations = PreparationTracker(self._link.send, self.handle_harmful_job, clock, timers)
+        self._preparations = PreparationTracker(
+            self._link.send, generator.is_preparing_job, self.handle_harmful_job, clock, timers
+        )
         self._expiry_timer: Timer | None = None
 
     @property

@@ -100,6 +100,9 @@ class Generator(Protocol):
     def prepare_job(self, job: Job) -> None:
         """Accept or fail `job`, then prefill its prompt and prefix."""
 
+    def is_preparing_job(self, job: Job) -> bool:
+        """Return whether the back end has answered anything since `prepare_job`. If not, it may have hung earlier."""
+
     def update_job(self, job: Job) -> None:
         """The prefix, `decodes` or the epoch of `job` changed. Prefill what is missing, and generate if it decodes.
 

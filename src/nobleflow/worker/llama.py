@@ -56,6 +56,8 @@ class LlamaGenerator:
         self._tokenizations: dict[Job, asyncio.Task[None]] = {}
         self.predicted_step_seconds = 0.0
         """Of the running step; 0 if there is none."""
+        self._initial_reply_counts: dict[Job, int] = {}
+        """The client's `reply_count` when each job arrived."""
         self._stepping_jobs: list[Job] = []
         """The job that the running step prefills, or else those that it decodes."""
         self._has_work = asyncio.Event()
@@ -70,7 +72,11 @@ class LlamaGenerator:
 
     def prepare_job(self, job: Job) -> None:
         self._jobs[job] = None
+        self._initial_reply_counts[job] = self._client.reply_count
         self._new_jobs.put_nowait(job)
+
+    def is_preparing_job(self, job: Job) -> bool:
+        return self._client.reply_count > self._initial_reply_counts[job]
 
     def update_job(self, job: Job) -> None:
         state = self._jobs.get(job)
@@ -83,6 +89,7 @@ class LlamaGenerator:
 
     def remove_job(self, job: Job) -> None:
         self._jobs.pop(job, None)
+        self._initial_reply_counts.pop(job, None)
         if task := self._tokenizations.pop(job, None):
             task.cancel()
 

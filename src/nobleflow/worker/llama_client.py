@@ -136,6 +136,7 @@ class LlamaClient:
         self._url = url.rstrip("/")
         # An idle connection occupies one of the server's threads, and the server closes it without warning.
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(force_close=True))
+        self.reply_count = 0
 
     @property
     def port(self) -> int | None:
@@ -229,6 +230,7 @@ class LlamaClient:
                 method, url, data=data, headers={"Content-Type": "application/json"}, allow_redirects=False
             ) as response:
                 reply = await response.read()
+            self.reply_count += 1
             if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
                 raise SharedContextError(SHARED_CONTEXT_ADVICE)
             if response.status in (502, 503, 504):

@@ -11,9 +11,15 @@ from nobleflow.worker.job import Job
 
 class PreparationTracker:
     def __init__(
-        self, send: Callable[[WorkerFrame], bool], handle_timeout: Callable[[Job], None], clock: Clock, timers: Timers
+        self,
+        send: Callable[[WorkerFrame], bool],
+        is_preparing_job: Callable[[Job], bool],
+        handle_timeout: Callable[[Job], None],
+        clock: Clock,
+        timers: Timers,
     ) -> None:
         self._send = send
+        self._is_preparing_job = is_preparing_job
         self._handle_timeout = handle_timeout
         self._clock = clock
         self._timers = timers
@@ -41,9 +47,12 @@ class PreparationTracker:
             self._timer = self._timers.call_later(PREPARING_INTERVAL_SECONDS, self._review_jobs)
 
     def _review_jobs(self) -> None:
+        """Nothing is sent for an unresponsive back end, so the router tries other workers and records a timeout."""
         self._timer, now = None, self._clock.monotonic()
-        for job in [job for job, deadline in self._deadlines.items() if now > deadline]:
-            self._handle_timeout(job)
+        for job in list(filter(self._is_preparing_job, self._deadlines)):
+            if now > self._deadlines[job]:
+                self._handle_timeout(job)
+            else:
+                self.report_progress()
         if self._deadlines:
-            self.report_progress()
             self._schedule_review()

@@ -16,6 +16,7 @@ from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.credentials import CredentialStore
 from nobleflow.worker.interface import BackEnd, BackEndUnavailableError, Generator, WorkerError
 from nobleflow.worker.pause import PauseRequests
+from nobleflow.worker.routers import RouterDirectory
 from nobleflow.worker.status import (
     CredentialChanged,
     CredentialRefused,
@@ -76,7 +77,7 @@ class WorkerRunner:
         self._create_agent = partial(
             WorkerAgent,
             router_urls=router_urls,
-            uses_discovery=uses_discovery,
+            directory=RouterDirectory(router_urls, uses_discovery=uses_discovery, random=Random()),
             dialer=self._dialer,
             clock=time,
             timers=asyncio.get_running_loop(),

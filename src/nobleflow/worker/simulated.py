@@ -98,6 +98,9 @@ class SimulatedGenerator:
         self._listener.handle_job_accepted(job)
         self._queue_prefill(self._jobs[job])
 
+    def is_preparing_job(self, job: Job) -> bool:
+        return True
+
     def update_job(self, job: Job) -> None:
         state = self._jobs[job]
         if job.epoch and state.assigned_at is None:

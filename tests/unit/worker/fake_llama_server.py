@@ -33,6 +33,8 @@ class FakeLlamaServer:
         self.completions = []
         self.tokenized_texts = []
         self.crashing_text = self.hung_path = None
+        self.blocked_paths = set()
+        self.last_blocked_path = None
         self.evaluated_token_count = 0
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self.handle_request)
@@ -42,6 +44,10 @@ class FakeLlamaServer:
         body = await request.json() if request.method == "POST" else None
         if request.path == self.hung_path:
             await asyncio.Future()
+        if request.path in self.blocked_paths:
+            self.last_blocked_path = request.path
+        while request.path in self.blocked_paths and request.transport is not None:
+            await asyncio.sleep(0.01)
         if request.path == "/tokenize":
             self.tokenized_texts.append(body["content"])
             self.is_loading |= self.crashing_text is not None and self.crashing_text in body["content"]

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.protocol.worker import Accepted, Assign, Extend, Refused, Report, Stop
+from nobleflow.protocol.worker import Accepted, Assign, Extend, Preparing, Refused, Report, Stop
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import BackEndUnavailableError
 from nobleflow.worker.llama_back_end import LlamaBackEnd
@@ -43,7 +43,7 @@ async def router(server, client):
             return connections[-1]
 
     WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
-    connection = connections[0].welcome()
+    connection = connections[0].welcome(reads_preparing=True)
     connection.back_end = back_end
     connection.generator_task = asyncio.create_task(back_end.run_generator())
     yield connection
@@ -290,6 +290,29 @@ async def test_crash_is_reported_for_the_prompt_that_was_being_tokenized(router,
         await router.generator_task
 
     assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
+
+
+async def test_job_of_a_hung_server_is_reported_neither_as_preparing_nor_as_harmful(router, server):
+    """The worker's periodic check is among the blocked requests."""
+    server.blocked_paths = {"/props", "/apply-template", "/tokenize"}
+    await wait_until(lambda: server.last_blocked_path == "/props")
+    router.prepare("a", request=REQUEST)
+    await wait_until(lambda: server.last_blocked_path == "/apply-template")
+
+    router.time.advance(5)
+
+    assert not router.list_frames(Preparing) and not router.list_frames(Refused)
+
+
+async def test_job_that_blocks_a_responsive_server_is_reported_as_preparing_and_then_as_harmful(router, server):
+    server.blocked_paths = {"/tokenize"}
+    router.prepare("a", request=REQUEST)
+    await wait_until(lambda: server.last_blocked_path == "/tokenize")
+
+    router.time.advance(5)
+
+    assert router.list_frames(Preparing)
+    assert router.list_frames(Refused) == [Refused("a", "failed", 0, is_harmful=True)]
 
 
 async def test_prompt_beyond_the_context_is_not_tokenized_whole(router, server):

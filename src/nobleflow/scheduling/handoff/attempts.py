@@ -18,6 +18,7 @@ EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 class FailedAttempts:
     __slots__ = (
         "_empty_outputs",
+        "_excused_worker_ids",
         "_failed_worker_ids",
         "_generator_failures",
         "_harm_offset",
@@ -44,6 +45,8 @@ class FailedAttempts:
         """The empty answers among them whose worker's previous answer was not empty. Others may always be empty."""
         self.harmed_worker_ids: dict[str, None] = {}
         """The workers that named this job when their back end crashed or blocked. A vanished one proves nothing."""
+        self._excused_worker_ids: set[str] = set()
+        """Those of them that may get the stream again."""
         self._harm_offset = 0
 
     @property
@@ -85,6 +88,15 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self.record_suspect(worker_id, "failed")
         self.harmed_worker_ids[worker_id], self._harm_offset = None, offset
+        self._excused_worker_ids.discard(worker_id)
+
+    def excuse_harm(self, worker_id: str, offset: int) -> bool:
+        """Count a report without excluding its worker. Return False, and do nothing, for a repeated or last one."""
+        if worker_id in self.harmed_worker_ids or len(self.harmed_worker_ids) + 1 >= MAX_HARMED_WORKERS:
+            return False
+        self.harmed_worker_ids[worker_id], self._harm_offset = None, offset
+        self._excused_worker_ids.add(worker_id)
+        return True
 
     def record_suspect(self, worker_id: str, cause: str, *, is_proven: bool = False) -> None:
         self.suspects[worker_id] = cause
@@ -110,18 +122,20 @@ class FailedAttempts:
     def _list_empty_answer_worker_ids(self) -> list[str]:
         return [worker_id for worker_id, cause in self._empty_outputs.items() if cause == "empty_answer"]
 
-    def record_progress(self, offset: int) -> dict[str, str]:
+    def record_progress(self, offset: int, *, is_writer_proven: bool) -> dict[str, str]:
         """The stream has a new token. Return the cause of the quarantine for each worker whose refusal that disproves.
 
         Two refusals outweigh one worker's tokens, or a worker that accepts any prompt could get others quarantined.
-        So do two empty answers of proven workers.
+        So do two empty answers, which must be of proven workers if the token's writer is proven. Those are asked
+        first, so text that appears only after many samples makes no worker a suspect.
         """
         if offset >= self._harm_offset + _HARMLESS_TOKEN_COUNT:
             self.harmed_worker_ids.clear()
         causes = dict.fromkeys(self._generator_failures, "failed")
         if len(self._prompt_refusals) == 1:
             causes |= dict.fromkeys(self._prompt_refusals, "false_refusal")
-        if self._proven_empty_count >= _MIN_AGREEING_WORKERS:
+        agreeing_count = self._proven_empty_count if is_writer_proven else self._count_empty_answers()
+        if agreeing_count >= _MIN_AGREEING_WORKERS:
             for worker_id in self._list_empty_answer_worker_ids():
                 del self.suspects[worker_id]
         self._proven_empty_count = 0
@@ -131,7 +145,8 @@ class FailedAttempts:
 
     def clear_exclusions(self) -> bool:
         """No other worker is free, and a correct one can fail once. Return whether any may now be tried again."""
-        kept_ids = dict.fromkeys([*self._prompt_refusals, *self.harmed_worker_ids])
+        harmed_ids = (id_ for id_ in self.harmed_worker_ids if id_ not in self._excused_worker_ids)
+        kept_ids = dict.fromkeys([*self._prompt_refusals, *harmed_ids])
         has_exclusions = len(self.excluded_worker_ids) > len(kept_ids)
         self.excluded_worker_ids = kept_ids
         return has_exclusions

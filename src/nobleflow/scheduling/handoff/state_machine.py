@@ -184,6 +184,8 @@ class Handoff:
 
     def handle_committed_end(self, now: float) -> None:
         attempts = self._candidates.attempts
+        if attempts.suspects:
+            self._review_progress(now)  # A short answer can end before the next periodic check.
         self._candidates.stop_all(now)
         if attempts.harmed_worker_ids and (attempts.is_harm_confirmed or not self._stream.next_offset):
             harm_limit = self._context.histories.harm_limit
@@ -256,7 +258,7 @@ class Handoff:
             return
         primary.apply_report(registry_id, report, now)
         is_unread = self._needed_since is None and self._stream.has_lent_slot
-        if is_unread and report.condition == "lost" and report.refusal in (None, "unknown_job"):
+        if is_unread and report.condition == "lost" and self._excuse_loss(report):
             primary.assume_preemption()  # Without a reader the job had no claim to its slot, however it ended.
         if report.condition not in ("lost", "detached"):
             needs_tokens = self._needed_since is not None
@@ -267,6 +269,12 @@ class Handoff:
             elif is_current and primary.condition == "healthy" and registry_id != self._context.outbox.local_id:
                 grant = self._context.grants.grant_renewal(registry_id, report.renewal_id, now)
             primary.renew_lease(grant)
+
+    def _excuse_loss(self, report: JobReport) -> bool:
+        """Any restart of a back end is reported as harm, so one report does not exclude its worker."""
+        if report.refusal == "harmful":
+            return self._candidates.attempts.excuse_harm(report.worker_id, self._stream.next_offset)
+        return report.refusal in (None, "unknown_job")
 
     def _is_primary_job(self, primary: JobProxy, report: JobReport) -> bool:
         if not report.is_accepted:
@@ -437,7 +445,9 @@ class Handoff:
     def _review_progress(self, now: float) -> None:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
-            for worker_id, cause in self._candidates.attempts.record_progress(self._reviewed_offset).items():
+            is_proven = self._primary is not None and self._primary.is_proven
+            causes = self._candidates.attempts.record_progress(self._reviewed_offset, is_writer_proven=is_proven)
+            for worker_id, cause in causes.items():
                 self._context.histories.start_quarantine(worker_id, cause, now)
 
     def _review_primary(self, state: State, now: float) -> None:
@@ -599,8 +609,7 @@ class Handoff:
             or self._is_committing
             or not self._stream.is_accepted
             or any(job.is_accepted for job in self._candidates.jobs)
-            # A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one.
-            or (self._is_slot_lent() and self._context.directory.count_used_slots(self._candidates.pool_key))
+            or self._awaits_lent_slot()
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None
@@ -612,6 +621,14 @@ class Handoff:
         # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
         is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS
         return self._end_search(now) if is_expired else None
+
+    def _awaits_lent_slot(self) -> bool:
+        """A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one."""
+        return (
+            self._is_slot_lent()
+            and not self._candidates.attempts.is_harm_confirmed
+            and self._context.directory.count_used_slots(self._candidates.pool_key) > 0
+        )
 
     def _end_search(self, now: float) -> EndStream:
         """One worker's word on the prompt is believed only if the model has no other worker."""

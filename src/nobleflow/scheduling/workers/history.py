@@ -27,6 +27,8 @@ _MAX_QUARANTINE_SECONDS = 300.0
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
 _SEARCH_MEMORY_SECONDS = 60.0
+_GUEST_MOVE_MEMORY_SECONDS = 60.0
+_MAX_GUEST_MOVE_DOUBLINGS = 5
 MIN_IDLE_CONNECTION_SECONDS = 30.0
 
 
@@ -47,6 +49,9 @@ class WorkerHistory:
     """The exponent of the next quarantine's length."""
     quarantined_until: float = -inf
     quarantine_cause: str = ""
+    guest_move_count: int = 0
+    """The recent attempts to send it to a router with its model."""
+    guest_moved_at: float = -inf
     searches: dict[str, tuple[float, float]] = field(default_factory=dict)
     """By receipt, the first and the last time at which a job's search for its leader called for a move."""
 
@@ -76,6 +81,14 @@ class WorkerHistory:
         if len(self.searches) > MAX_JOBS:
             del self.searches[next(iter(self.searches))]
         return now - started_at
+
+    def record_guest_move(self, now: float) -> None:
+        is_recent = now - self.guest_moved_at < _GUEST_MOVE_MEMORY_SECONDS
+        self.guest_move_count, self.guest_moved_at = self.guest_move_count + 1 if is_recent else 1, now
+
+    def allows_guest_move(self, now: float) -> bool:
+        """The worker may be unable to reach the target, or be sent back because the target cannot reach a leader."""
+        return now - self.guest_moved_at >= 1 << min(self.guest_move_count, _MAX_GUEST_MOVE_DOUBLINGS)
 
     def decay_recent_jobs(self, factor: float) -> None:
         self.recent_job_count *= factor

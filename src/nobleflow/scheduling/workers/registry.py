@@ -51,6 +51,7 @@ from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.evacuation import Evacuation
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
+from nobleflow.scheduling.workers.guests import GuestTable
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
 from nobleflow.scheduling.workers.silence import SilenceReview
@@ -62,8 +63,6 @@ _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_UNUSABLE_SHARE = 0.1
 _ADMISSION_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
 """The request may have been accepted while its `PrepareJob` is delayed. By then its search keeps a slot free."""
-_GUEST_IDLE_SECONDS = 1.5
-"""A worker of another model learns its pay in this time."""
 _OTHER_MODEL = ModelConfig("(other)", "", 2)
 
 
@@ -91,7 +90,7 @@ class WorkerRegistry:
         }
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
-        self._guest_deadlines: dict[WorkerSession, float] = {}
+        self._guests = GuestTable(membership, self.move_worker, random)
         self.directory = PoolDirectory(self.pools, membership)
         self._router_urls = {
             pool: RouterUrls(info, membership, pool.key or None, random)
@@ -121,7 +120,7 @@ class WorkerRegistry:
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
         if model_rejection:
-            self._guest_deadlines[session] = now + _GUEST_IDLE_SECONDS
+            self._guests.add_session(session, hello, now)
         if now < session.worker.history.quarantined_until:
             session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)
@@ -141,7 +140,7 @@ class WorkerRegistry:
         if not keeps_jobs and not self.slots.is_draining:
             session.pool.record_loss(session.worker, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
-        self._guest_deadlines.pop(session, None)
+        self._guests.remove_session(session)
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
         session.connection.close()
 
@@ -184,13 +183,6 @@ class WorkerRegistry:
     def _send_welcome(self, session: WorkerSession) -> None:
         urls = session.advertised_urls = self._get_router_urls(session).select_urls(session.advertised_urls)
         session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls, True))
-
-    def _close_idle_guests(self, now: float) -> None:
-        for session, deadline in list(self._guest_deadlines.items()):
-            if session.worker.jobs:
-                self._guest_deadlines[session] = now + _GUEST_IDLE_SECONDS
-            elif now > deadline:
-                self.close_session(session, keeps_jobs=True)
 
     # Slots and jobs.
 
@@ -319,7 +311,8 @@ class WorkerRegistry:
         self._evacuation.review_silent_leaders(read_at, now)
         if not self.slots.is_draining:
             self._evacuation.review_quorum(self.sessions.values(), now, has_quorum=self.accepts_workers)
-        self._close_idle_guests(now)
+        for session in self._guests.review_sessions(now):
+            self.close_session(session, keeps_jobs=True)
 
     def handle_stall(self, now: float) -> None:
         """This process did not run for a while, so its workers' silence proves nothing."""

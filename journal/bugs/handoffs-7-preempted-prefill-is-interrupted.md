@@ -1,0 +1,27 @@
+# handoffs-7: a stream whose worker is healthy is interrupted for another stream's handoff
+
+Status: open
+
+**Found by** the independent tester of the fixes to handoffs (a model).
+
+**How it showed.** In a full fleet, a handoff took the slot of a stream that was prefilling, and that stream ended as
+`no_replacement` 10 s later, at no charge. The fix of streams-9 had hidden this by shortening the other answer in
+`test_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token`.
+
+**Cause.** Two accepted streams are left with one slot, and the one with tokens gets it.
+
+**Fix.** None is possible within the promises.
+
+**Failed attempts and rejected options.** A preemption needs no detection, so the search was given 14 s instead of 10.
+The test still failed, so that was undone. Without the preemption, the stream with tokens would be interrupted instead,
+and charged.
+
+**Test.** Expected to fail: `test_handoffs_7_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token` in
+`tests/known_issues/test_handoff_issues.py`, which is the original test. The shortened one stays in
+`tests/simulation/test_warm_standbys.py`, under a name that states its condition.
+
+**Cost.** None.
+
+**What remains.** The original test requires that both streams complete, and that the first stalls for under 0.7 s. The
+first then holds the only slot until 17.7 s after the loss, so the second has neither a worker nor an end for that long.
+The promise is one or the other within 15 s, and waiting longer is streams-9.

@@ -1,0 +1,62 @@
+"""Workers of a model that this process does not serve. They stay only while they have jobs and no better router."""
+
+from dataclasses import dataclass
+from random import Random
+
+from nobleflow.cluster.interface import MembershipView
+from nobleflow.cluster.pool_load import matches_pool_key
+from nobleflow.protocol.generation import compute_fingerprint_digest
+from nobleflow.protocol.worker import Hello
+from nobleflow.scheduling.workers.evacuation import WorkerMover
+from nobleflow.scheduling.workers.session import WorkerSession
+
+_IDLE_SECONDS = 1.5
+"""A guest learns its pay in this time."""
+_FIRST_SEARCH_SECONDS = 3.0
+"""By then the router that the guest has left is no longer listed, if it is draining, dead or cut off."""
+_SEARCH_INTERVAL_SECONDS = 0.5
+
+
+@dataclass(slots=True)
+class _Guest:
+    model: str
+    fingerprint_digest: bytes
+    idle_deadline: float
+    next_search_at: float
+
+
+class GuestTable:
+    def __init__(self, membership: MembershipView, move_worker: WorkerMover, random: Random) -> None:
+        self._membership = membership
+        self._move_worker = move_worker
+        self._random = random
+        self._guests: dict[WorkerSession, _Guest] = {}
+
+    def add_session(self, session: WorkerSession, hello: Hello, now: float) -> None:
+        digest = compute_fingerprint_digest(hello.model_fingerprint)
+        self._guests[session] = _Guest(hello.model, digest, now + _IDLE_SECONDS, now + _FIRST_SEARCH_SECONDS)
+
+    def remove_session(self, session: WorkerSession) -> None:
+        self._guests.pop(session, None)
+
+    def review_sessions(self, now: float) -> list[WorkerSession]:
+        """Move busy guests to routers that can offer their free slots. Return the idle ones, which must be closed."""
+        for session, guest in self._guests.items():
+            if jobs := session.worker.jobs.values():
+                guest.idle_deadline = now + _IDLE_SECONDS
+                if now >= guest.next_search_at and all(job.lease.source_id is not None for job in jobs):
+                    guest.next_search_at = now + _SEARCH_INTERVAL_SECONDS
+                    self._move_guest(session, guest, now)
+        return [session for session, guest in self._guests.items() if now > guest.idle_deadline]
+
+    def _move_guest(self, session: WorkerSession, guest: _Guest, now: float) -> None:
+        if not session.worker.history.allows_guest_move(now):
+            return
+        urls = [
+            peer.info.worker_url
+            for peer in self._membership.list_serving_peers()
+            if any(matches_pool_key(key, guest.model, guest.fingerprint_digest) for key in peer.load.pools)
+        ]
+        if urls:
+            session.worker.history.record_guest_move(now)
+            self._move_worker(session, self._random.choice(urls), now)
