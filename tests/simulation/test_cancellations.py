@@ -173,3 +173,24 @@ def test_close_that_another_reader_reports_spares_the_caller(is_background):
     cluster.advance_time(20)
 
     assert caller.end == ("stop", 190)
+
+
+def test_transport_call_pays_once_if_its_connection_closes_while_the_first_token_commits():
+    cluster = create_cluster()
+    caller = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=40, **TRANSPORT_FIELDS)
+
+    def has_proposed_token():
+        contexts = [process.core._leader_context for process in cluster.routers[0].processes]
+        return any(leader._writer.row.next_offset for context in contexts for leader in context.streams.values())
+
+    while not has_proposed_token():
+        cluster.advance_time(0.0002)
+    assert not caller.token_times
+    caller.disconnect()
+    cluster.advance_time(4)
+
+    caller.receipt = None  # A proxy has lost the response.
+    caller.connect()
+    cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster) == (40, 0)

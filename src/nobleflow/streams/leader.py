@@ -338,7 +338,10 @@ class StreamLeader:
         if request.has_missed_receipt and self._caller.is_sole_reader(request.reader_id) and self._phase < Phase.ENDING:
             self._send_receipt(now)  # It finds no reader.
         # Beside another reader, a transport closes the attempt that has lost, and a repeat may follow a resume.
-        if request.cancels and (self._subscriptions.is_empty or (was_attached and not self.request.transport_attempt)):
+        is_close_final = self._subscriptions.is_empty or (was_attached and not self.request.transport_attempt)
+        # Once a token is chargeable, a transport reports its close. Its next attempt would otherwise pay again.
+        is_chargeable = self._writer.row.next_offset > 0 and not self._caller.awaits_whole_answer
+        if request.cancels and is_close_final and not (self.request.transport_attempt and is_chargeable):
             self._caller.handle_cancelling_close(now)
         self._review_consumers(now)
         if self._caller.has_closed:
