@@ -25,7 +25,7 @@ Counting vanished workers would fail valid prompts in a storm. Cutting long word
 prompt.
 
 What remains open: requests that one wallet sends at the same time each reach a worker before the first report, and a
-request that is cancelled before its report counts for nothing. Workers of earlier releases send no report. A router
+request that is cancelled before its second report counts for nothing. Workers of earlier releases send no report. A router
 that starts later does not know the limit.
 
 ## Test
@@ -45,4 +45,5 @@ an assignment at each process. The prompts still crashed 12, four for each proce
 it was not kept. A bound of four needs one queue for the whole cluster, in which a wallet's long prompts wait for each other.
 
 Expected to fail, in `tests/known_issues/test_worker_issues.py`:
-`test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers`.
+`test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers`,
+`test_edge_1_harmful_prompts_that_are_cancelled_before_the_crash_reach_at_most_four_workers`.

@@ -6,7 +6,7 @@ from math import inf
 import pytest
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
-from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.protocol.worker import MAX_SLOTS, Refused
 from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from tests.known_issues.setup_checks import check_setup
@@ -32,6 +32,24 @@ def test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_work
         affected_workers = replace_long_preparations(cluster, crash_back_end)
         clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
         cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: a report for a stopped job is ignored")
+def test_edge_1_harmful_prompts_that_are_cancelled_before_the_crash_reach_at_most_four_workers():
+    def crash_after_cancellation(worker, job, _):
+        report = Refused(job.receipt, "failed", 0, is_harmful=True)
+        worker.machine.call_later(1, lambda: (worker.link.send_frame(report), worker.drop()))
+
+    with check_setup():
+        cluster = SimulatedCluster().start(20)
+        affected_workers = replace_long_preparations(cluster, crash_after_cancellation)
+        for _ in range(10):
+            client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+            cluster.advance_time(0.3)
+            client.cancel()
+            cluster.advance_time(8)
 
     assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
 

@@ -95,3 +95,21 @@ def test_prompt_that_takes_long_to_tokenize_is_served_by_its_first_worker():
 
     assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("stop", 5)
     assert len(affected_workers) == 1 and not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize(("report_count", "expected_status"), [(1, 200), (2, 429)])
+def test_cancelled_request_counts_against_its_wallet_only_after_two_reports(report_count, expected_status):
+    cluster = SimulatedCluster().start(20)
+
+    def prepare_long_job(worker, job, prepare_job):
+        crash_back_end(worker, job, None) if len(affected_workers) <= report_count else prepare_job(job)
+
+    affected_workers = replace_long_preparations(cluster, prepare_long_job)
+    for _ in range(4 // report_count):
+        affected_workers.clear()
+        client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+        cluster.run_until(lambda: len(affected_workers) > report_count)
+        client.cancel()
+        cluster.advance_time(2)
+
+    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).response.status == expected_status

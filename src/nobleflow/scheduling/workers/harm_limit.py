@@ -37,6 +37,8 @@ class HarmLimit:
 
     def record_request(self, request: NewStream, worker_ids: list[str], now: float) -> None:
         """The request has ended, and no other worker has disproved that it harmed `worker_ids`."""
+        if len(worker_ids) < 2:  # Any stop of a back end is reported, so only a repetition implicates the request.
+            return
         announcement = _Announcement(request.wallet_id, worker_ids, len(request.generation_request))
         self._membership.announce_to_peers(_TOPIC, msgpack.encode(announcement))
         self._announcements.append(announcement)
