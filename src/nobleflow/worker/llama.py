@@ -94,9 +94,16 @@ class LlamaGenerator:
             task.cancel()
 
     def report_crash(self) -> None:
-        """The server is lost. Name the jobs whose input was newest to it, because one of them may be the cause."""
-        jobs = [job for job, state in self._jobs.items() if state is None] or self._stepping_jobs
-        for job in [job for job in jobs if job in self._jobs]:
+        """The server is lost. Name the longest prompt that it was tokenizing, or else the jobs of its step.
+
+        If it has answered nothing since a job arrived, it may have stopped before, so that job is not named.
+        """
+        jobs = list(filter(self.is_preparing_job, self._jobs))
+        if new_jobs := [job for job in jobs if self._jobs[job] is None]:
+            jobs = [max(new_jobs, key=lambda job: len(msgspec.msgpack.encode(job.request)))]
+        else:
+            jobs = [job for job in jobs if job in self._stepping_jobs]
+        for job in jobs:
             self._listener.handle_harmful_job(job)
 
     async def run(self) -> None:
@@ -109,6 +116,8 @@ class LlamaGenerator:
 
     async def _accept_job(self, job: Job) -> None:
         try:
+            # This reply separates a server that had already stopped from one that the job's first call crashes.
+            await self._client.get_properties()
             prompt_token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)
         except PromptTooLongError as error:
             job.prompt_token_count = error.min_token_count

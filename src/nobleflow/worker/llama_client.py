@@ -230,11 +230,11 @@ class LlamaClient:
                 method, url, data=data, headers={"Content-Type": "application/json"}, allow_redirects=False
             ) as response:
                 reply = await response.read()
-            self.reply_count += 1
             if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
                 raise SharedContextError(SHARED_CONTEXT_ADVICE)
             if response.status in (502, 503, 504):
                 raise LlamaUnavailableError(f"{url} answered with status {response.status}")
+            self.reply_count += 1
             if response.status != 200:
                 raise LlamaRequestError(f"{url} answered with status {response.status}", response.status)
             return msgspec.json.decode(reply, type=reply_type)

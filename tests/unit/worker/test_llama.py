@@ -4,6 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
+from aiohttp import web
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.worker import Accepted, Assign, Extend, Preparing, Refused, Report, Stop
@@ -296,8 +297,9 @@ async def test_job_of_a_hung_server_is_reported_neither_as_preparing_nor_as_harm
     """The worker's periodic check is among the blocked requests."""
     server.blocked_paths = {"/props", "/apply-template", "/tokenize"}
     await wait_until(lambda: server.last_blocked_path == "/props")
+    server.last_blocked_path = None
     router.prepare("a", request=REQUEST)
-    await wait_until(lambda: server.last_blocked_path == "/apply-template")
+    await wait_until(lambda: server.last_blocked_path == "/props")
 
     router.time.advance(5)
 
@@ -313,6 +315,50 @@ async def test_job_that_blocks_a_responsive_server_is_reported_as_preparing_and_
 
     assert router.list_frames(Preparing)
     assert router.list_frames(Refused) == [Refused("a", "failed", 0, is_harmful=True)]
+
+
+@pytest.mark.parametrize("is_behind_proxy", [False, True])
+@pytest.mark.parametrize("generation_request", [REQUEST, GenerationRequest(prompt_token_ids=PROMPT_IDS)])
+async def test_job_that_arrives_after_a_crash_is_not_reported(
+    router, server, monkeypatch, generation_request, is_behind_proxy
+):
+    # No periodic check may be in flight, or find the crash first.
+    monkeypatch.setattr("nobleflow.worker.llama_back_end.SERVER_CHECK_INTERVAL_SECONDS", 100)
+    check_count = router.back_end._answered_check_count
+    await wait_until(lambda: router.back_end._answered_check_count > check_count)
+    if is_behind_proxy:
+        server.is_loading = True
+    else:
+        await server.http_server.close()
+    router.prepare("a", request=generation_request)
+
+    with pytest.raises(ExceptionGroup):
+        await router.generator_task
+
+    assert not router.list_frames(Refused)
+
+
+async def test_crash_in_the_first_call_of_a_job_is_reported(router, server):
+    server.complete = lambda body: web.Response(status=502)
+    router.prepare("a", request=GenerationRequest(prompt_token_ids=PROMPT_IDS))
+
+    with pytest.raises(ExceptionGroup):
+        await router.generator_task
+
+    assert router.list_frames(Refused) == [Refused("a", "failed", len(PROMPT_IDS), is_harmful=True)]
+
+
+async def test_crash_is_not_reported_for_a_shorter_prompt_that_was_also_being_tokenized(router, server, client):
+    server.hung_path, reply_count = "/tokenize", client.reply_count
+    router.prepare("bystander", request=REQUEST)
+    router.prepare("harmful", request=GenerationRequest(messages=[ChatMessage("user", "acgt" * 100)]))
+    await wait_until(lambda: client.reply_count > reply_count)
+    server.is_loading = True
+
+    with pytest.raises(ExceptionGroup):
+        await router.generator_task
+
+    assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
 
 
 async def test_prompt_beyond_the_context_is_not_tokenized_whole(router, server):
