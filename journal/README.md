@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their numbers, the choice and the wrong guesses.
 Figures are those of the time. The [manual](../README.md#documentation) describes the present.
 
+[`bugs/`](bugs) has one file for each bug: who found it, its cause, the fix, the failed attempts, the test and the cost.
+Those with `Status: open` are the README's [known issues](../README.md#known-issues).
+
 | Streams and routers | |
 |---|---|
 | [Segments and receipts](segments-and-receipts.md) | Short-lived logs for streams, and receipts instead of a directory |
@@ -41,6 +44,9 @@ Figures are those of the time. The [manual](../README.md#documentation) describe
 | [Tombstones](tombstones.md) | Remembering exactly which segments have expired, without a clock |
 | [Member replacement](member-replacement.md) | Three copies again after a loss, and restarts with only two routers |
 | [Segment progress](segment-progress.md) | Failing disks, pending member changes and graceful stops, with a model of progress |
+| [New disks](new-disks.md) | Keeping wiped members from forming a quorum |
+| [Graceful exits](graceful-exits.md) | When a router may exit without stranding a segment |
+| [Erasure recovery](erasure-recovery.md) | Deletions that survive absent holders and old disks |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |
 | [Storage](journal-storage.md) | One log per process, compared with embedded stores |
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.audit.test_checkers import build_checker, build_replaced_stream, build_worker
 from tests.audit.test_scenarios import run_scenario
 from tests.integration.conftest import start_probe  # noqa: F401
 from tests.integration.probe import IDLE_TIMEOUT_SECONDS
@@ -32,3 +33,14 @@ def test_4_flood_stalls_streams_by_at_most_half_a_second(tmp_path):
     result = run_scenario("floods.many_headers", tmp_path)
 
     assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="test-10: the audit does not know which link a stream uses"
+)
+def test_10_audit_decides_a_preemption_while_a_link_is_cut():
+    checker = build_checker(build_worker(token_times=[105]), [("partition_link", "other")])
+
+    checker.check_preemptions(*build_replaced_stream("preempted"))
+
+    assert not checker.verdict.inconclusive
