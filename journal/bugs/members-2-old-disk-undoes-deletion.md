@@ -11,6 +11,7 @@ The ledger recorded only the deletions that a holder had missed.
 
 ## Fix
 The ledger records every deletion before it is confirmed ([the rule](../erasure-recovery.md)).
+An error of the ledger used to count as a result. The operation is now repeated (`test_refused_deletion_operation_is_repeated`).
 
 ## Test
 `tests/simulation/test_deletions_in_the_ledger.py`: `test_old_disk_does_not_undo_a_deletion_that_every_holder_stored`

@@ -283,7 +283,9 @@ class Probe:
             is_paid = end["event"] == "done" and assignments
             payee = assignments[-1][1] if is_paid else None
             # A worker that lost a stream without a reader can be chosen again, and then earns both epochs.
-            amount = next((end["token_count"] - offset for _, worker, offset in assignments if worker == payee), 0)
+            paid_assignments = [assignment for assignment in assignments if assignment[1] == payee]
+            assert paid_assignments == assignments[len(assignments) - len(paid_assignments) :]
+            amount = end["token_count"] - paid_assignments[0][2] if is_paid else 0
             receipt = await self.wait_for_settlement(stream.receipt)
             assert (receipt["charged"], receipt["paid_worker_id"], receipt["paid_amount"]) == (
                 len(stream.token_ids),

@@ -14,7 +14,7 @@ inline bool has_quorum(const State& state, ProcessSet connected, int generation,
     new_disks |= state.has_new_disk(index, generation, configuration) << index;
     recovered |= (process.has_copy && process.generation == generation ? !process.is_recovering : is_named) << index;
   }
-  if (state.has_ambiguous_recovery && std::popcount(new_disks) >= 2) return false;
+  if ((state.has_ambiguous_recovery || state.has_exceeded_assumption) && std::popcount(new_disks) >= 2) return false;
   for (int index = 0; index < process_count; index++) {
     // After one member's graceful stop, its leader needs only one other member, in any state.
     const Process& leader = state.processes[index];
@@ -87,7 +87,6 @@ inline bool can_advance(State state, ProcessSet connected) {
 
 // Return a set of processes that is a quorum and cannot commit, or 0.
 inline ProcessSet find_stuck_quorum(const State& state) {
-  if (state.has_exceeded_assumption) return 0;
   for (ProcessSet connected = 1; connected < 1 << process_count; connected++)
     if (must_advance(state, connected) && !can_advance(state, connected)) return connected;
   return 0;

@@ -175,16 +175,18 @@ def test_segment_without_a_commit_is_dropped_if_two_members_have_new_disks():
     assert not cluster.committed[segment_id]
 
 
-def test_only_copy_of_a_commit_waits_for_the_operator():
+@pytest.mark.parametrize("commit_count", [1, 2])
+def test_only_copy_of_a_commit_waits_for_the_operator(commit_count):
     cluster = Scenario()
     a, b, c = cluster.nodes
-    cluster.commit_entry(cluster.segment_id, b"second")
+    if commit_count == 2:
+        cluster.commit_entry(cluster.segment_id, b"second")
     a.restart()
     b.restart(MemoryDisk())
     c.restart(MemoryDisk())
     cluster.advance_time(20)
 
-    assert a.journal.get_log_position(cluster.segment_id).last_index == 2
+    assert a.journal.get_log_position(cluster.segment_id).last_index == commit_count
 
 
 def test_segment_with_two_new_disks_can_be_forced_closed():

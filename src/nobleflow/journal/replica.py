@@ -359,6 +359,9 @@ class Replica:
 
     def apply_next_entry(self) -> None:
         self._restore_state()
+        if self.log.is_uncommitted:
+            self.log.record_commit()
+            self.context.request_flush()
         entry = self.log.get_entry(self.applied_index + 1)
         self.applied_index += 1
         if entry.kind is EntryKind.DATA:

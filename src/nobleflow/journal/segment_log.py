@@ -51,7 +51,7 @@ class SegmentLog:
         self._recovered_generation = -1
         """Up to this generation, the disk is not new, whichever boot a configuration names."""
         self.is_uncommitted = False
-        """No entry of this log was appended after a known commit."""
+        """This member has applied no entry, and has appended none after a known commit."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -104,7 +104,7 @@ class SegmentLog:
         self._append_state_record()
 
     def record_commit(self) -> None:
-        """Call this before an entry that follows a commit, so that the record needs no write of its own."""
+        """Keep later boots from abandoning the segment. Before an entry, the record needs no write of its own."""
         if self.is_uncommitted:
             self.is_uncommitted = False
             self._append_state_record()

@@ -137,7 +137,16 @@ class LedgerClient:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None:
-        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
+        """Repeat `operation` after any error, which neither records a deletion nor rules one out."""
+
+        def receive_result(result: CountResult | OperationError) -> None:
+            if isinstance(result, OperationError):
+                logger.error("ledger refused an operation", extra={"reason": result.message})
+                self._loop.call_later(REFUSAL_RETRY_SECONDS, self.submit_deletion, operation, callback)
+            else:
+                callback(result)
+
+        self._submit_settlement(operation, receive_result)
 
     def get_receipt_time(self) -> float:
         unix_time = time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds

@@ -26,11 +26,14 @@ from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.ledger import (
     Audit,
+    CountDeletions,
     CreateWallets,
     Deposit,
     GetWallets,
     LedgerResponse,
     ListReceipts,
+    OperationError,
+    RecordDeletion,
     Refund,
     RefundReceipt,
     RevokeKey,
@@ -282,6 +285,17 @@ async def test_settlement_that_the_database_refuses_is_repeated_after_the_repair
     await wait_until(lambda: "ledger refused an operation" in caplog.text)
     await database.run_sql("UPDATE wallets SET reserved = 10")
     assert [result.status for result in await wait_until(lambda: results)] == ["settled"]
+
+
+@pytest.mark.parametrize("operation_type", [RecordDeletion, CountDeletions])
+async def test_refused_deletion_operation_is_repeated(ledger, monkeypatch, operation_type):
+    monkeypatch.setattr("nobleflow.ledger.client.REFUSAL_RETRY_SECONDS", 0.05)
+    receipt, results = build_reserve(10).receipt, []
+    await ledger.execute(RecordDeletion(receipt))
+    with monkeypatch.context() as patches:
+        patches.setattr(ledger, "_submit", lambda _queue, _operation, callback: callback(OperationError("invalid", "")))
+        ledger.submit_deletion(operation_type(receipt), results.append)
+    assert [result.count for result in await wait_until(lambda: results)] == [1]
 
 
 async def test_idle_client_notices_an_outage_and_learns_every_revocation(database, allocate_port):
