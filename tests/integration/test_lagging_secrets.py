@@ -155,3 +155,19 @@ async def test_leak_that_is_first_reported_at_retire_is_refused(tmp_path: Path) 
     await run_command(*command, "retire")
     for step in ("add", "promote", "retire"):
         await run_command(*command, step, "--leaked")
+
+
+async def test_unread_stream_pays_a_worker_that_renewed_after_its_job_was_stopped(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    await stream.disconnect()
+    await wait_until(lambda: stream.receipt not in worker.jobs, 60)
+    await rotate_signing_secret(probe, "add")
+    await wait_until(lambda: all("secrets reloaded" in router.read_log() for router in probe.cluster.routers))
+    await rotate_signing_secret(probe, "promote")
+    worker._credential = sign_worker_credential(read_secrets(probe.cluster.secrets_file), worker.worker_id)
+    await worker.connect(probe.cluster.routers[1])
+    await rotate_signing_secret(probe, "retire")
+
+    charged = (await wait_until(lambda: find_settled_receipt(probe, stream.receipt))).charged
+    assert await probe.get_earnings(worker.worker_id) == [charged] != [0]

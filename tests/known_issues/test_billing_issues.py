@@ -107,6 +107,20 @@ def test_trace_2_streaming_call_pays_once_if_a_proxy_took_its_first_response():
     assert get_wallet_amounts(cluster) == (190, 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="limits-2: a transport reports a close only by its receipt"
+)
+def test_limits_2_transport_call_that_is_aborted_before_its_response_releases_its_credits():
+    with check_setup():
+        cluster = create_cluster()
+        proxy = cluster.open_stream(api="chat", idempotency_key="key", numbers_attempts=True, answer_length=190)
+        cluster.run_until(lambda: proxy.token_times)
+        proxy.disconnect()  # Its client left before the response arrived, so no report follows.
+        cluster.advance_time(10)
+
+    assert not cluster.ledger.count_open_reservations()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the retry joins the other call's stream")
 def test_open_11_concurrent_identical_calls_get_separate_answers_if_one_is_retried():
     with check_setup():

@@ -280,6 +280,21 @@ def test_requests_of_an_empty_wallet_do_not_count_toward_the_cpu_limit():
     assert count_outcomes(flood) == {"insufficient_balance": 100}
 
 
+def test_key_lookups_of_an_empty_wallet_do_not_count_toward_the_cpu_limit():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("empty", 0)
+    fields = {"router": cluster.routers[0], "wallet_id": "empty", "answer_length": 1}
+    flood = [cluster.open_stream(idempotency_key=f"key-{index}", **fields) for index in range(100)]
+
+    reader_counts = []
+    while not all(client.is_finished for client in flood):
+        cluster.advance_time(0.0005)
+        reader_counts.append(cluster.routers[0].processes[0].core._count_load_readers())
+
+    assert max(reader_counts) < 10
+    assert count_outcomes(flood) == {"insufficient_balance": 100}
+
+
 @pytest.mark.parametrize(("slot_count", "delay_seconds"), [(2, 0), (1, 0.05)])
 def test_many_empty_wallets_that_start_together_do_not_shut_out_another(slot_count, delay_seconds):
     cluster = create_cluster(worker_count=3, slot_count=slot_count)

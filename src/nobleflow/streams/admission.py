@@ -84,6 +84,7 @@ class Admission:
         self._allocator = allocator
         self._check_process = check_process
         self._attach_reader = attach_reader
+        self._lookup_count = 0
         self._precheck = WalletPrecheck(context.ledger, context.clock)
         self._queue = RequestQueue()
         self._window_claims: ExpiringSet[str] = ExpiringSet(_WINDOW_CLAIM_SECONDS)
@@ -102,7 +103,8 @@ class Admission:
             self._queue_request(request, reader)
 
     def count_requests_in_precheck(self) -> int:
-        return self._precheck.request_count
+        """Count those that wait for a read of their wallet or of their key."""
+        return self._precheck.request_count + self._lookup_count
 
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
@@ -297,6 +299,7 @@ class Admission:
             handle_unknown_key()
         else:
             lookup = FindIdempotencyKey(request.wallet_id, request.idempotency_key, request.request_hash)
+            self._lookup_count += 1
             self._context.ledger.reserve(lookup, partial(self._receive_lookup, reader, handle_unknown_key))
 
     def _shed_request(self, request: NewStream, reader: Reader) -> None:
@@ -305,6 +308,7 @@ class Admission:
         self._fail_request(reader, RequestError(code, "the ledger is overloaded"))
 
     def _receive_lookup(self, reader: Reader, handle_unknown_key: Callable[[], None], result: ReserveResult) -> None:
+        self._lookup_count -= 1
         if result.status == "unknown_key":
             handle_unknown_key()
         else:

@@ -76,7 +76,7 @@ class StreamLeader:
         """Set from COMPLETE on."""
         self._paid_amount: int | None = None
         self._reported_epoch = 0
-        """The newest epoch whose job has reported to this leader."""
+        """The newest epoch whose job has reported to this leader. 0 once the slot is lent, which may end the job."""
         self._reported_secrets: tuple[tuple[str, str], ...] = ()
         """The worker id and the secret id of each credential with which a job was restored."""
         self._is_settlement_refused = self._is_payment_withheld = False
@@ -420,6 +420,8 @@ class StreamLeader:
         if caller.record_return():
             self._segment.append_record(Resume(self._stream_index))
             self._context.outbox.request_proposal()
+        if caller.lends_slot:
+            self._reported_epoch = 0
         if caller.lends_slot != had_lent_slot:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if caller.lends_slot else -1)
         is_lent = caller.lends_slot and self.state.has_lent_slot
@@ -467,7 +469,7 @@ class StreamLeader:
         self.advance_handoff(now)
 
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
-        if self._reported_epoch < report.epoch <= self.state.epoch:
+        if self._reported_epoch < report.epoch <= self.state.epoch and not self._caller.lends_slot:
             self._reported_epoch = report.epoch
         if report.secret_id and (entry := (report.worker_id, report.secret_id)) not in self._reported_secrets:
             self._reported_secrets += (entry,)
