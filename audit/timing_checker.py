@@ -264,7 +264,8 @@ class TimingChecker:
                 start_time = self.find_token_time(request.receipt, final, offset - 1) or start_time
             assigned_time = self.get_assignment_time(request.receipt, assignment)
             # A time outside the request is from a wrong clock.
-            window = (start_time, assigned_time if start_time < assigned_time < request.end_time else request.end_time)
+            is_plausible = request.readings[0].start_time < assigned_time < request.end_time
+            window = (start_time, max(start_time, assigned_time) if is_plausible else request.end_time)
             needs_worker = request.behavior == "background" or self.has_attached_reader(request, *window)
             is_excused = self.list_faults(*window) and not needs_worker
             self.require("preemption", is_possible, is_excused, request.receipt, assignment=assignment)

@@ -63,7 +63,8 @@ async def verify_service_during_flood(start_probe, name, request_timeout_seconds
     )
     async with run_flood(probe.cluster, name) as counts:
         new_streams = [probe.create_stream(20) for _ in range(3)]
-        assert [await stream.wait_for_end() for stream in new_streams] == [build_done(20)] * 3
+        async with asyncio.timeout(30):
+            assert [await stream.wait_for_end() for stream in new_streams] == [build_done(20)] * 3
         # A wallet's valid requests are only read later. Every other flood loses connections.
         await wait_until(lambda: counts["closed"] or name == "prompts")
         await open_stream.wait_for_new_tokens(40)
