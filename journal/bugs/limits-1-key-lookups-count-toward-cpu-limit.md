@@ -8,7 +8,10 @@ third of its requests, beside an idle fleet.
 **Cause.** The fix that [test-4](test-4-slack-in-stall-limits.md) led to excluded the requests that wait for a read of
 their wallet. A refused request with a key then waits for a lookup, and counted again.
 
-**Fix.** Requests that wait for a lookup are excluded too.
+**Fix.** Requests that wait for a lookup, or for room in the ledger's window, are excluded too. That queue has its own limit.
+
+**Failed attempt.** Excluding only the lookups passed the test below, but not the tester's script: they fill the window, and
+the next requests queue. Only that script shows the second half.
 
 **Test.** `test_key_lookups_of_an_empty_wallet_do_not_count_toward_the_cpu_limit`.
 

@@ -103,8 +103,8 @@ class Admission:
             self._queue_request(request, reader)
 
     def count_requests_in_precheck(self) -> int:
-        """Count those that wait for a read of their wallet or of their key."""
-        return self._precheck.request_count + self._lookup_count
+        """Count those that wait for a read of their wallet or of their key, or for room in the ledger's window."""
+        return self._precheck.request_count + self._lookup_count + len(self._queue)
 
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)

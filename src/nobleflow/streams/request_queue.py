@@ -30,12 +30,13 @@ class RequestQueue:
     def __init__(self) -> None:
         self._wallet_queues: OrderedDict[str, deque[QueuedRequest]] = OrderedDict()
         """In the order of their turns."""
+        self._request_count = 0
         self._nonempty_since = 0.0
         self._has_seen_outage = False
         self._overloaded_until = -inf
 
-    def __bool__(self) -> bool:
-        return bool(self._wallet_queues)
+    def __len__(self) -> int:
+        return self._request_count
 
     def add_request(self, request: NewStream, reader: Reader, now: float) -> None:
         if not self._wallet_queues:
@@ -44,12 +45,14 @@ class RequestQueue:
             self._wallet_queues[request.wallet_id] = deque()
             self._wallet_queues.move_to_end(request.wallet_id, last=False)
         self._wallet_queues[request.wallet_id].append(QueuedRequest(request, reader, now))
+        self._request_count += 1
 
     def take_request(self) -> QueuedRequest:
         """Wallets take turns. The newest request goes first, because the oldest may time out after its reservation."""
         wallet_id, queue = self._wallet_queues.popitem(last=False)
         if len(queue) > 1:
             self._wallet_queues[wallet_id] = queue
+        self._request_count -= 1
         return queue.pop()
 
     def take_excess_requests(self, outage_seconds: float, now: float) -> list[QueuedRequest]:
@@ -64,4 +67,5 @@ class RequestQueue:
                     self._overloaded_until = now + _OVERLOAD_MEMORY_SECONDS
                 if not queue:
                     del self._wallet_queues[wallet_id]
+        self._request_count -= len(requests)
         return requests
