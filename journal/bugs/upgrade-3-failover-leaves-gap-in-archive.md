@@ -17,3 +17,5 @@ nodes at once, which can corrupt a file or fail for ever.
 **Test.** `test_wal_archive_has_no_gap_after_a_failover` uses the manual's settings.
 
 **Cost.** Each file is written three times. Operators who archive must change two settings at the upgrade.
+
+The test of durability-2 had used `archive_mode=on`, and now uses `always`.

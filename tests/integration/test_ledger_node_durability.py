@@ -88,7 +88,7 @@ async def test_primary_that_resumes_after_its_lease_cannot_take_a_free_lock(star
 
 async def test_former_primary_with_an_old_disk_gets_the_commits_that_it_lacks(start_cluster: ClusterFactory) -> None:
     """With archiving, a shutdown and a recovery in single-user mode write different WAL up to the same position."""
-    cluster, (primary, *_) = await start_ledger(start_cluster, "archive_mode=on", "archive_command=true")
+    cluster, (primary, *_) = await start_ledger(start_cluster, "archive_mode=always", "archive_command=true")
     await cluster.save_snapshot(primary)
     await deposit_credits(cluster, 777)
     psutil.Process(primary.pid).terminate()

@@ -87,7 +87,8 @@ class LoopMonitor:
             "cpu_contention": elapsed.run_queue_seconds,
         }
         remaining_seconds = max(0.0, seconds - sum(causes.values()))
-        causes["hypervisor"] = min(self._measure_steal(), remaining_seconds)
+        # A stopped process waits for no CPU, so the stolen time is that of other processes.
+        causes["hypervisor"] = min(self._measure_steal(), 0.0 if self._was_stopped else remaining_seconds)
         causes["stop_signal" if self._was_stopped else "blocking_call"] = remaining_seconds - causes["hypervisor"]
         cause = max(causes, key=causes.__getitem__)
         self.stall_seconds_by_cause[cause] += seconds

@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from nobleflow.router import loop_monitor
+
 PROGRAM = """
 import asyncio, gc, os, subprocess, sys, time
 from nobleflow.network.event_loop import run_event_loop
@@ -56,3 +58,11 @@ def test_stall_is_logged_with_its_cause_and_stack(cause):
     assert stall["seconds_by_cause"][cause] > 0.25
     assert stall["cause"] in {cause, *HOST_CAUSES} or cause in HOST_CAUSES
     assert any(frame.startswith(f"__main__.cause_{cause}:") for frame in stall["stack"])
+
+
+async def test_stop_is_not_attributed_to_the_stolen_time_of_other_processes(monkeypatch) -> None:
+    monitor = loop_monitor.LoopMonitor()
+    monkeypatch.setattr(monitor, "_measure_steal", lambda: 4.0)
+    monitor._was_stopped = True
+    monitor._log_stall(loop_monitor._Clocks(6.0, 0.0, 0.0, 0.0))
+    assert monitor.stall_seconds_by_cause["stop_signal"] > 5
