@@ -8,7 +8,7 @@ REAL_TIME_TEST_PROCESSES ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : 
 # The tests start hundreds of interpreters, which must not compile the package again each time.
 unexport PYTHONDONTWRITEBYTECODE
 # PYTEST_ARGUMENTS may select no test of one step, for which pytest exits with 5.
-run_pytest = $(BIN)/pytest -m '$(1)' --numprocesses $(2) --dist worksteal --durations 10 \
+run_pytest = $(BIN)/pytest -m '$(1)' --numprocesses $(2) --dist $(3) --durations 10 \
 	$(if $(PYTEST_ARGUMENTS),$(PYTEST_ARGUMENTS) || [ $$? = 5 ])
 FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
 CPP_SOURCES := $(FAST_PATH_SOURCES) $(wildcard tests/simulation/fleet/model/*.h tests/simulation/fleet/model/*.cpp)
@@ -25,10 +25,10 @@ test: test-parallel
 	$(MAKE) test-real-time
 
 test-parallel: install lint
-	$(call run_pytest,not real_time,$(TEST_PROCESSES))
+	$(call run_pytest,not real_time,$(TEST_PROCESSES),worksteal)
 
 test-real-time: .venv/installed-dev
-	$(call run_pytest,real_time,$(REAL_TIME_TEST_PROCESSES))
+	$(call run_pytest,real_time,$(REAL_TIME_TEST_PROCESSES),loadgroup)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check

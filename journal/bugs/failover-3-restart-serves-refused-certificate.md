@@ -29,3 +29,6 @@ Refusing to start would also take the process's journal copies out of service. T
 ## Cost
 
 A change that needs a restart now needs one of the whole router or node. Replaced keys stay in its memory until then.
+
+The first version used `os.memfd_create`, which the deployment guide's Python lacks, so no router started there. The CI's run
+on that Python showed it.

@@ -18,11 +18,13 @@ REAL_TIME_PREFIXES = (
     "admission.streams_without_readers",
     "resources.references_to_large_prompt",
 )
-SCENARIOS = [
-    pytest.param(name, marks=[pytest.mark.real_time] if name.startswith(REAL_TIME_PREFIXES) else [])
-    for name in find_scenarios()
-]
+FLOOD_GROUP = pytest.mark.xdist_group("audit_floods")
+"""A flood saturates several cores, so they run one after another."""
 MAX_KNOWN_FLOOD_STALL_SECONDS = 2
+
+
+def list_marks(name):
+    return [pytest.mark.real_time] * name.startswith(REAL_TIME_PREFIXES) + [FLOOD_GROUP] * name.startswith("floods.")
 
 
 def run_scenario(name, tmp_path):
@@ -44,7 +46,7 @@ def has_only_known_flood_stall(output):
 
 
 @pytest.mark.timeout(SCENARIO_TIMEOUT_SECONDS + 60)
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", [pytest.param(name, marks=list_marks(name)) for name in find_scenarios()])
 def test_scenario_meets_its_expectations(name, tmp_path):
     result = run_scenario(name, tmp_path)
 

@@ -14,7 +14,8 @@ from benchmarks.flood_senders import FLOODS, ROUTER_OPTIONS, build_request
 from tests.integration.probe import ENDLESS, ProbeFactory, build_done
 from tests.support import wait_until
 
-pytestmark = pytest.mark.real_time
+FLOOD_GROUP = pytest.mark.xdist_group("floods")
+pytestmark = [pytest.mark.real_time, FLOOD_GROUP]
 
 
 class SharedCounts:

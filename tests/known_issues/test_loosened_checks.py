@@ -8,7 +8,7 @@ from tests.audit.test_checkers import build_checker, build_replaced_stream, buil
 from tests.audit.test_scenarios import run_scenario
 from tests.integration.conftest import start_probe  # noqa: F401
 from tests.integration.probe import IDLE_TIMEOUT_SECONDS
-from tests.integration.test_floods import send_delayed_request, verify_service_during_flood
+from tests.integration.test_floods import FLOOD_GROUP, send_delayed_request, verify_service_during_flood
 
 
 @pytest.mark.xfail(
@@ -21,6 +21,7 @@ async def test_7_delayed_request_from_the_address_of_a_flood_is_served(start_pro
 
 
 @pytest.mark.real_time
+@FLOOD_GROUP
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="test-7: a new connection waits behind a flood's")
 @pytest.mark.parametrize("name", ["pipelined-requests", "prompts", "short-queries", "unknown-receipts"])
 async def test_7_request_is_answered_within_the_idle_timeout_during_a_flood(start_probe, name):  # noqa: F811
@@ -28,6 +29,7 @@ async def test_7_request_is_answered_within_the_idle_timeout_during_a_flood(star
 
 
 @pytest.mark.real_time
+@FLOOD_GROUP
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="test-4: read batches take 60 ms during the startup")
 def test_4_flood_stalls_streams_by_at_most_half_a_second(tmp_path):
     result = run_scenario("floods.many_headers", tmp_path)

@@ -5,9 +5,22 @@ import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import Self
 
 import msgspec
+
+_MEMORY_DIRECTORY = "/dev/shm"
+"""The Python of conda-forge has no `os.memfd_create`."""
+
+
+@contextlib.contextmanager
+def open_copy(content: bytes) -> Iterator[str]:
+    """Yield the path of an unlinked file in memory, because the `ssl` module accepts only paths."""
+    with TemporaryFile(dir=_MEMORY_DIRECTORY) as file:
+        path = f"/proc/self/fd/{file.fileno()}"
+        Path(path).write_bytes(content)
+        yield path
 
 
 class AcceptedFiles:
@@ -18,7 +31,8 @@ class AcceptedFiles:
 
     @classmethod
     def create_empty(cls) -> Self:
-        descriptor = os.memfd_create("accepted-files")
+        with TemporaryFile(dir=_MEMORY_DIRECTORY) as file:
+            descriptor = os.dup(file.fileno())
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
         return cls(descriptor)
 
@@ -31,12 +45,7 @@ class AcceptedFiles:
     def open_copies(self) -> Iterator[dict[str, str]]:
         """Yield, by the path of each accepted file, the path of a copy in memory."""
         with contextlib.ExitStack() as stack:
-            copy_paths = {}
-            for path, content in self._read_contents().items():
-                stack.callback(os.close, descriptor := os.memfd_create("accepted-file"))
-                copy_paths[path] = f"/proc/self/fd/{descriptor}"
-                Path(copy_paths[path]).write_bytes(content)
-            yield copy_paths
+            yield {path: stack.enter_context(open_copy(content)) for path, content in self._read_contents().items()}
 
     def _read_contents(self) -> dict[str, bytes]:
         for line in reversed(os.pread(self.descriptor, os.fstat(self.descriptor).st_size, 0).splitlines()):

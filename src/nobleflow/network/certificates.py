@@ -8,12 +8,11 @@ from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from fnmatch import fnmatchcase
 from pathlib import Path
-from tempfile import TemporaryFile
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from nobleflow.network.accepted_files import AcceptedFiles
+from nobleflow.network.accepted_files import AcceptedFiles, open_copy
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
@@ -157,12 +156,9 @@ class CertificateInstaller:
         return install_certificate
 
     def _load_contents(self, context: ssl.SSLContext, contents: list[bytes]) -> None:
-        """The `ssl` module accepts only paths, so it gets those of two unlinked files in memory."""
+        certificate, key = contents or (b"", b"")
         try:
-            with TemporaryFile(dir="/dev/shm") as cert_copy, TemporaryFile(dir="/dev/shm") as key_copy:
-                cert_path, key_path = (Path(f"/proc/self/fd/{file.fileno()}") for file in (cert_copy, key_copy))
-                for path, content in zip((cert_path, key_path), contents, strict=False):
-                    path.write_bytes(content)
+            with open_copy(certificate) as cert_path, open_copy(key) as key_path:
                 context.load_cert_chain(cert_path, key_path)
         except OSError as error:
             files = f"tls_cert_file={self._cert_file} with tls_key_file={self._key_file}"
