@@ -125,6 +125,36 @@ def test_holders_that_are_cut_off_while_another_is_down_serve_no_deleted_stream(
         assert query_stream(cluster, router, kept) is None
 
 
+@pytest.mark.parametrize("is_ledger_available", [True, False])
+def test_two_connected_holders_serve_no_stream_that_the_third_deleted_with_a_new_holder(is_ledger_available):
+    cluster, deleted, kept = store_two_streams(4)
+    deleting, *isolated_routers = holders = list_holder_routers(cluster, deleted)
+    [non_holder] = (router for router in cluster.routers if router not in holders)
+    for router in isolated_routers:
+        cluster.isolate_router(router, [deleting, non_holder])
+    cluster.advance_time(20)
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    if not is_ledger_available:
+        cluster.ledger.outage_started_at = cluster.events.now
+
+    for router in isolated_routers:
+        assert query_stream(cluster, router, deleted) == ("not_found" if is_ledger_available else "unavailable")
+        assert query_stream(cluster, router, kept) == (None if is_ledger_available else "unavailable")
+
+
+@pytest.mark.parametrize("lost_role", ["one holder", "two non-holders"])
+def test_lost_routers_that_cannot_confirm_a_deletion_do_not_make_reads_depend_on_the_ledger(lost_role):
+    cluster, _, kept = store_two_streams(5)
+    holders = list_holder_routers(cluster, kept)
+    non_holders = [router for router in cluster.routers if router not in holders]
+    for router in holders[2:] if lost_role == "one holder" else non_holders:
+        cluster.lose_router(router)
+    cluster.advance_time(20)
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    assert query_stream(cluster, holders[0], kept) is None
+
+
 @pytest.mark.parametrize("fault", ["restart of all", "crash of one"])
 def test_retired_holder_does_not_make_reads_depend_on_the_ledger(fault):
     cluster, _, kept = store_two_streams(4)

@@ -135,6 +135,26 @@ def test_healthy_cluster_stops_without_a_timeout():
         stop_gracefully(cluster, router)
 
 
+@pytest.mark.parametrize("leader_delay_seconds", [0, 0.2, 0.5, 1])
+def test_simultaneous_stop_of_all_routers_awaits_no_restart(leader_delay_seconds):
+    cluster, client, (leader, *followers) = start_stream(3)
+    client.disconnect()
+    for router in followers:
+        router.processes[0].core.start_drain()
+    cluster.advance_time(leader_delay_seconds)
+    leader.processes[0].core.start_drain()
+    start_time = cluster.events.now
+    cluster.run_until(lambda: sum(map(can_exit, followers)) == 2, step_seconds=0.02)
+    for router in followers:
+        router.kill()
+    stop_gracefully(cluster, leader)
+
+    assert cluster.events.now - start_time < 3
+    for router in cluster.routers:
+        router.start()
+    assert_resumption(cluster, client, leader)
+
+
 @pytest.mark.parametrize("is_opener_restarted", [False, True])
 def test_new_segment_does_not_count_on_a_router_that_has_long_been_down(is_opener_restarted):
     cluster, _, opener, follower = start_stream_on_two_routers()

@@ -6,6 +6,9 @@ them has lost its disk. The copy is then suspended until another intact holder, 
 An old disk looks intact, and two silent holders may run beyond a partition. So a copy is stale after a start, and
 whenever holders on two routers are silent. It stays so until they, or one that is not stale, have answered. Its reads
 meanwhile ask the ledger, which records every deletion.
+
+One silent holder can give a copy to any other silent router, and confirm a deletion with it. So reads also ask the
+ledger while a holder and another router are silent.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -35,6 +38,7 @@ class ErasureRecovery:
         clock: Clock,
         list_alive_peers: Callable[[], Iterable[ProcessId]],
         is_peer_retired: Callable[[ProcessId], bool],
+        list_dead_peers: Callable[[], Iterable[ProcessId]],
     ) -> None:
         self._context = context
         self._store = store
@@ -42,6 +46,7 @@ class ErasureRecovery:
         self._clock = clock
         self._list_alive_peers = list_alive_peers
         self._is_peer_retired = is_peer_retired
+        self._list_dead_peers = list_dead_peers
         self._unverified_ids = store.catalog.unverified_ids
         self._awaited_ids = {key: set(self._list_peers(key)) for key in (*replicas, *store.catalog.markers)}
         """For each segment whose deletions this process may have missed, the holders that have not answered since."""
@@ -73,7 +78,15 @@ class ErasureRecovery:
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         self._detect_stall()
         retired_ids = self._store.catalog.retired_ids
-        return any(includes_retired or key not in retired_ids for key in self._stale_ids.get(segment_id, ()))
+        if any(includes_retired or key not in retired_ids for key in self._stale_ids.get(segment_id, ())):
+            return True
+        holder_ids = [
+            key for key in self._list_silent_holders(segment_id) if includes_retired or key not in retired_ids
+        ]
+        if not holder_ids:
+            return False
+        dead_ids = (key for key in self._list_dead_peers() if includes_retired or not self._is_peer_retired(key))
+        return count_routers((*holder_ids, *dead_ids)) > 1
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""

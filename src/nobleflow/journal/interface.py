@@ -123,8 +123,12 @@ class JournalPort(Protocol):
     def is_repairing(self) -> bool:
         """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
 
-    def would_restart_lose_quorum(self, draining_ids: set[ProcessId]) -> bool:
-        """Return whether one voter of a segment is absent, and the other drains or has not recovered from a drain."""
+    def would_restart_lose_quorum(self, draining_ids: set[ProcessId], overlapping_ids: set[ProcessId]) -> bool:
+        """Return whether one voter of a segment is absent, and the other drains or has not recovered from a drain.
+
+        `overlapping_ids` drained at the same time as this process and have not restarted. If both followers are among
+        them and have resigned, the cluster is shutting down, and no restart is expected.
+        """
 
     def list_election_peers(self) -> set[ProcessId]:
         """Return the other members of the leaderless segments in which a restart would weaken this process's vote."""

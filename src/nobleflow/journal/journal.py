@@ -64,6 +64,7 @@ class Journal:
         get_timeout_factor: Callable[[], float] = lambda: 1.0,
         list_neighbors: Callable[[], Iterable[ProcessId]] | None = None,
         is_peer_retired: Callable[[ProcessId], bool] = lambda _: False,
+        list_dead_peers: Callable[[], Iterable[ProcessId]] = tuple,
     ) -> None:
         """Scan the disk. No callback runs yet. Raises OSError, or FormatVersionError for files of another release.
 
@@ -101,7 +102,9 @@ class Journal:
         self._snapshot_sender = SnapshotSender(context, store)
         self._snapshot_receiver = SnapshotReceiver(context, self._replicas, store, self._anti_entropy, self._compactor)
         list_all_peers = partial(list_alive_peers, ())
-        self._erasure_recovery = ErasureRecovery(context, store, self._replicas, clock, list_all_peers, is_peer_retired)
+        self._erasure_recovery = ErasureRecovery(
+            context, store, self._replicas, clock, list_all_peers, is_peer_retired, list_dead_peers
+        )
         self._inventory = InventoryExchange(context, store, self._replicas, list_neighbors or list_all_peers)
         self._dispatcher = MessageDispatcher(
             context,
@@ -337,12 +340,14 @@ class Journal:
             if not replica.has_resigned
         )
 
-    def would_restart_lose_quorum(self, draining_ids: set[ProcessId]) -> bool:
+    def would_restart_lose_quorum(self, draining_ids: set[ProcessId], overlapping_ids: set[ProcessId]) -> bool:
         for replica in self._replicas.values():
             serving_count, leadership = replica.count_serving_members(), replica.leadership
             if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT or replica.has_resigned:
                 continue
-            is_peer_stopped = leadership is not None and serving_count == 1 and leadership.count_resigned_followers()
+            resigned_count = leadership.count_resigned_followers() if leadership is not None else 0
+            is_shutdown = resigned_count > 1 and overlapping_ids.issuperset(replica.peer_ids)
+            is_peer_stopped = serving_count == 1 and resigned_count > 0 and not is_shutdown
             if is_peer_stopped or len(draining_ids.intersection(replica.peer_ids)) == 1:
                 return True
         return False

@@ -194,6 +194,7 @@ class RouterCore:
             get_timeout_factor=lambda: self._congestion.timeout_factor,
             list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
             is_peer_retired=lambda key: (peer := membership.get_peer(key)) is not None and peer.is_retired,
+            list_dead_peers=lambda: [peer.info.process_id for peer in membership.list_peers() if not peer.is_alive],
         )
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)

@@ -51,6 +51,8 @@ class Drain:
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
+        self._overlapping_ids: set[ProcessId] = set()
+        """The peers that were alive and draining during this drain, and have not restarted since."""
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
@@ -70,6 +72,11 @@ class Drain:
         return is_complete and not self._table.journal.has_unconfirmed_resignation()
 
     def advance(self, now: float) -> None:
+        for peer in self._reachability.list_remote_peers():
+            if peer.load.is_draining:
+                self._overlapping_ids.add(peer.info.process_id)
+            else:
+                self._overlapping_ids.discard(peer.info.process_id)
         if self._is_needed_by_segment():
             self._needed_until = max(self._needed_until, now + _SETTLING_SECONDS)
         self._is_needed = now < self._needed_until
@@ -119,7 +126,7 @@ class Drain:
         draining_ids = {
             peer.info.process_id for peer in self._reachability.list_remote_peers() if peer.load.is_draining
         }
-        return self._table.journal.would_restart_lose_quorum(draining_ids)
+        return self._table.journal.would_restart_lose_quorum(draining_ids, self._overlapping_ids)
 
     def _has_remaining_router(self) -> bool:
         return not all(
