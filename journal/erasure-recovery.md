@@ -30,6 +30,9 @@ after a restart or a stall, and whenever holders on two routers are silent, form
 have answered, or a member that is not stale. Meanwhile the holder asks the ledger before each read, and erases what the
 ledger lists. The record is a row of `fences`, so the schema is unchanged.
 
+One silent holder can give a copy to another silent router, and confirm a deletion with it. So a holder also asks the
+ledger for as long as one other holder and any other known router are silent.
+
 A holder that `nobleflow drain` has retired never answers. The catalog lists those. If only their answers are missing, the
 holder still asks the ledger, but serves without it during an outage.
 
@@ -41,6 +44,7 @@ holder still asks the ledger, but serves without it during an outage.
 
 ## What remains
 - During an outage of the ledger, a deletion is missed if each holder that stored it was retired or has an old disk.
-- A dead holder that is not retired keeps the others stale after they all restart, so their reads need the ledger.
+- A dead holder that is not retired keeps the others stale after one restarts, so their reads need the ledger (erasures-3).
+- Two connected holders miss a deletion that the third confirms with a router unknown to them (erasures-1).
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

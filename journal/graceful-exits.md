@@ -13,6 +13,8 @@ member without a leader waits for one. The limit is `drain_timeout_seconds`, aft
 
 A member that is recovering and has no leader waits only 10 s: its segment may be stranded already.
 
+A leader whose followers have both resigned waits 10 s for a restart, unless both were draining during its own drain.
+
 ## Withdrawing a resignation
 If the resignation is lost, the leader steps down, and needs that member's vote. The member therefore grants that leader's
 pre-votes, and withdraws when it asks for a vote in a later term, which proves that it holds no resignation. A pre-vote

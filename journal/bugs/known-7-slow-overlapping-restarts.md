@@ -21,7 +21,8 @@ once both followers had resigned: a restart of 2 s stranded the streams. It now 
 
 ## Other attempts, and limits
 Partly fixed. After that timeout the streams still wait for the third router. If the third was itself stopped gracefully,
-the overlap looks like a shutdown of the cluster, and the limit stays 10 s with exit code 0.
+the overlap looks like a shutdown of the cluster, and the limit stays 10 s with exit code 0. If all three drain at once, the
+leader does not wait (erasures-2).
 
 Records of a clean stop on both disks would remove both limits, but are unsafe as they stand: a member that cannot write may
 vote, restart, and show its record again, while the other returns from a backup. Refusing such votes would stop segments
