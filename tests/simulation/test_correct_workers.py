@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import Hello
+from nobleflow.scheduling.workers.history import WorkerHistory
 from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -222,3 +223,12 @@ def test_job_without_a_quorum_does_not_keep_its_worker_moving():
         cluster.advance_time(1)
         assert other_client.end == ("stop", 5)
     assert len(worker.dial_times) == dial_count
+
+
+def test_guest_is_not_sent_back_to_a_router_that_still_counts_its_last_search():
+    host_history, target_history, search_durations = WorkerHistory(), WorkerHistory(), []
+    for now in range(600):
+        if host_history.allows_guest_move(now):
+            host_history.record_guest_move(now)
+            search_durations.append(target_history.record_search("receipt", -1, now + 1))
+    assert len(search_durations) > 1 and not any(search_durations)

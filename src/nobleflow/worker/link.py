@@ -122,7 +122,7 @@ class RouterLink:
         self._timers = timers
         self._random = random
         self._spares = SpareKeeper(directory, dialer, timers, random)
-        self._refusals = RefusalTracker()
+        self._refusals = RefusalTracker(was_welcomed=directory.was_welcomed)
         self._has_new_credential = False
         """The current connection proves nothing about it."""
         self._current: _Channel | None = None

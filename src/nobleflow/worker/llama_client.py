@@ -63,6 +63,7 @@ class ServerProperties(Struct):
     chat_template: str
     media_marker: str = ""
     """Random in each run of the server, so it reveals a restart between two polls."""
+    is_sleeping: bool = False
 
     @property
     def context_tokens(self) -> int:
@@ -146,7 +147,10 @@ class LlamaClient:
         await self._session.close()
 
     async def get_properties(self) -> ServerProperties:
-        return await self._send_request("/props", None, ServerProperties)
+        """A sleep changes no property. Its replies do not count, because the server tokenizes nothing meanwhile."""
+        properties = await self._send_request("/props", None, ServerProperties)
+        self.reply_count -= properties.is_sleeping
+        return msgspec.structs.replace(properties, is_sleeping=False)
 
     async def tokenize_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
         """A call cannot be cancelled, and its time can grow quadratically. So a long prompt is first counted in pieces.

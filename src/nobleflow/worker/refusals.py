@@ -10,12 +10,12 @@ REFUSAL_TIMEOUT_SECONDS = 300.0
 
 
 class RefusalTracker:
-    def __init__(self) -> None:
+    def __init__(self, *, was_welcomed: bool) -> None:
         self._refusing_urls: set[str] = set()
         self._failed_urls: set[str] = set()
         self._refusal_count = 0
         self._first_refusal_at = inf
-        self._was_welcomed = False
+        self._was_welcomed = was_welcomed
 
     def record_welcome(self) -> None:
         self._refusing_urls.clear()

@@ -25,12 +25,15 @@ class RouterDirectory:
         self._former_urls: list[str] = []
         """No longer advertised, and tried last. A router that has just started may not know its peers yet."""
         self._untried_urls: list[str] = []
+        self.was_welcomed = False
+        """By any router, also before a pause."""
 
     @property
     def urls(self) -> Sequence[str]:
         return self._urls
 
     def set_advertised_urls(self, urls: list[str]) -> None:
+        self.was_welcomed = True
         known_urls, allowed_urls = self._urls + self._former_urls, filter(self._is_allowed, urls)
         self._urls = list(dict.fromkeys([*map(self._respell_url, allowed_urls), *self._configured_urls]))
         self._former_urls = [url for url in known_urls if url not in self._urls][:MAX_FORMER_URLS]

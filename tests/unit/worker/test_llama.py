@@ -306,6 +306,16 @@ async def test_job_of_a_hung_server_is_reported_neither_as_preparing_nor_as_harm
     assert not router.list_frames(Preparing) and not router.list_frames(Refused)
 
 
+async def test_job_of_a_server_that_reloads_its_model_is_not_reported_as_harmful(router, server):
+    server.properties, server.blocked_paths = server.properties | {"is_sleeping": True}, {"/apply-template"}
+    router.prepare("a", request=REQUEST)
+    await wait_until(lambda: server.last_blocked_path == "/apply-template")
+
+    router.time.advance(5)
+
+    assert not router.list_frames(Refused)
+
+
 async def test_job_that_blocks_a_responsive_server_is_reported_as_preparing_and_then_as_harmful(router, server):
     server.blocked_paths = {"/tokenize"}
     router.prepare("a", request=REQUEST)

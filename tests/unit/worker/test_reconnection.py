@@ -22,6 +22,7 @@ from nobleflow.protocol.worker import (
 from nobleflow.worker.agent import UNASSIGNED_JOB_TIMEOUT_SECONDS
 from nobleflow.worker.link import ATTEMPT_INTERVAL_SECONDS, MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
 from nobleflow.worker.refusals import REFUSAL_TIMEOUT_SECONDS
+from nobleflow.worker.routers import RouterDirectory
 from tests.unit.worker.support import ROUTER_URLS, FakeWorker
 
 
@@ -234,6 +235,14 @@ def test_unreachable_router_delays_the_exit_of_a_refused_worker_only_until_the_t
     worker.connect().disconnect()
     refuse_attempts(worker, ROUTER_URLS[1:], REFUSAL_TIMEOUT_SECONDS + 60)
     assert worker.rejections == ["revoked"]
+
+
+def test_agent_after_a_pause_waits_for_an_unreachable_router():
+    directory = RouterDirectory(ROUTER_URLS, uses_discovery=True, random=Random(1))
+    FakeWorker(directory=directory).connect()
+    worker = FakeWorker(directory=directory)
+    refuse_attempts(worker, ROUTER_URLS[1:], 60)
+    assert not worker.rejections
 
 
 @pytest.mark.parametrize("seed", range(100))

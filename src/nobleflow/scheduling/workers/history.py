@@ -27,8 +27,8 @@ _MAX_QUARANTINE_SECONDS = 300.0
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
 _SEARCH_MEMORY_SECONDS = 60.0
-_GUEST_MOVE_MEMORY_SECONDS = 60.0
-_MAX_GUEST_MOVE_DOUBLINGS = 5
+_GUEST_MOVE_INTERVAL_SECONDS = 2 * _SEARCH_MEMORY_SECONDS
+"""A target that remembers the last visit would add up the searches, and then keep the worker."""
 MIN_IDLE_CONNECTION_SECONDS = 30.0
 
 
@@ -49,9 +49,8 @@ class WorkerHistory:
     """The exponent of the next quarantine's length."""
     quarantined_until: float = -inf
     quarantine_cause: str = ""
-    guest_move_count: int = 0
-    """The recent attempts to send it to a router with its model."""
     guest_moved_at: float = -inf
+    """The last attempt to send it to a router with its model."""
     searches: dict[str, tuple[float, float]] = field(default_factory=dict)
     """By receipt, the first and the last time at which a job's search for its leader called for a move."""
 
@@ -83,12 +82,11 @@ class WorkerHistory:
         return now - started_at
 
     def record_guest_move(self, now: float) -> None:
-        is_recent = now - self.guest_moved_at < _GUEST_MOVE_MEMORY_SECONDS
-        self.guest_move_count, self.guest_moved_at = self.guest_move_count + 1 if is_recent else 1, now
+        self.guest_moved_at = now
 
     def allows_guest_move(self, now: float) -> bool:
         """The worker may be unable to reach the target, or be sent back because the target cannot reach a leader."""
-        return now - self.guest_moved_at >= 1 << min(self.guest_move_count, _MAX_GUEST_MOVE_DOUBLINGS)
+        return now - self.guest_moved_at >= _GUEST_MOVE_INTERVAL_SECONDS
 
     def decay_recent_jobs(self, factor: float) -> None:
         self.recent_job_count *= factor
