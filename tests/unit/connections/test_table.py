@@ -109,6 +109,8 @@ async def test_slow_reader_gets_partial_writes_in_order_and_then_the_close(serve
 async def test_client_that_reads_nothing_is_not_read_until_it_does(server):
     reader, writer, protocol = await server.connect_client()
     protocol.connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+    # The kernel would otherwise grow this buffer, at times until it holds the whole echo.
+    writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 500_000)
     server.table.is_startup_delayed = lambda: True  # For short batches.
     writer.transport.pause_reading()
     writer.write(data := Random(1).randbytes(4 << 20))
