@@ -9,7 +9,7 @@ import os, sys, threading, traceback
 def report_call(name, target):
     if isinstance(target, int):
         target = os.readlink(f"/proc/self/fd/{target}")
-    is_file = not str(target).startswith(("/proc/", "/dev/shm"))
+    is_file = not str(target).startswith(("/proc/", "/memfd:"))
     if threading.current_thread() is threading.main_thread() and is_file:
         callers = [frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe())]
         os.write(2, f"file access: {name} {target} {callers[1:12]}\\n".encode())

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.network import accepted_files
 from nobleflow.protocol.credentials import compute_secret_id
 from tests.unit.router.test_secrets_sync import BASE, NEW, OLD, compare_files
 
@@ -28,11 +27,3 @@ async def test_accounts_1_worker_of_a_retired_secret_earns_nothing_under_a_new_l
 
     # The leader has only the ASSIGN record, and no report from the worker's job.
     assert revocations.is_payee_revoked(assignment, is_secret_confirmed=False)
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="release-1: the accepted certificates are kept in /dev/shm")
-def test_release_1_router_starts_without_a_writable_shared_memory_directory(monkeypatch):
-    monkeypatch.setattr(accepted_files, "_MEMORY_DIRECTORY", "/proc")
-
-    with accepted_files.AcceptedFiles.create_empty().open_copies() as copy_paths:
-        assert copy_paths == {}

@@ -1,23 +1,30 @@
 """The certificate files that were last accepted, which a supervisor keeps for the processes that it restarts."""
 
 import contextlib
+import ctypes
 import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from tempfile import TemporaryFile
 from typing import Self
 
 import msgspec
 
-_MEMORY_DIRECTORY = "/dev/shm"
-"""The Python of conda-forge has no `os.memfd_create`."""
+_MFD_CLOEXEC = 1
+
+
+def _create_memory_file() -> int:
+    """Return its descriptor. The Python of conda-forge has no `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"certificates", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "memfd_create")
+    return descriptor
 
 
 @contextlib.contextmanager
 def open_copy(content: bytes) -> Iterator[str]:
     """Yield the path of an unlinked file in memory, because the `ssl` module accepts only paths."""
-    with TemporaryFile(dir=_MEMORY_DIRECTORY) as file:
+    with os.fdopen(_create_memory_file(), "rb") as file:
         path = f"/proc/self/fd/{file.fileno()}"
         Path(path).write_bytes(content)
         yield path
@@ -31,8 +38,7 @@ class AcceptedFiles:
 
     @classmethod
     def create_empty(cls) -> Self:
-        with TemporaryFile(dir=_MEMORY_DIRECTORY) as file:
-            descriptor = os.dup(file.fileno())
+        descriptor = _create_memory_file()
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
         return cls(descriptor)
 

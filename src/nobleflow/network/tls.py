@@ -40,6 +40,12 @@ def create_operator_context(ca_file: str | Path | None) -> ssl.SSLContext:
     return context
 
 
+def use_standard_tls_engine(context: ssl.SSLContext) -> ssl.SSLContext:
+    """Return `context`. aiofastnet's own engine writes each peer's certificate to a temporary file, which can fail."""
+    context._aiofastnet_force_fallback_ssl = True  # type: ignore[attr-defined]
+    return context
+
+
 def verify_own_certificate(server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str) -> None:
     """Run a handshake in memory, so that a node whose peers would refuse its certificate does not start."""
     if reason := find_handshake_error(server_context, client_context, host):

@@ -19,7 +19,12 @@ from nobleflow.network.certificates import (
 )
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import read_secrets
-from nobleflow.network.tls import create_client_context, create_server_context, verify_own_certificate
+from nobleflow.network.tls import (
+    create_client_context,
+    create_server_context,
+    use_standard_tls_engine,
+    verify_own_certificate,
+)
 from nobleflow.protocol.credentials import Secrets
 from nobleflow.router.config import RouterConfig
 
@@ -102,7 +107,7 @@ def _load_certificates(config: RouterConfig, secrets: Secrets, copy_paths: Mappi
     cert_file, key_file, ca_file, public_cert_file, public_key_file = paths
     server_context = create_server_context(cert_file, key_file)
     public_cert_file, public_key_file = public_cert_file or cert_file, public_key_file or key_file
-    client_context = create_client_context(ca_file) if ca_file else None
+    client_context = use_standard_tls_engine(create_client_context(ca_file)) if ca_file else None
     if server_context and client_context:
         verify_own_certificate(server_context, client_context, config.get_advertise_host())
     return Security(

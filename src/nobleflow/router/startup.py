@@ -2,7 +2,6 @@
 
 import logging
 import os
-import tempfile
 from functools import partial
 
 from nobleflow.dataplane.kernels.cache import write_errors
@@ -33,8 +32,6 @@ def run_router(config: RouterConfig) -> int:
         logger.warning("environment variable is not a router setting", extra={"variable": variable})
     if write_errors:
         logger.warning("compiled code is not cached; set XDG_CACHE_HOME", extra={"reason": str(write_errors[0])})
-    # aiofastnet writes each peer's certificate to a temporary file, on the event loop. No disk may delay or fail that.
-    os.environ["TMPDIR"], tempfile.tempdir = "/dev/shm", None
     configure_server_process()
     load_security(config)
     accepted_files = AcceptedFiles.create_empty()

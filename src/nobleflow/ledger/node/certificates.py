@@ -18,6 +18,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from nobleflow.network.tls import use_standard_tls_engine
+
 COMMON_NAME = "nobleflow-ledger-node"
 
 # A certificate is valid for as long as its secret is listed, whatever the clocks say.
@@ -46,7 +48,7 @@ class TlsFiles:
         context = ssl.create_default_context(purpose, cafile=self.authorities)
         context.load_cert_chain(self.certificate, self.key)
         context.verify_mode = ssl.CERT_REQUIRED
-        return context
+        return use_standard_tls_engine(context)
 
     def get_libpq_options(self) -> dict[str, str]:
         """The host name is not verified, because Patroni connects to a loopback address as "localhost"."""
