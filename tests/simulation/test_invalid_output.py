@@ -154,6 +154,21 @@ def test_answer_ends_with_the_context_and_its_worker_is_paid(worker_count, kills
     assert client.end == ("length", 40) and not list_quarantined_ids(cluster)
 
 
+@pytest.mark.parametrize("liar_index", [0, 1])
+def test_one_understated_prompt_does_not_replace_a_worker_that_filled_the_context(liar_index):
+    cluster = create_small_context_cluster(3)
+    for worker in cluster.workers:
+        worker.behavior = [Misreport(Accepted, "prompt_token_count", 4056)]
+    client = cluster.open_stream(answer_length=100, has_messages=True, prompt_length=2000)
+    cluster.run_until(lambda: client.token_ids)
+    writer = cluster.get_assigned_worker(client)
+    liar = [worker for worker in cluster.workers if worker is not writer][liar_index]
+    liar.behavior = [Misreport(Accepted, "prompt_token_count", 2000)]
+
+    assert settle_stream(cluster, client) == {writer.worker_id: 40}
+    assert client.end == ("length", 40) and not list_quarantined_ids(cluster)
+
+
 def write_control_tokens(worker):
     worker.generator._generate_tokens = lambda _, token_count: [CONTROL_TOKEN_ID] * token_count
 

@@ -37,6 +37,7 @@ _BLOCKED_GRACE_SECONDS = 30.0
 """How long a BLOCKED stream waits for its primary when no other worker is free, plus the slowest prefill."""
 _LOSS_FENCE_FACTOR = 0.9
 """While the fleet loses workers, a silent one is less likely to return."""
+_REFUTING_WORKER_COUNT = 2
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
 _MAX_REFUND_SECONDS = 2.0
@@ -373,7 +374,7 @@ class Handoff:
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
         candidates.review_jobs(now, decodes_early=decodes_early)
-        if successor := self._select_successor(rule.fence, now):
+        if not self._awaits_prompt_count(now) and (successor := self._select_successor(rule.fence, now)):
             return self._promote_candidate(successor, state, now)
         if end := self._find_agreed_end(state, now):
             return end
@@ -556,7 +557,7 @@ class Handoff:
             return None
         if attempts.is_harm_confirmed or attempts.is_empty_output_confirmed(is_search_exhausted=False):
             return None
-        if len(jobs) < attempts.count_parallel_jobs():
+        if len(jobs) < max(attempts.count_parallel_jobs(), _REFUTING_WORKER_COUNT * self._has_full_context_claim):
             return SlotQuery(priority)
         if self._is_token_late(now):
             # A worker can gain time by claiming to be slow. Whole seconds keep the query unchanged between ticks.
@@ -579,8 +580,17 @@ class Handoff:
             or any(report.prompt_token_count >= token_count for report in reports)
             or (
                 candidates.is_search_exhausted(now)
+                and not candidates.list_responsive_jobs(now)
                 and token_count <= len(stream.request.generation_request) + stream.next_offset
             )
+        )
+
+    def _awaits_prompt_count(self, now: float) -> bool:
+        """A worker that understates the prompt would get the primary's pay, so a second must agree if one is free."""
+        return (
+            self._has_full_context_claim
+            and sum(job.is_accepted for job in self._candidates.jobs) < _REFUTING_WORKER_COUNT
+            and not self._candidates.is_search_exhausted(now)
         )
 
     def _find_agreed_end(self, state: State, now: float) -> EndStream | None:
