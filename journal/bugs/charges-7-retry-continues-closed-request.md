@@ -15,6 +15,9 @@ two runs apart.
 **Failed attempts and rejected options.** Judging by the time since the close was considered. An SDK's first retry comes
 within 0.5 s, but a slow connection delays it, so that would only exchange some double charges for wrong answers.
 
+A tester (a model) proposed a 409 instead. It would fail the retry of every call that overlaps an identical one, as
+[known-1](known-1-retry-of-a-refused-request.md) explains.
+
 **Test.** `test_charges_7_retry_of_a_lost_answer_pays_once_if_an_identical_request_has_just_closed`, expected to fail.
 
 **Cost.** None.

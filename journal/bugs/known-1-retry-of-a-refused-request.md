@@ -39,6 +39,10 @@ lose the stream of a running identical call. `X-Should-Retry: false` on every re
 into an error of the application. A broadcast costs a message to every process for each refusal, and may take longer
 than the SDK's first backoff of 0.4 s.
 
+A tester (a model) challenged the argument: a third response, 409 with `X-Should-Retry: false` and the receipt, is wrong in
+neither history. That is true, and was not built. Every lost response would become a charge and an exception, which breaks
+the released promise that a retry gets the answer that it paid for. No response keeps both promises.
+
 ## Test
 
 `tests/simulation/test_sdk_calls.py`: `test_retry_of_a_refused_request_gets_its_own_answer_at_any_router`.

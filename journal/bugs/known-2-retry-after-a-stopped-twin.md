@@ -1,7 +1,5 @@
 # known-2: an SDK call was charged twice if an identical request was stopped while it ran
 
-Status: open
-
 ## Found by
 
 known-2, independent tester of the known and suspected bugs (a model).
@@ -21,8 +19,9 @@ A router that sends a whole answer to a keyless call records its receipt and the
 [refusals](known-1-retry-of-a-refused-request.md). A retry that finds the key's stream cut short returns that answer, if
 the cut stream was created before the answer was complete.
 
-If the identical request is still open, the retry joins it, and both answers are charged. The routers cannot tell that
-from the retry of the identical request itself.
+It does the same if the key's stream is open, another client is reading it, and two identical calls have arrived within
+the SDKs' timeout of 10 minutes. An SDK closes an attempt before it retries, so that reader is the other call.
+[charges-7](charges-7-retry-continues-closed-request.md) is the case that remains.
 
 ## Other attempts and options
 
@@ -30,20 +29,22 @@ Considered and not built: Letting a cancelled stream give the key back needs no 
 would then get any identical answer of the last hour. Rebinding the key at each settlement would send the retry of a
 running call to another call's answer.
 
+The case of an open identical request was first left open as impossible, because a call's own half-open attempt looks like
+another reader. But such an attempt acknowledges nothing, so it is free, and leaving it is safe. Only a proxy acknowledges
+for it, which is why the rule needs a second call.
+
 The first version recorded every end that had tokens. An existing test showed that a cancelled end must not count.
 
 ## Test
 
-`tests/simulation/test_sdk_calls.py`: `test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stopped`.
+`tests/simulation/test_sdk_calls.py`: `test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stopped`, and the
+three tests after it.
 
 ## Cost
 
 Three small messages for each non-streaming keyless answer. CPU was not measured. Of two identical calls that overlap,
 one whose router dies may now get the other's answer for free instead of a new one.
 
-## What remains
-
-A retry that joins an open identical request pays for both answers.
-
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_known_2_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_after_it`.
+A call that repeats a recent one, and retries while its first attempt still looks open, now starts again instead of
+continuing. That needs a second reservation for a few seconds. Behind a proxy that has not noticed the loss when the first
+answer is complete, both are charged, as in [trace-2](trace-2-retry-behind-proxy-pays-twice.md).

@@ -23,6 +23,10 @@ the stream only after the client has acknowledged it without a reset.
 A retry could note that its first attempt is missing, and that attempt could then join the retry's stream. But if the
 first attempt never arrives, the next deliberate repeat would get the old answer.
 
+A tester (a model) showed that the rest is not impossible. A router could answer a keyless `background` attempt with a 307,
+which only a client that is still there follows. It was tried on a mock and rejected: with an application's own HTTP client,
+the Python SDK follows no redirect and raises, so every such call would fail.
+
 ## Test
 
 `test_background_attempt_that_arrives_after_its_retry_starts_no_stream` in `tests/simulation/test_sdk_calls.py`.

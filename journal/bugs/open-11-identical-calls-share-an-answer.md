@@ -12,12 +12,19 @@ In the simulator, two identical calls overlap, and the first loses its connectio
 
 Both have the same derived key, which names the later stream.
 
-## Why it is not fixed
+## Fix
 
-A retry of either call has the same bytes, and its first connection may still look open. The shipped transport or an
-`Idempotency-Key` avoids it. [known-2](known-2-retry-after-a-stopped-twin.md) has the double charge.
+A retry leaves a stream that another call is reading. [known-2](known-2-retry-after-a-stopped-twin.md) has the rule and
+its cost.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_open_11_concurrent_identical_calls_get_separate_answers_if_one_is_retried`.
+`test_concurrent_identical_calls_get_separate_answers_if_one_is_retried` in `tests/simulation/test_sdk_calls.py`.
+
+## What remains
+
+Once the other call has ended, the retry has the same bytes as that call's would have after a lost response. It gets that
+answer, for free. A `background` stream never has a reader that would tell. [known-1](known-1-retry-of-a-refused-request.md)
+says why such a retry is not refused.
+
+Expected to fail: `test_open_11_retry_gets_its_own_answer_if_an_identical_call_has_just_ended`.

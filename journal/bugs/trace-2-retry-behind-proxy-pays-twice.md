@@ -17,6 +17,9 @@ cancelled.
 **Failed attempts and rejected options.** Refunding the cancelled stream at a retry would make answers free for any
 client that sets the retry header. Returning that stream would give the call a cut answer.
 
+A tester (a model) proposed to start the retry's stream from the cancelled stream's tokens, and to charge only new ones. That
+was not built: in the other history, Regenerate would continue the answer that its user had stopped.
+
 **Test.** `test_trace_2_streaming_call_pays_once_if_a_proxy_took_its_first_response`, expected to fail.
 
 **Cost.** None.

@@ -34,25 +34,6 @@ def test_known_1_retry_gets_its_own_answer_if_its_first_attempt_reached_no_route
     assert call.receipt != earlier_call.receipt
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-2: the retry joins the identical request")
-def test_known_2_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_after_it():
-    with check_setup():
-        cluster = create_cluster()
-        call = cluster.open_stream(answer_length=100, **SDK_CALL)
-        cluster.advance_time(4)
-        identical_call = cluster.send_request(call.request)
-        cluster.run_until(lambda: call.end)
-
-        call.receipt = call.end = None  # The response is lost.
-        call.connect()
-        cluster.advance_time(1)
-        assert not identical_call.is_finished
-        identical_call.disconnect()
-        cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
-
-    assert get_wallet_amounts(cluster) == (100, 0)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="charges-7: the retry continues the closed request")
 def test_charges_7_retry_of_a_lost_answer_pays_once_if_an_identical_request_has_just_closed():
     with check_setup():
@@ -121,19 +102,18 @@ def test_limits_2_transport_call_that_is_aborted_before_its_response_releases_it
     assert not cluster.ledger.count_open_reservations()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the retry joins the other call's stream")
-def test_open_11_concurrent_identical_calls_get_separate_answers_if_one_is_retried():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the other call's response may have been lost")
+def test_open_11_retry_gets_its_own_answer_if_an_identical_call_has_just_ended():
     with check_setup():
         cluster = create_cluster()
-        first_call = cluster.open_stream(answer_length=100, **SDK_CALL)
-        cluster.advance_time(1)
+        first_call = cluster.open_stream(answer_length=20, **SDK_CALL)
+        cluster.advance_time(0.1)
         second_call = cluster.send_request(first_call.request)
-        cluster.advance_time(1)
-
         first_call.disconnect()
-        cluster.advance_time(0.4)
+        cluster.run_until(lambda: second_call.end)
+
         first_call.connect()
-        cluster.run_until(lambda: first_call.end and second_call.end)
+        cluster.run_until(lambda: first_call.end)
 
     assert first_call.receipt != second_call.receipt
 

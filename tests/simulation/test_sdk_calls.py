@@ -66,6 +66,57 @@ def test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stop
     assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (200, 0))
 
 
+def test_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_after_it():
+    cluster = create_cluster()
+    call = cluster.open_stream(answer_length=100, is_sdk=True, **WHOLE_ANSWER)
+    cluster.advance_time(4)
+    identical_call = cluster.send_request(call.request)
+    cluster.run_until(lambda: call.end)
+
+    lost_receipt, call.receipt, call.end = call.receipt, None, None
+    call.connect()
+    cluster.advance_time(1)
+    assert not identical_call.is_finished
+    identical_call.disconnect()
+    cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
+
+    assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (100, 0))
+
+
+@pytest.mark.parametrize("retried_index", [0, 1])
+def test_concurrent_identical_calls_get_separate_answers_if_one_is_retried(retried_index):
+    cluster = create_cluster()
+    calls = [cluster.open_stream(answer_length=100, is_sdk=True, **WHOLE_ANSWER)]
+    cluster.advance_time(1)
+    calls.append(cluster.send_request(calls[0].request))
+    cluster.advance_time(1)
+
+    calls[retried_index].disconnect()
+    cluster.advance_time(0.4)
+    calls[retried_index].connect()
+    cluster.run_until(lambda: all(call.end for call in calls) and not cluster.ledger.count_open_reservations())
+
+    assert calls[0].receipt != calls[1].receipt
+    assert get_wallet_amounts(cluster) == (200, 0)
+
+
+@pytest.mark.parametrize("earlier_call_count", [0, 1])
+def test_retry_beside_its_own_half_open_attempt_pays_once(earlier_call_count):
+    cluster = create_cluster()
+    call = cluster.open_stream(answer_length=40, is_sdk=True, **WHOLE_ANSWER)
+    if earlier_call_count:
+        cluster.advance_time(5)
+        call = cluster.send_request(call.request)
+    cluster.advance_time(0.5)
+
+    call.disconnect(is_half_open=True)
+    cluster.advance_time(0.4)
+    call.connect()
+    cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
+
+    assert get_wallet_amounts(cluster) == (40 * (earlier_call_count + 1), 0)
+
+
 @pytest.mark.parametrize("is_half_open", [False, True])
 def test_background_attempt_that_arrives_after_its_retry_starts_no_stream(is_half_open):
     cluster = create_cluster()

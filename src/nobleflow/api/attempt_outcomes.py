@@ -31,6 +31,8 @@ class AttemptOutcomes(Struct, array_like=True, gc=False, frozen=True):
     completed_receipt: str | None = None
     """The last whole answer that was charged. Its response may have been lost."""
     completed_at: float = 0.0
+    previous_call_at: float = 0.0
+    """The arrival of the call before the latest."""
 
 
 class ChangeOutcomes(Struct, array_like=True, tag=True):
@@ -83,7 +85,11 @@ class OutcomeDirectory:
                 self._pending_reads.pop(call_id, None)
         results = [AttemptOutcomes(), *(answer.result() for answer in answers)]
         completion = max(results, key=lambda result: result.completed_at)
-        return replace(completion, first_attempt_at=max(result.first_attempt_at for result in results))
+        return replace(
+            completion,
+            first_attempt_at=max(result.first_attempt_at for result in results),
+            previous_call_at=max(result.previous_call_at for result in results),
+        )
 
     def receive_message(self, sender_id: ProcessId, message: OutcomeMessage) -> None:
         if isinstance(message, ChangeOutcomes):
@@ -96,8 +102,13 @@ class OutcomeDirectory:
 
     def _apply_change(self, key: str, change: AttemptOutcomes) -> None:
         outcomes = self._entries.pop(key, AttemptOutcomes())
-        completion = change if change.completed_receipt else outcomes
-        self._entries[key] = replace(completion, first_attempt_at=change.first_attempt_at or outcomes.first_attempt_at)
+        if change.completed_receipt:
+            outcomes = replace(outcomes, completed_receipt=change.completed_receipt, completed_at=change.completed_at)
+        else:
+            outcomes = replace(
+                outcomes, first_attempt_at=change.first_attempt_at, previous_call_at=outcomes.first_attempt_at
+            )
+        self._entries[key] = outcomes
         if len(self._entries) > _MAX_KEY_COUNT:
             self._entries.popitem(last=False)
 

@@ -29,9 +29,10 @@ from nobleflow.api.sinks import (
 from nobleflow.api.validation import find_accepted_stream, get_idempotency_key, parse_offset
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
+from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamSummary
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
+_SDK_TIMEOUT_SECONDS = 600.0
 _CLOCK_ERROR_SECONDS = 0.5
 """Between two routers' estimates of the ledger's clock, each of which lags by its latency."""
 
@@ -119,6 +120,11 @@ class CallAttempt:
         )
         return _get_arrival_time(info) < outcomes.first_attempt_at < self._received_at and not has_overlapped
 
+    def _is_read_by_other_call(self, summary: StreamSummary) -> bool:
+        """An SDK closes an attempt before it retries. Without another call, the reader is a half-open attempt."""
+        previous_call_at = self._previous_outcomes.previous_call_at
+        return summary.has_reader and previous_call_at > max(0.0, self._received_at - _SDK_TIMEOUT_SECONDS)
+
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
         request, outcomes = self._request, self._previous_outcomes
@@ -128,12 +134,12 @@ class CallAttempt:
             summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
             if summary.end and self._is_of_earlier_call(sink.info):
                 return None
-            if summary.end is None or not _is_cut_short(summary.end):
+            if not (_is_cut_short(summary.end) if summary.end else self._is_read_by_other_call(summary)):
                 return sink.info.receipt
             # A generated key belongs to one call. A derived key may name an identical request that was cancelled.
-            if summary.end.is_requested and self._retry_count is None:
+            if summary.end and summary.end.is_requested and self._retry_count is None:
                 return sink.info.receipt
-            # An identical request took the key over while the call ran, and was then stopped.
+            # An identical request took the key over while the call ran.
             has_overlapped = _get_arrival_time(sink.info) + _CLOCK_ERROR_SECONDS < outcomes.completed_at
             if outcomes.completed_receipt and has_overlapped:
                 await query_stream(request, outcomes.completed_receipt, self._wallet_id)
