@@ -12,16 +12,17 @@ Both followers returned on empty disks, as the runbook advises. The stream got 5
 Since the fix of consensus-1, two new disks ignore each other.
 
 ## Fix
-If all members run and one has its copy, `segment force-close` lets the other two recover from it, and the streams continue.
-It first asks every live process for a later generation, as before.
+None. For a while, `segment force-close` let the streams continue from the only copy. That replaced delivered tokens if the
+copy lagged ([force-close-1](force-close-1-lagging-copy-replaces-tokens.md)), so it was removed.
 
 ## Other attempts, and limits
-Partly fixed: it cannot be automatic. To the three members, it is the same as consensus-1 during a partition, with a leader
+A recovery cannot be automatic either. To the three members, it is the same as consensus-1 during a partition, with a leader
 that missed its replacement. Asking all known routers does not help, because the present members may have joined after that
 leader was cut off.
 
 ## Test
-`tests/integration/test_router_removal.py`: `test_streams_continue_from_the_only_copy_once_it_is_confirmed`.
+`tests/integration/test_router_removal.py`:
+`test_force_close_beside_two_empty_disks_keeps_and_charges_the_tokens_of_the_only_copy`.
 
 ## Cost
 Release 0.3.0 needed no command in this case.

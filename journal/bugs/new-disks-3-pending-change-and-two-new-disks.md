@@ -17,7 +17,7 @@ new disks, and ignore each other's reports.
 ## Why it is not fixed
 
 It is [the case in which no safe system advances](../new-disks.md#the-same-after-an-election). As in
-[history-3](history-3-two-empty-disks.md), an operator must confirm the surviving copy.
+[history-3](history-3-two-empty-disks.md), an operator must close the segment by force.
 
 ## Test
 

@@ -68,7 +68,7 @@ async def test_new_process_joins_through_its_sibling_if_no_seed_runs(start_clust
     await run_json_command(cluster, "status")
 
 
-async def test_streams_continue_from_the_only_copy_once_it_is_confirmed(start_probe):
+async def test_force_close_beside_two_empty_disks_keeps_and_charges_the_tokens_of_the_only_copy(start_probe):
     probe = await start_probe(worker_count=2)
     cluster, stream = probe.cluster, await probe.start_stream(ENDLESS)
     _, *followers = await list_replicas(probe, stream)
@@ -77,9 +77,36 @@ async def test_streams_continue_from_the_only_copy_once_it_is_confirmed(start_pr
         await cluster.restart(router, disk="empty")
     await cluster.wait_until_ready(followers)
 
-    assert (await run_json_command(cluster, "segment", "force-close", stream.receipt, "--force"))[
-        "outcome"
-    ] == "resumed"
-    await stream.wait_for_new_tokens()
-    await probe.cancel_stream(stream)
+    result = await run_json_command(cluster, "segment", "force-close", stream.receipt, "--force")
+    assert result["outcome"] == "closing"
+    assert (await stream.wait_for_end())["reason"] == "journal_lost"
+    await probe.wait_for_segment_phase(stream, "closed")
     await probe.verify_streams(stream)
+
+
+async def test_force_close_with_a_lagging_copy_replaces_no_delivered_token(start_probe):
+    probe = await start_probe(worker_count=0)
+    cluster, first_worker = probe.cluster, await probe.add_scripted_worker()
+    first_worker.offset_limit = 20
+    stream = probe.create_stream(100)
+    await wait_until(lambda: len(stream.token_ids) == 20)
+    *lost_routers, lagging = await list_replicas(probe, stream)
+    await cluster.kill([lagging])
+    first_worker.offset_limit = 40
+    await wait_until(lambda: len(stream.token_ids) == 40)
+    await stream.disconnect()
+    await cluster.kill(lost_routers)
+    await first_worker.close_connection()
+    await cluster.restart(lagging)
+    for router in lost_routers:
+        await cluster.restart(router, disk="empty")
+    await cluster.wait_until_ready(cluster.routers)
+    await probe.add_scripted_worker(lagging)  # Its token ids differ from those of `first_worker`.
+
+    await run_json_command(cluster, "segment", "force-close", stream.receipt, "--force")
+    replay = probe.resume_stream(stream.receipt)
+    end = await replay.wait_for_end()
+    assert replay.token_ids[: len(stream.token_ids)] == stream.token_ids[: len(replay.token_ids)]
+    assert end["reason"] == "journal_lost" and end["token_count"] < len(stream.token_ids)
+    await probe.wait_for_segment_phase(stream, "closed")
+    await probe.verify_streams(replay)

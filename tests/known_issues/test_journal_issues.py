@@ -8,7 +8,7 @@ from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_deletions_in_the_ledger import list_holder_routers, query_stream, store_two_streams
-from tests.simulation.test_graceful_exits import assert_resumption, can_exit, stop_gracefully
+from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
 from tests.simulation.test_journal_identities import Scenario
@@ -179,27 +179,3 @@ def test_erasures_3_reads_need_no_ledger_after_a_restart_beside_a_replaced_holde
         error_code = query_stream(cluster, survivor, kept)
 
     assert error_code is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasures-4: draining members transfer to each other")
-def test_erasures_4_two_draining_members_transfer_the_leadership_to_the_third():
-    with check_setup():
-        cluster, first_client, _ = start_stream(5)
-        for _ in range(4):
-            cluster.add_worker(decode_tokens_per_second=10)
-        cluster.advance_time(2)
-        clients = [cluster.open_stream(router=router, answer_length=900, max_tokens=900) for router in cluster.routers]
-        cluster.run_until(lambda: all(client.receipt for client in clients))
-        for client in (first_client, *clients):
-            client.disconnect()
-        # Among equally advanced followers, a transfer selects the highest process id.
-        remaining = min(cluster.routers, key=lambda router: router.processes[0].info.process_id)
-        draining_routers = [router for router in cluster.routers if router is not remaining]
-        deadline = cluster.events.now + 30
-        while draining_routers and cluster.events.now < deadline:
-            for router in list(filter(can_exit, draining_routers)):
-                cluster.events.schedule(0.1, router.kill)
-                draining_routers.remove(router)
-            cluster.advance_time(0.02)
-
-    assert not draining_routers

@@ -180,3 +180,25 @@ def test_extra_process_does_not_keep_a_lost_router_as_a_voter():
     cluster.lose_router(lost)
     cluster.advance_time(35)
     assert get_generation(cluster, client) == 1
+
+
+def test_two_draining_members_transfer_the_leadership_to_the_third():
+    cluster, first_client, _ = start_stream(5)
+    for _ in range(4):
+        cluster.add_worker(decode_tokens_per_second=10)
+    cluster.advance_time(2)
+    clients = [cluster.open_stream(router=router, answer_length=900, max_tokens=900) for router in cluster.routers]
+    cluster.run_until(lambda: all(client.receipt for client in clients))
+    for client in (first_client, *clients):
+        client.disconnect()
+    # Among equally advanced followers, a transfer selects the highest process id.
+    remaining = min(cluster.routers, key=lambda router: router.processes[0].info.process_id)
+    draining_routers = [router for router in cluster.routers if router is not remaining]
+    deadline = cluster.events.now + 30
+    while draining_routers and cluster.events.now < deadline:
+        for router in list(filter(can_exit, draining_routers)):
+            cluster.events.schedule(0.1, router.kill)
+            draining_routers.remove(router)
+        cluster.advance_time(0.02)
+
+    assert not draining_routers

@@ -108,7 +108,7 @@ class SegmentReport(Struct):
 
 class ForceCloseResult(Struct):
     segment_id: str
-    outcome: Literal["closing", "released", "already_closed", "resumed"]
+    outcome: Literal["closing", "released", "already_closed"]
     released_reservation_count: int = 0
 
 

@@ -1,6 +1,6 @@
 """What the journal offers to the stream layer, and what it asks of it. Entries and archive items are opaque."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -78,8 +78,8 @@ class JournalPort(Protocol):
     def close_segment(self, segment_id: SegmentId) -> None:
         """Append the last entry. Each member that applies it makes its archive durable and drops the log."""
 
-    def transfer_leadership(self, segment_id: SegmentId) -> None:
-        """Hand the segment to a caught-up follower, if there is one. Repeat the call until `stop_leading`."""
+    def transfer_leadership(self, segment_id: SegmentId, excluded_ids: Collection[ProcessId] = ()) -> None:
+        """Hand the segment to a caught-up follower outside `excluded_ids`, if any. Repeat until `stop_leading`."""
 
     def force_leadership(self, segment_id: SegmentId) -> None:
         """Lead with the local copy and commit without a quorum, which loses the entries that this copy lacks.

@@ -1,7 +1,7 @@
 """The journal of one router process: routes calls, messages and timeouts to the segments that it is a member of."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from random import Random
 from typing import get_args
@@ -156,9 +156,8 @@ class Journal:
             leadership.is_closing = True
             leadership.append_entry(EntryKind.CLOSE)
 
-    def transfer_leadership(self, segment_id: SegmentId) -> None:
-        self._get_leadership(segment_id).is_transfer_requested = True
-        self._context.request_flush()
+    def transfer_leadership(self, segment_id: SegmentId, excluded_ids: Collection[ProcessId] = ()) -> None:
+        self._get_leadership(segment_id).request_transfer(excluded_ids)
 
     def resign(self) -> None:
         self._context.clock.advance_time()
@@ -221,15 +220,6 @@ class Journal:
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Serve the local copy without the deletions that only unreachable holders may have."""
         self._erasure_recovery.accept_copy(segment_id)
-
-    def has_new_disk(self, segment_id: SegmentId) -> bool:
-        return segment_id in self._replicas and self._replicas[segment_id].log.has_new_disk
-
-    def accept_new_disk(self, segment_id: SegmentId) -> None:
-        """Recover beside another new disk. The operator vouches that the segment has not moved to other members."""
-        if self.has_new_disk(segment_id):
-            self._replicas[segment_id].log.write_disk_recovery()
-            self._context.request_flush()
 
     def has_closed_archive(self, segment_id: SegmentId) -> bool:
         return self._store.get_phase(segment_id) == "closed"

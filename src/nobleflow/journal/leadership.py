@@ -1,7 +1,7 @@
 """A leader's state for one term: replication, the commit rule, CheckQuorum and leadership transfer."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from math import inf
 from typing import TYPE_CHECKING
@@ -68,7 +68,8 @@ class Leadership:
         """The observer learns that this process leads when this entry is applied. None while it knows."""
         self.proposed_configuration: VoterConfiguration | None = None
         self.is_closing = False
-        self.is_transfer_requested = False
+        self._is_transfer_requested = False
+        self._excluded_successor_ids: Collection[ProcessId] = ()
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
@@ -136,6 +137,10 @@ class Leadership:
 
     def request_confirmation(self, callback: Callable[[], None]) -> None:
         self._confirmations.append((self._log.last_index + 1, callback))
+        self._context.request_flush()
+
+    def request_transfer(self, excluded_ids: Collection[ProcessId]) -> None:
+        self._is_transfer_requested, self._excluded_successor_ids = True, excluded_ids
         self._context.request_flush()
 
     def run_confirmations(self) -> None:
@@ -247,7 +252,7 @@ class Leadership:
             if entries:
                 self._send_append(peer_id, progress, entries)
             unacknowledged_bytes[peer_id] = other_bytes + window_bytes
-        if self.is_transfer_requested:
+        if self._is_transfer_requested:
             self._transfer_leadership()
 
     def send_heartbeats(self, min_silence_seconds: float = 0.0) -> None:
@@ -270,7 +275,7 @@ class Leadership:
         elif self._context.storage.get_unhealthy_seconds() >= UNHEALTHY_LEADER_SECONDS:
             # This member's vote may not become durable, so the election needs both followers.
             has_voters = sum(progress.can_commit for progress in self._followers.values()) == REPLICA_COUNT - 1
-            self.is_transfer_requested |= has_voters and self.count_serving_members() > 1
+            self._is_transfer_requested |= has_voters and self.count_serving_members() > 1
             self._context.request_flush()
 
     def get_replicated_index(self) -> int:
@@ -371,11 +376,12 @@ class Leadership:
 
     def _transfer_leadership(self) -> None:
         """Step down in favor of a follower that has been sent the whole log."""
-        self.is_transfer_requested = False
-        has_healthy_follower = self.count_serving_members() > 1
+        followers = {key: value for key, value in self._followers.items() if key not in self._excluded_successor_ids}
+        self._is_transfer_requested, self._excluded_successor_ids = False, ()
+        has_healthy_follower = any(progress.is_serving for progress in followers.values())
         candidates = [
             (progress.counted_index, peer_id)
-            for peer_id, progress in self._followers.items()
+            for peer_id, progress in followers.items()
             if (progress.is_serving if has_healthy_follower else progress.can_commit)
             and not progress.is_probing
             and progress.next_index > self._log.last_index

@@ -85,9 +85,10 @@ class Drain:
             # If no other router takes new streams until this one is back, the drain must be short.
             has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
             is_urgent = not has_serving_peer or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
+            draining_ids = self._list_draining_peers()  # They would transfer the leadership back.
             for segment in self._table.list_led_segments():
                 if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
-                    self._table.journal.transfer_leadership(segment.segment_id)
+                    self._table.journal.transfer_leadership(segment.segment_id, draining_ids)
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
             self._registry.move_workers(_MOVES_PER_TICK, now)
             self._move_readers(now)
@@ -123,10 +124,10 @@ class Drain:
         """With a third member absent, the other one must be back, or the two must have removed the third."""
         if self._elapsed_seconds >= _PEER_RESTART_SECONDS:
             return False
-        draining_ids = {
-            peer.info.process_id for peer in self._reachability.list_remote_peers() if peer.load.is_draining
-        }
-        return self._table.journal.would_restart_lose_quorum(draining_ids, self._overlapping_ids)
+        return self._table.journal.would_restart_lose_quorum(self._list_draining_peers(), self._overlapping_ids)
+
+    def _list_draining_peers(self) -> set[ProcessId]:
+        return {peer.info.process_id for peer in self._reachability.list_remote_peers() if peer.load.is_draining}
 
     def _has_remaining_router(self) -> bool:
         return not all(

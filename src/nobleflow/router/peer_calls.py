@@ -37,10 +37,6 @@ class ForceCloseSegment(Struct, tag=True):
     segment_id: SegmentId
 
 
-class AcceptNewDisk(Struct, tag=True):
-    segment_id: SegmentId
-
-
 class GetInventory(Struct, tag=True):
     serials: SerialSet
 
@@ -93,7 +89,6 @@ Request = (
     | StartDrain
     | InspectSegment
     | ForceCloseSegment
-    | AcceptNewDisk
     | GetInventory
     | StoreTombstones
 )

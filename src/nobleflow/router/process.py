@@ -44,7 +44,6 @@ from nobleflow.router.huge_pages import maintain_huge_pages
 from nobleflow.router.ledger_progress import read_progress, store_progress
 from nobleflow.router.loop_monitor import LoopMonitor
 from nobleflow.router.peer_calls import (
-    AcceptNewDisk,
     Answer,
     ForceCloseSegment,
     GetInventory,
@@ -362,13 +361,11 @@ class RouterProcess:
             self._core.force_close_segment(request.segment_id)
         if isinstance(request, ForceCloseSegment):
             journal.accept_copy(request.segment_id)
-        if isinstance(request, AcceptNewDisk):
-            journal.accept_new_disk(request.segment_id)
         if isinstance(request, GetInventory):
             return describe_inventory(journal, request.serials)
         if isinstance(request, StoreTombstones):
             journal.add_tombstones(request.tombstones)
-        if isinstance(request, InspectSegment | ForceCloseSegment | AcceptNewDisk):
+        if isinstance(request, InspectSegment | ForceCloseSegment):
             return describe_copy(journal, request.segment_id)
         if isinstance(request, StartDrain) and not self._drain_requested.is_set():
             self._drain_requested.set()

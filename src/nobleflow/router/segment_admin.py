@@ -23,7 +23,6 @@ from nobleflow.protocol.identifiers import (
 )
 from nobleflow.protocol.ledger import ListReceipts, ReleaseSegment
 from nobleflow.router.peer_calls import (
-    AcceptNewDisk,
     ForceCloseSegment,
     GetInventory,
     GetStatus,
@@ -107,13 +106,6 @@ class SegmentAdminApi:
         }:
             message = f"router_ids={sorted(silent_router_ids)} are running and did not answer; nothing was changed"
             raise RequestError("unavailable", message)
-        new_disk_ids = [member_id for member_id, copy in copies.items() if copy.has_new_disk]
-        has_surviving_log = any(copy.log_position and not copy.has_new_disk for copy in copies.values())
-        can_elect = copies == members and all(copy.can_write for copy in copies.values())
-        if can_elect and has_surviving_log and len(new_disk_ids) > 1:
-            if None in await self._caller.call_processes(new_disk_ids, AcceptNewDisk(segment_id)):
-                raise RequestError("unavailable", "a member with a new disk did not answer")
-            return ForceCloseResult(segment_id.hex(), "resumed")
         return await self._close_with_copies(segment_id, copies)
 
     async def _close_with_copies(self, segment_id: SegmentId, copies: dict[ProcessId, SegmentCopy]) -> ForceCloseResult:

@@ -38,8 +38,6 @@ class SegmentCopy(Struct, tag=True):
     leader_id: ProcessId | None = None
     has_archive: bool = False
     """It has all items of the closed segment, even if it does not serve them yet."""
-    has_new_disk: bool = False
-    """It has lost its copy of the open segment, and has not recovered."""
 
     def is_forced_leader(self) -> bool:
         """A leader's log ends with an entry of its own term."""
@@ -65,7 +63,6 @@ def describe_copy(journal: Journal, segment_id: SegmentId) -> SegmentCopy:
         holder_ids=list(journal.list_holders(segment_id)),
         leader_id=journal.get_leader(segment_id),
         has_archive=journal.has_closed_archive(segment_id),
-        has_new_disk=journal.has_new_disk(segment_id),
     )
 
 
