@@ -7,7 +7,7 @@ from nobleflow.journal.config import JournalConfig
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
-from tests.simulation.test_deletions_in_the_ledger import list_holder_routers, query_stream, store_two_streams
+from tests.simulation.test_deletions_in_the_ledger import query_stream, store_two_streams
 from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
@@ -162,20 +162,3 @@ def test_erasures_1_deletion_with_a_router_that_joined_during_a_partition_holds_
         error_code = query_stream(cluster, isolated_routers[0], deleted)
 
     assert error_code == "not_found"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasures-3: all copies await a dead holder's answer")
-def test_erasures_3_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder():
-    with check_setup():
-        cluster, _, kept = store_two_streams(4)
-        survivor, restarted, lost = list_holder_routers(cluster, kept)
-        cluster.lose_router(lost)
-        cluster.advance_time(20)
-        stop_gracefully(cluster, restarted)
-        cluster.advance_time(1)
-        restarted.start()
-        cluster.advance_time(10)
-        cluster.ledger.outage_started_at = cluster.events.now
-        error_code = query_stream(cluster, survivor, kept)
-
-    assert error_code is None

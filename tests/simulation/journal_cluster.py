@@ -124,6 +124,9 @@ class Node:
     def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
         pass
 
+    def fetch_deletions(self, segment_id: bytes, callback: object) -> None:
+        """There is no ledger, so `callback` never runs."""
+
     def fetch_dependencies(self) -> int:
         return 0
 

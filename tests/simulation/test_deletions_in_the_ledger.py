@@ -1,11 +1,15 @@
 """A holder that may have missed a deletion asks the ledger before it serves a stream."""
 
+from functools import partial
+
 import pytest
 
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.test_graceful_exits import stop_gracefully
 
 
 def query_stream(cluster, router, client, *, deletes=False):
@@ -195,3 +199,83 @@ def test_holder_that_is_cut_off_from_peers_and_ledger_serves_nothing():
     cluster.ledger.outage_started_at = cluster.events.now
 
     assert query_stream(cluster, cluster.routers[0], kept) == "unavailable"
+
+
+def test_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder():
+    cluster, _, kept = store_two_streams(4)
+    survivor, restarted, lost = list_holder_routers(cluster, kept)
+    cluster.lose_router(lost)
+    cluster.advance_time(20)
+    stop_gracefully(cluster, restarted)
+    cluster.advance_time(1)
+    restarted.start()
+    cluster.advance_time(10)
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    assert query_stream(cluster, survivor, kept) is None
+
+
+def restore_backup_beyond_partition(cluster, restored, backup, isolated):
+    restored.kill()
+    restored.disks[0] = backup
+    cluster.network.blocked_links.clear()
+    cluster.isolate_router(isolated)
+    restored.start()
+    cluster.advance_time(10)
+
+
+def delete_stream_beyond_partition(cluster, client):
+    """Afterwards, only the first router has the deletion, and it is isolated."""
+    deleting, restored, absent = cluster.routers
+    cluster.isolate_router(absent)
+    cluster.advance_time(5)
+    backup = restored.disks[0].copy()
+    assert query_stream(cluster, deleting, client, deletes=True) == "not_found"
+    restore_backup_beyond_partition(cluster, restored, backup, deleting)
+
+
+def test_holders_that_missed_a_deletion_fetch_it_before_an_outage_of_the_ledger():
+    cluster, deleted, kept = store_two_streams()
+    delete_stream_beyond_partition(cluster, deleted)
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    for router in cluster.routers[1:]:
+        assert query_stream(cluster, router, deleted) == "not_found"
+        assert query_stream(cluster, router, kept) is None
+
+
+def test_list_of_deletions_from_before_a_partition_does_not_end_the_staleness(monkeypatch):
+    cluster, deleted, _ = store_two_streams()
+    deleting, restored, absent = cluster.routers
+    delayed_replies = []
+
+    def delay_reply(link, operation, callback):
+        if link._machine is absent.processes[0].machine:
+            delayed_replies.append(partial(callback, cluster.ledger.apply_operation(operation)))
+
+    monkeypatch.setattr(LedgerLink, "list_deletions", delay_reply)
+    for router in cluster.routers:
+        router.kill()
+    absent.start()
+    restored.start()
+    cluster.run_until(lambda: delayed_replies)
+    deleting.start()
+    delete_stream_beyond_partition(cluster, deleted)
+    for deliver_reply in delayed_replies:
+        deliver_reply()
+
+    assert query_stream(cluster, absent, deleted) == "not_found"
+
+
+def test_deletion_is_not_confirmed_with_the_report_of_a_holder_that_has_since_lost_it():
+    cluster, deleted, _ = store_two_streams()
+    deleting, restored, absent = cluster.routers
+    cluster.isolate_router(absent)
+    cluster.advance_time(5)
+    backup = restored.disks[0].copy()
+    # As in a request that fails before the ledger has recorded it.
+    cluster.run_until(lambda: deleting.processes[0].core.journal.delete_archive_item(*parse_receipt(deleted.receipt)))
+    restore_backup_beyond_partition(cluster, restored, backup, deleting)
+
+    is_confirmed = query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    assert not (is_confirmed and query_stream(cluster, absent, deleted) is None)

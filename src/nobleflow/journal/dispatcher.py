@@ -16,6 +16,7 @@ from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
     Append,
     ConfigurationNotice,
+    DeletionCheck,
     ErasureQuery,
     ErasureReply,
     Heartbeat,
@@ -119,6 +120,8 @@ class MessageDispatcher:
                 self._queue_transfer_message(sender, message)
             case ItemsErased():
                 self._eraser.receive_erasures(sender, message)
+            case DeletionCheck():
+                self._eraser.receive_check(sender, message)
 
     def _exchange_configurations(self) -> None:
         """Tell former members where a segment went, and ask others about segments that may have gone on elsewhere."""

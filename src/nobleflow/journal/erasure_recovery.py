@@ -5,18 +5,20 @@ them has lost its disk. The copy is then suspended until another intact holder, 
 
 An old disk looks intact, and two silent holders may run beyond a partition. So a copy is stale after a start, and
 whenever holders on two routers are silent. It stays so until they, or one that is not stale, have answered. Its reads
-meanwhile ask the ledger, which records every deletion.
+meanwhile ask the ledger, which records every deletion. Once only one router's holders are silent, the ledger's list of
+the segment's deletions replaces their answers.
 
 One silent holder can give a copy to any other silent router, and confirm a deletion with it. So reads also ask the
 ledger while a holder and another router are silent.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from math import inf
 
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.erasures import CopyTrust
+from nobleflow.journal.erasures import CopyTrust, Erasures, build_bitmap
 from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.clock import Clock
@@ -27,6 +29,9 @@ MIN_STALL_SECONDS = 2.0
 """After a longer stall, the peers may have reset their links and dropped an announcement."""
 RECENTLY_ALIVE_SECONDS = 5.0
 """Peers that fall silent within this time of each other are awaited, so a lost disk among them suspends the copy."""
+FETCH_DELAY_SECONDS = 3.0
+"""After a change of the live peers. Those that start together answer each other sooner, without the ledger."""
+MAX_PENDING_FETCHES = 32
 
 
 class ErasureRecovery:
@@ -52,6 +57,9 @@ class ErasureRecovery:
         """For each segment whose deletions this process may have missed, the holders that have not answered since."""
         self._stale_ids = {key: set(context.list_other_holders(key)) for key in self._awaited_ids}
         """The same, but former members count, and the answer of a stale holder does not stand for the others."""
+        self._pending_fetches: dict[SegmentId, bool] = {}
+        """For each segment whose deletions the ledger is listing, whether that list will end the staleness."""
+        self._fetch_time = inf
         self._alive_ids: set[ProcessId] = set()
         self._failure_times: dict[ProcessId, float] = {}
         self._checked_at = clock.monotonic()
@@ -72,6 +80,8 @@ class ErasureRecovery:
             self._stale_ids = {key: value for key, value in self._stale_ids.items() if self._has_copy(key)}
             stale_ids = (key for key, peer_ids in self._stale_ids.items() if not peer_ids.isdisjoint(self._alive_ids))
             self._send_queries(dict.fromkeys((*self._awaited_ids, *stale_ids)))
+            if self._context.clock.now >= self._fetch_time:
+                self._fetch_deletions()
         else:
             self._send_queries(new_ids)
 
@@ -128,6 +138,25 @@ class ErasureRecovery:
                 self._check_loss(sender, segment_id, trust)
                 awaited_ids.discard(sender)
 
+    def _fetch_deletions(self) -> None:
+        for segment_id, peer_ids in self._stale_ids.items():
+            if len(self._pending_fetches) >= MAX_PENDING_FETCHES:
+                return
+            is_due = segment_id not in self._pending_fetches and peer_ids.isdisjoint(self._alive_ids)
+            if is_due and count_routers(self._list_silent_holders(segment_id)) <= 1:
+                self._pending_fetches[segment_id] = True
+                self._context.observer.fetch_deletions(
+                    segment_id, partial(self._receive_deletions, segment_id, peer_ids)
+                )
+
+    def _receive_deletions(self, segment_id: SegmentId, peer_ids: set[ProcessId], item_indexes: list[int]) -> None:
+        """`peer_ids` is the value of `_stale_ids` at the request. A copy that was created since then has another."""
+        self._detect_stall()
+        if self._has_copy(segment_id):
+            self._store.add_erasures(segment_id, Erasures(deleted=build_bitmap(item_indexes)))
+        if self._pending_fetches.pop(segment_id) and self._stale_ids.get(segment_id) is peer_ids:
+            del self._stale_ids[segment_id]
+
     def _check_loss(self, sender: ProcessId, segment_id: SegmentId, sender_trust: CopyTrust) -> None:
         is_awaited = sender in self._awaited_ids.get(segment_id, ())
         if sender_trust == "lost" and is_awaited and self._get_trust(segment_id) == "verified":
@@ -158,11 +187,15 @@ class ErasureRecovery:
             retired_ids = silent_ids.intersection(self._store.catalog.retired_ids)
             missing_ids = silent_ids if count_routers(silent_ids - retired_ids) > 1 else retired_ids
             self._stale_ids.setdefault(segment_id, set()).update(missing_ids)
+            if segment_id in self._pending_fetches:
+                self._pending_fetches[segment_id] = False
 
     def _list_silent_holders(self, segment_id: SegmentId) -> set[ProcessId]:
         return set(self._context.list_other_holders(segment_id)) - self._alive_ids
 
     def _update_alive_peers(self, alive_ids: set[ProcessId]) -> None:
+        if alive_ids != self._alive_ids:
+            self._fetch_time = self._context.clock.now + FETCH_DELAY_SECONDS
         failed_ids, self._alive_ids = self._alive_ids - alive_ids, alive_ids
         if not failed_ids:
             return

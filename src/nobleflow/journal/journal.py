@@ -261,6 +261,9 @@ class Journal:
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         return self._eraser.delete_item(segment_id, item_index)
 
+    def confirm_deletion(self, segment_id: SegmentId, item_index: int, callback: Callable[[], None]) -> None:
+        self._eraser.confirm_deletion(segment_id, item_index, callback)
+
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         return self._erasure_recovery.may_lack_deletions(segment_id, includes_retired=includes_retired)
 

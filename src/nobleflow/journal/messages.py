@@ -244,6 +244,14 @@ class ItemsErased(JournalMessageBase, tag="je"):
     erasures: Erasures
 
 
+class DeletionCheck(JournalMessageBase, tag="jdc"):
+    """Sent back with `is_reply` by a holder whose disk lists the item as deleted."""
+
+    item_index: ItemIndex
+    check_id: Index
+    is_reply: bool = False
+
+
 class ErasureQuery(msgspec.Struct, array_like=True, gc=False, tag="jeq"):
     boot_id: int
     segments: list[tuple[SegmentIdField, CopyTrust]]
@@ -280,6 +288,7 @@ JournalMessage = (
     | ItemRequest
     | ItemReply
     | ItemsErased
+    | DeletionCheck
     | ErasureQuery
     | ErasureReply
 )

@@ -14,6 +14,7 @@ from nobleflow.protocol.ledger import (
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
+    ListDeletions,
     ReservationOperation,
     Result,
     Settle,
@@ -95,6 +96,6 @@ def _select_shard(index: int, operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
     if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
-    if isinstance(operation, (GetWallets, GetReceipts, GetWorkerAccounts, CountDeletions)):
+    if isinstance(operation, (GetWallets, GetReceipts, GetWorkerAccounts, CountDeletions, ListDeletions)):
         return index % len(ALL_SHARDS)  # Every transaction loads from a snapshot of the whole ledger.
     return None

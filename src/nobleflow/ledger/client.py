@@ -16,12 +16,14 @@ from nobleflow.protocol.ledger import (
     MAX_UNIX_SECONDS,
     CountResult,
     CreateWallets,
+    DeletionList,
     DeletionOperation,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
     LedgerRequest,
     LedgerResponse,
+    ListDeletions,
     ListRevocations,
     Operation,
     OperationError,
@@ -137,12 +139,18 @@ class LedgerClient:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None:
+        self._submit_until_successful(operation, callback)
+
+    def list_deletions(self, operation: ListDeletions, callback: Callable[[DeletionList], None]) -> None:
+        self._submit_until_successful(operation, callback)
+
+    def _submit_until_successful(self, operation: Operation[object], callback: Callable[[Any], None]) -> None:
         """Repeat `operation` after any error, which neither records a deletion nor rules one out."""
 
-        def receive_result(result: CountResult | OperationError) -> None:
+        def receive_result(result: Result) -> None:
             if isinstance(result, OperationError):
                 logger.error("ledger refused an operation", extra={"reason": result.message})
-                self._loop.call_later(REFUSAL_RETRY_SECONDS, self.submit_deletion, operation, callback)
+                self._loop.call_later(REFUSAL_RETRY_SECONDS, self._submit_until_successful, operation, callback)
             else:
                 callback(result)
 

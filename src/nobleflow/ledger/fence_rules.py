@@ -10,6 +10,7 @@ from collections.abc import Callable
 from nobleflow.ledger.revocation_rules import format_key_subject
 from nobleflow.ledger.state import LedgerState
 from nobleflow.ledger.transfer_rules import get_transfer_key
+from nobleflow.protocol.identifiers import SegmentId, encode_receipt, parse_receipt
 from nobleflow.protocol.ledger import (
     FencedOperation,
     OperationError,
@@ -46,6 +47,18 @@ def format_release_subject(wallet_id: str) -> str:
 def format_deletion_subject(receipt: str) -> str:
     """Its fence stops a stale copy of the stream from being served. See journal/erasure-recovery.md."""
     return f"deletion:{receipt}"
+
+
+def get_deletion_range(segment_id: SegmentId) -> tuple[str, str]:
+    """Return the inclusive bounds of the subjects of the segment's deletions."""
+    low, high = (format_deletion_subject(encode_receipt(segment_id + padding * 8)) for padding in (b"\x00", b"\xff"))
+    return low, high
+
+
+def list_deleted_indexes(state: LedgerState, segment_id: SegmentId) -> list[int]:
+    low, high = get_deletion_range(segment_id)
+    receipts = (subject.partition(":")[2] for subject in state.fences if low <= subject <= high)
+    return sorted(parse_receipt(receipt).stream_index for receipt in receipts)
 
 
 def list_fence_subjects(operation: FencedOperation) -> list[str]:

@@ -139,6 +139,12 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     if keys.fence_subjects:
         subjects = parameters.add_value(list(keys.fence_subjects), "text[]")
         selections["fences"] = f"SELECT ROW(fences.*) FROM fences WHERE subject = ANY({subjects})"
+    if keys.fence_ranges:
+        ranges = parameters.add_rows(keys.fence_ranges, ("text", "text"))
+        selections["fence_ranges"] = f"""
+            SELECT ROW(found.*) FROM {ranges} AS key (low, high), LATERAL (
+                SELECT * FROM fences WHERE subject BETWEEN low AND high OFFSET 0
+            ) AS found"""
     arrays = ", ".join(f"ARRAY({sql}) AS {name}" for name, sql in selections.items())
     return Query(f"{prefix}SELECT {arrays}", tuple(parameters))
 
@@ -158,7 +164,7 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
         revocation_subjects=dict(arrays.get("revocations", ())),
         revocation_log=dict(arrays.get("revocation_log", ())),
-        fences=dict(arrays.get("fences", ())),
+        fences=dict(arrays.get("fences", ())) | dict(arrays.get("fence_ranges", ())),
         partitions=dict(arrays["partitions"]),
     )
     load_reissues(state, arrays.get("reissues", ()))

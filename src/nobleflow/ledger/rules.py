@@ -12,6 +12,8 @@ from nobleflow.ledger.fence_rules import (
     apply_unless_fenced,
     format_deletion_subject,
     format_release_subject,
+    get_deletion_range,
+    list_deleted_indexes,
     list_fence_subjects,
     raise_fence,
 )
@@ -43,6 +45,7 @@ from nobleflow.protocol.ledger import (
     CountDeletions,
     CountResult,
     CreateWallets,
+    DeletionList,
     Deposit,
     FencedOperation,
     FindIdempotencyKey,
@@ -50,6 +53,7 @@ from nobleflow.protocol.ledger import (
     GetRevocations,
     GetWallets,
     GetWorkerAccounts,
+    ListDeletions,
     ListRevocations,
     OperationError,
     ReceiptInfo,
@@ -118,6 +122,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.revocation_subjects.add(format_reissue_subject(operation))
             case RecordDeletion() | CountDeletions():
                 keys.fence_subjects.add(format_deletion_subject(operation.receipt))
+            case ListDeletions():
+                keys.fence_ranges.add(get_deletion_range(operation.segment_id))
             case ReleaseSegment():
                 keys.segment_ids.add(operation.segment_id)
                 keys.revocation_subjects.add(format_segment_subject(operation.segment_id))
@@ -166,6 +172,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return CountResult(1)
         case CountDeletions():
             return CountResult(int(format_deletion_subject(operation.receipt) in state.fences))
+        case ListDeletions():
+            return DeletionList(list_deleted_indexes(state, operation.segment_id))
         case ReleaseSegment():
             return _release_segment(state, operation.segment_id)
         case ReleaseReceipt():

@@ -191,6 +191,8 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
     load_reissues(state, find_rows("SELECT * FROM revocations WHERE subject > ? AND subject < ?", reissue_ranges))
     for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject = ?", zip(keys.fence_subjects)):
         state.fences[subject] = next_attempt
+    for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject BETWEEN ? AND ?", keys.fence_ranges):
+        state.fences[subject] = next_attempt
     return state
 
 

@@ -80,6 +80,8 @@ class StateKeys:
     transfers: set[TransferKey] = field(default_factory=set)
     revocation_subjects: set[str] = field(default_factory=set)
     fence_subjects: set[str] = field(default_factory=set)
+    fence_ranges: set[tuple[str, str]] = field(default_factory=set)
+    """Inclusive bounds of subjects."""
     reissue_worker_ids: set[str] = field(default_factory=set)
     """Workers whose reissues are all needed."""
     revocation_cursors: set[int] = field(default_factory=set)

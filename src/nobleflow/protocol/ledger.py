@@ -387,6 +387,16 @@ class CountDeletions(Operation[CountResult], tag="count_deletions"):
 DeletionOperation = RecordDeletion | CountDeletions
 
 
+class DeletionList(LedgerMessage, tag="deletion_list"):
+    stream_indexes: list[int]
+
+
+class ListDeletions(Operation[DeletionList], tag="list_deletions"):
+    """List the streams of the segment to which `RecordDeletion` was applied."""
+
+    segment_id: Annotated[bytes, Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
+
+
 class ReleaseSegment(Operation[CountResult], tag="release_segment"):
     """Settle every open reservation of the segment with no charge, and refuse its later reservations."""
 
@@ -439,6 +449,7 @@ TransactionOperation = (
     | ReissueCredential
     | RevokeWorker
     | DeletionOperation
+    | ListDeletions
     | ReleaseSegment
     | ReleaseReceipt
 )
@@ -452,6 +463,7 @@ Result = (
     | WalletInfo
     | WalletList
     | CountResult
+    | DeletionList
     | ReceiptList
     | ReceiptPage
     | WorkerAccountList
@@ -503,6 +515,8 @@ class LedgerPort(Protocol):
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None: ...
 
     def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None: ...
+
+    def list_deletions(self, operation: ListDeletions, callback: Callable[[DeletionList], None]) -> None: ...
 
     def get_receipt_time(self) -> float:
         """Return Unix seconds on the ledger's clock, or on the local one until the ledger has answered."""

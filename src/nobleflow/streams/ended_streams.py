@@ -92,11 +92,19 @@ class EndedStreams:
         key = parse_receipt(request.receipt)
         call_key = key, isinstance(operation, RecordDeletion)
 
+        def answer_requests(requests: dict[tuple[ProcessId, int], _Request]) -> None:
+            for (asker_id, _), waiting_request in requests.items():
+                self.answer_request(asker_id, waiting_request, has_asked_ledger=True)
+
         def receive_result(result: CountResult) -> None:
             if result.count:
                 self._table.journal.delete_archive_item(*key)
-            for (asker_id, _), waiting_request in self._ledger_requests.pop(call_key).items():
-                self.answer_request(asker_id, waiting_request, has_asked_ledger=True)
+            requests = self._ledger_requests.pop(call_key)
+            if isinstance(operation, RecordDeletion):
+                # The second holder may have lost the deletion before a third one fetched the ledger's list.
+                self._table.journal.confirm_deletion(*key, partial(answer_requests, requests))
+            else:
+                answer_requests(requests)
 
         if call_key not in self._ledger_requests:
             self._context.ledger.submit_deletion(operation, receive_result)

@@ -16,7 +16,7 @@ from nobleflow.dataplane.token_store import StallCause
 from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
-from nobleflow.protocol.ledger import ReleaseSegment, WithdrawReservation
+from nobleflow.protocol.ledger import ListDeletions, ReleaseSegment, WithdrawReservation
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
@@ -330,6 +330,9 @@ class SegmentTable:
     def fetch_dependencies(self) -> int:
         self.context.vocabularies.check_timeouts(self.journal)
         return self.context.vocabularies.count_missing_vocabularies()
+
+    def fetch_deletions(self, segment_id: SegmentId, callback: Callable[[list[int]], None]) -> None:
+        self.context.ledger.list_deletions(ListDeletions(segment_id), lambda result: callback(result.stream_indexes))
 
     def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         segment = self.get_segment(segment_id)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from nobleflow.ledger.client import LedgerError
-from nobleflow.protocol.identifiers import get_segment_time
+from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, build_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_CREDITS,
@@ -15,6 +15,7 @@ from nobleflow.protocol.ledger import (
     Deposit,
     FindIdempotencyKey,
     GetWallets,
+    ListDeletions,
     ListReceipts,
     ListSelfDealing,
     ReceiptInfo,
@@ -223,6 +224,20 @@ async def test_deletion_is_recorded_for_its_receipt_only(ledger):
     for _ in range(2):
         assert (await ledger.execute(RecordDeletion(deleted))).count == 1
     assert [(await ledger.execute(CountDeletions(receipt))).count for receipt in (deleted, kept)] == [1, 0]
+
+
+async def test_deletions_are_listed_for_their_segment_only(ledger):
+    prefix = create_segment_id()[:-1]
+    expected_indexes = {
+        prefix + b"\x01": [0, 7, MAX_STREAMS_PER_SEGMENT - 1],
+        prefix + b"\x02": [],
+        prefix + b"\x03": [0],
+    }
+    for segment_id, indexes in expected_indexes.items():
+        for index in indexes:
+            await ledger.execute(RecordDeletion(build_receipt(segment_id, index, "alice")))
+    results = await asyncio.gather(*(ledger.execute(ListDeletions(segment_id)) for segment_id in expected_indexes))
+    assert [result.stream_indexes for result in results] == list(expected_indexes.values())
 
 
 async def test_released_segment_frees_its_reservations_and_refuses_late_ones(ledger):

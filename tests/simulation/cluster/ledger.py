@@ -98,7 +98,7 @@ class LedgerLink:
     def settle(self, operation, callback):
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
-    read_wallets, release_segment, submit_deletion = reserve, settle, settle
+    read_wallets, release_segment, submit_deletion, list_deletions = reserve, settle, settle, settle
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger

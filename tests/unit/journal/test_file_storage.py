@@ -100,6 +100,9 @@ class Process:
     def inspect_items(self, segment_id: SegmentId, items) -> None:
         pass
 
+    def fetch_deletions(self, segment_id: bytes, callback: object) -> None:
+        """There is no ledger, so `callback` never runs."""
+
     def fetch_dependencies(self) -> int:
         return 0
 
