@@ -30,6 +30,10 @@ after a restart or a stall, and whenever holders on two routers are silent, form
 have answered, or a member that is not stale. Meanwhile the holder asks the ledger before each read, and erases what the
 ledger lists. The record is a row of `fences`, so the schema is unchanged.
 
+If the holders of only one router stay silent, the ledger's list of the segment's deletions stands for their answers. A list
+does not count if two routers were silent at any time after its request. A deletion that the list lacks is confirmed only
+if a second holder still has it after the ledger's record, so that holder announces it or falls silent.
+
 One silent holder can give a copy to another silent router, and confirm a deletion with it. So a holder also asks the
 ledger for as long as one other holder and any other known router are silent.
 
@@ -44,7 +48,7 @@ holder still asks the ledger, but serves without it during an outage.
 
 ## What remains
 - During an outage of the ledger, a deletion is missed if each holder that stored it was retired or has an old disk.
-- A dead holder that is not retired keeps the others stale after one restarts, so their reads need the ledger (erasures-3).
+- Reads need the ledger while holders on two routers are silent, and after a restart during its outage if one is.
 - Two connected holders miss a deletion that the third confirms with a router unknown to them (erasures-1).
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

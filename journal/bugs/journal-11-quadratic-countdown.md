@@ -18,3 +18,13 @@ could take a copy.
 
 ## Cost
 A copy can be kept up to 1 s longer.
+
+## A later scan
+`ErasureRecovery._review_silent_holders` visits every segment four times a second. Its time is linear, and far below the
+4 s in which a request must be answered, so it was left as it is. These are milliseconds of CPU per call, from one run on a busy machine:
+
+| Closed segments | No silent holder | One | Two |
+|---|---|---|---|
+| 3,000 | 7 | 18 | 21 |
+| 8,640 (a day's retention) | 16 | 50 | 77 |
+| 26,000 | 63 | 135 | 172 |

@@ -20,6 +20,11 @@ A second stream could bill one key twice. [The options](../failover-phases.md#fi
 not built: a release by a deposed leader helps only if it reaches the ledger, and needs the ledger to record who has
 learned the receipt.
 
+Two simulated runs show that no rule on the ledger's side can serve the repeat. In one, the partition drops the reservation's
+reply, and nothing is delivered. In the other, that reply arrives, and the client receives the whole answer. The ledger's
+receipts, wallets and keys are equal in both, so serving the first repeat gives the second run's key two answers.
+A confirmation to the ledger before the first token would pass the test, but its reply can be dropped in the same way.
+
 ## Test
 
 Expected to fail, in `tests/known_issues/test_billing_issues.py`:

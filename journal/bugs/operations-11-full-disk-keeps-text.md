@@ -31,8 +31,15 @@ peers.
 
 ## What remains
 On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
-with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum. Dropping
-that log would be the loss of a second disk. Overwriting single records in place was not attempted.
+with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum.
+
+Releasing that log after 25 s was tried in the simulator. It removes the prompt, and loses confirmed data: an entry commits
+while the third member is down, the full member restarts, the leader loses its disk, and the third returns. No member then has
+the entry, although only one disk was lost. With the log, all three have it. So no fix is possible on a disk that allows only
+the deletion of files, as in the test and on a copy-on-write file system.
+
+Other file systems allow an overwrite in place, which was not built. A prompt shares its entry and checksum with other
+streams' records, so a torn overwrite loses them in the same way. It needs a format that stores prompts separately.
 
 The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
 `test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left`.
