@@ -49,9 +49,13 @@ async def wait_for_status(cluster: LocalCluster, nodes: list[LedgerNode], expect
     return await wait_until(find_node, TIMEOUT_SECONDS, 0.2)
 
 
-async def fetch_value(node: LedgerNode, query: str, user: str = "postgres") -> object:
+async def connect_database(node: LedgerNode, user: str = "postgres") -> asyncpg.Connection:
     context = TlsFiles(node.data_directory / "servers/tls").create_context(ssl.Purpose.SERVER_AUTH)
-    connection = await asyncpg.connect(f"postgresql://{user}@{node.host}:{node.port + 1}/{user}", ssl=context)
+    return await asyncpg.connect(f"postgresql://{user}@{node.host}:{node.port + 1}/{user}", ssl=context)
+
+
+async def fetch_value(node: LedgerNode, query: str, user: str = "postgres") -> object:
+    connection = await connect_database(node, user)
     try:
         return await connection.fetchval(query)
     finally:

@@ -18,7 +18,7 @@ from nobleflow.ledger.node.binaries import build_server_command, find_postgres_d
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
 from tests.conftest import ClusterFactory
-from tests.integration.test_ledger_node_durability import fetch_value
+from tests.integration.test_ledger_node_durability import connect_database, fetch_value
 from tests.support import wait_until
 
 MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
@@ -79,6 +79,42 @@ async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, wo
     shutil.rmtree(work_directory / "backup")
     await restore_backup(cluster, work_directory, "Restore a dump")
     await assert_wallet_is_usable(cluster, 123)
+
+
+async def test_conversion_of_a_damaged_dump_fails(work_directory: Path) -> None:
+    (work_directory / "ledger.dump").write_bytes(b"PGDMP")
+
+    with pytest.raises(subprocess.CalledProcessError):  # An operator's shell does not stop at the first error.
+        await run_commands(f"set +e\n{read_commands('Restore a dump')}", work_directory, work_directory)
+
+    assert not (work_directory / "backup").exists()
+
+
+async def test_snapshot_on_a_standby_survives_vacuum_and_delays_no_replay(start_cluster: ClusterFactory) -> None:
+    """pg_dump holds such a snapshot, and a lock on each table."""
+    cluster = await start_cluster(ledger="postgres", router_count=0)
+    primary, standby, _ = await wait_until_fully_replicated(cluster)
+
+    async def replicate_statements(*statements: str) -> None:
+        for statement in (*statements, "SELECT pg_logical_emit_message(true, 'flush', '')"):
+            await fetch_value(primary, statement)
+        position = await fetch_value(primary, "SELECT pg_current_wal_lsn()::text")
+        # PostgreSQL's default lets a query delay the replay by 30 s.
+        await wait_until(lambda: fetch_value(standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'"), 20, 0.2)
+
+    await replicate_statements("CREATE TABLE numbers WITH (vacuum_truncate = off) AS SELECT 1 AS value")
+    connection = await connect_database(standby)
+    try:
+        await connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT value FROM numbers")
+        feedback_query = """SELECT (SELECT count(backend_xmin) FROM pg_stat_replication)
+            + (SELECT count(xmin) FROM pg_replication_slots) >= 2"""
+        await wait_until(lambda: fetch_value(primary, feedback_query), 30, 0.2)
+        await replicate_statements("UPDATE numbers SET value = 2", "VACUUM numbers")
+        assert await connection.fetchval("SELECT value FROM numbers") == 1
+
+        await replicate_statements("DROP TABLE numbers")
+    finally:
+        connection.terminate()
 
 
 async def start_archiving_cluster(start_cluster: ClusterFactory, work_directory: Path) -> LocalCluster:
