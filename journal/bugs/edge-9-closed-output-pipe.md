@@ -12,7 +12,7 @@ A failed print was fatal.
 
 ## Fix
 
-After a failed write, the worker discards its output and goes on.
+After a failed write, the worker discards that line and goes on.
 
 ## Test
 
@@ -20,4 +20,4 @@ After a failed write, the worker discards its output and goes on.
 
 ## Cost
 
-Output that failed once, as on a full disk, does not resume.
+The lines that cannot be written are lost.

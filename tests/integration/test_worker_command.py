@@ -1,6 +1,7 @@
 """`nobleflow worker` as a volunteer runs it."""
 
 import asyncio
+import fcntl
 import json
 import os
 import signal
@@ -279,8 +280,8 @@ async def test_invalid_option_is_explained(arguments, credential, message, start
     assert message in error.decode()
 
 
-@pytest.mark.parametrize("fault", ["closed_output", "blocked_lookup"])
-async def test_signal_ends_the_worker_with_0(fault, tmp_path) -> None:
+@pytest.mark.parametrize("fault", ["closed_output", "blocked_output", "blocked_lookup"])
+async def test_signal_ends_the_worker_with_0(fault, tmp_path, request) -> None:
     """The lookup signals the worker, so the signal surely arrives during it."""
     program = (
         "import os, runpy, signal, socket, time\n"
@@ -292,11 +293,15 @@ async def test_signal_ends_the_worker_with_0(fault, tmp_path) -> None:
         "runpy.run_module('nobleflow', run_name='__main__')\n"
     )
     read_descriptor, write_descriptor = os.pipe()
-    os.close(read_descriptor)
+    if fault == "closed_output":
+        os.close(read_descriptor)
+    else:
+        request.addfinalizer(lambda: os.close(read_descriptor))
+        os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-c", program, "worker", "--simulate", "--router", "ws://localhost:1"),
         env=os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": CREDENTIAL, "NOBLEFLOW_PAUSE_DIR": str(tmp_path)},
-        stdout=write_descriptor if fault == "closed_output" else asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.DEVNULL if fault == "blocked_lookup" else write_descriptor,
     )
     os.close(write_descriptor)
     try:

@@ -2,8 +2,8 @@
 
 import asyncio
 import hashlib
+import logging
 import os
-import sys
 import time
 from collections.abc import Awaitable, Iterator
 from contextlib import aclosing
@@ -29,6 +29,7 @@ from nobleflow.cli.pause import DEFAULT_PAUSE_DIR, PauseDirOption
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
+from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
@@ -54,6 +55,7 @@ _MODEL_FILE_OPTION = declare_option("model-file", "That server's GGUF file. Defa
 
 @app.command("worker")
 def run_worker(
+    context: typer.Context,
     router: Annotated[
         list[str], declare_option("router", "ws:// or wss:// URL of a router's worker port. Repeatable.")
     ],
@@ -93,14 +95,13 @@ def run_worker(
 ) -> None:
     """Write answers for a cluster and earn credits. Ctrl-C gives notice and leaves."""
     router_urls = parse_router_urls(router, allow_plaintext=allow_plaintext)
+    # A stopped terminal, a closed pipe or a full disk must not cost the running answers, or change the exit code.
+    output = BoundedQueueHandler(descriptor=1)
+    context.call_on_close(output.close)
 
     def print_event(event: Event) -> None:
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
-        try:
-            print(line if as_json else escape_control_characters(line), flush=True)
-        except OSError:  # A closed pipe or a full disk must not cost the running answers, or change the exit code.
-            with open(os.devnull, "wb") as null_file:
-                os.dup2(null_file.fileno(), sys.stdout.fileno())
+        output.emit(logging.makeLogRecord({"msg": line if as_json else escape_control_characters(line)}))
 
     create_runner = partial(
         WorkerRunner,

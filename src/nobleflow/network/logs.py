@@ -41,10 +41,11 @@ class JsonFormatter(logging.Formatter):
 
 
 class BoundedQueueHandler(logging.Handler):
-    """Writes from a thread, and drops and counts records while stderr is blocked or fails. No caller waits."""
+    """Writes from a thread, and drops and counts records while `descriptor` is blocked or fails. No caller waits."""
 
-    def __init__(self) -> None:
+    def __init__(self, descriptor: int = 2) -> None:
         super().__init__()
+        self._descriptor = descriptor
         self.dropped_record_count = 0
         self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._writer = threading.Thread(target=self._write_lines, name="log-writer", daemon=True)
@@ -77,10 +78,10 @@ class BoundedQueueHandler(logging.Handler):
         data = b"\n" * self._has_partial_line + line.encode() + b"\n"
         while data:
             try:
-                data = data[os.write(2, data) :]
+                data = data[os.write(self._descriptor, data) :]
                 self._has_partial_line = bool(data)
             except BlockingIOError:
-                select.select([], [2], [])
+                select.select([], [self._descriptor], [])
 
 
 @contextlib.contextmanager
