@@ -14,6 +14,7 @@ Every process also dials process 0 of its router.
 
 ## Test
 `tests/integration/test_router_removal.py`: `test_new_process_joins_through_its_sibling_if_no_seed_runs`.
+Its first version passed without the fix, because a second `--seeds` adds to the first.
 
 ## Cost
 Not measured.

@@ -60,8 +60,9 @@ async def test_new_process_joins_through_its_sibling_if_no_seed_runs(start_clust
     router = cluster.routers[2]
     await cluster.kill([router])
     shutil.rmtree(router.data_directory / "process-1")
+    router.command[router.command.index("--seeds") + 1] = f"127.0.0.1:{allocate_port()}"
     # Its peers dial only the ports that they know.
-    router.command += ["--seeds", f"127.0.0.1:{allocate_port()}", "--peer-port", str(allocate_port(2))]
+    router.command += ["--peer-port", str(allocate_port(2))]
     await cluster.restart(router)
 
     await cluster.wait_until_ready([router])

@@ -280,6 +280,30 @@ async def test_invalid_option_is_explained(arguments, credential, message, start
     assert message in error.decode()
 
 
+async def test_restarted_worker_refuses_a_file_that_was_replaced_under_a_remote_server(
+    start_worker, allocate_port, tmp_path
+) -> None:
+    """Like a server on another machine, the fake has no local process that is named llama-server."""
+    model_file = tmp_path / "model.gguf"
+    model_file.write_bytes(b"weights")
+    server = FakeLlamaServer(model_file)
+
+    async def read_startup_error():
+        options = ("--llama-server", str(server.http_server.make_url("")), "--model", "model", "--json")
+        worker = await start_worker("--router", f"ws://127.0.0.1:{allocate_port()}", back_end=options)
+        if await read_line(worker):
+            worker.kill()
+        return (await worker.communicate())[1].decode()
+
+    async with server.http_server:
+        server.properties["media_marker"] = "first run"
+        assert await read_startup_error() == ""
+        model_file.write_bytes(b"other weights")
+        assert "restart llama-server" in await read_startup_error()
+        server.properties["media_marker"] = "second run"
+        assert await read_startup_error() == ""
+
+
 @pytest.mark.parametrize("fault", ["closed_output", "blocked_output", "blocked_lookup"])
 async def test_signal_ends_the_worker_with_0(fault, tmp_path, request) -> None:
     """The lookup signals the worker, so the signal surely arrives during it."""

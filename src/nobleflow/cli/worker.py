@@ -127,7 +127,14 @@ def run_worker(
         from nobleflow.worker.llama_client import LlamaClient
 
         async with aclosing(LlamaClient(url)) as client:
-            back_end = LlamaBackEnd(client, model, model_file=model_file, slot_count=slots, print_event=print_event)
+            back_end = LlamaBackEnd(
+                client,
+                model,
+                model_file=model_file,
+                slot_count=slots,
+                print_event=print_event,
+                state_directory=pause_dir,
+            )
             await create_runner(back_end).run()
 
     if simulate == (llama_server is not None):

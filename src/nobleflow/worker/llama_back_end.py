@@ -16,6 +16,7 @@ from nobleflow.worker.llama_client import (
 )
 from nobleflow.worker.llama_model import identify_model
 from nobleflow.worker.llama_startup import create_llama_generator
+from nobleflow.worker.llama_weights import verify_loaded_weights
 from nobleflow.worker.status import ContextLimited, Event, SlotsLimited
 
 SERVER_CHECK_INTERVAL_SECONDS = 0.5
@@ -35,7 +36,9 @@ class LlamaBackEnd:
         model_file: Path | None,
         slot_count: int | None,
         print_event: Callable[[Event], None],
+        state_directory: Path | None = None,
     ) -> None:
+        self._state_directory = state_directory
         self._client = client
         self._model = model
         self._model_file = model_file
@@ -47,6 +50,14 @@ class LlamaBackEnd:
         """A restarted server may have another model or other options, so it is examined anew."""
         self._properties = await self._client.get_properties()
         self._identity = await identify_model(self._client, self._properties, self._model_file)
+        if self._state_directory:
+            verify_loaded_weights(
+                self._state_directory,
+                self._client.url,
+                self._properties.media_marker,
+                (self._model_file or Path(self._properties.model_path)).absolute(),
+                self._identity.file_digest.hexdigest(),
+            )
         self._generator = await create_llama_generator(
             self._client,
             self._properties,

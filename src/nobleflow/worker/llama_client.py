@@ -140,6 +140,10 @@ class LlamaClient:
         self.reply_count = 0
 
     @property
+    def url(self) -> str:
+        return self._url
+
+    @property
     def port(self) -> int | None:
         return urlsplit(self._url).port
 
