@@ -9,41 +9,50 @@ Found as edge-1 by the independent tester of edge cases and real back ends (a mo
 A message of 60,000 letters without a line break overflows the stack of some of llama.cpp's pre-tokenizers. 40 of 40
 servers exited within 10 s.
 
+After the first fix, a wallet did the same with concurrent requests, or by cancelling each before its second report.
+
 ## Cause
 
-A worker that was lost after `prepare` was no evidence against the request, and each loss widened the next round.
+A worker that was lost after `prepare` was no evidence against the request, and each loss widened the next round. Later,
+reports counted only at a stream's end, and neither worker nor router kept track of a stopped job.
 
 ## Fix
 
 Before it disconnects, a worker refuses with `is_harmful` the jobs whose input was newest to its server. Such a report
-widens no round, and four of them within 64 tokens end the search. Every process learns of the reports when the stream
-ends. While four workers count against a wallet, for 15 minutes, its requests of at least half that size get 429.
+widens no round, and four of them within 64 tokens end the search. While four workers count against a wallet, for 15
+minutes, its requests of at least half that size get 429.
 
-## Rejected options, and limits
+The shortest word that crashed the server had 27,000 letters. So a prompt above 16 KiB needs a permit until a worker has
+accepted it. One process for each wallet grants one permit for every 20 workers, and at least one. A cancelled request
+keeps its permit until its worker answers or times out. The worker names every such prompt that its server was
+tokenizing, also a stopped one. If no worker accepts the prompt, even a single report counts.
 
-Counting vanished workers would fail valid prompts in a storm. Cutting long words before the tokenizer would change the
-prompt.
+## Failed attempts and rejected options
 
-What remains open: requests that one wallet sends at the same time each reach a worker before the first report, and a
-request that is cancelled before its second report counts for nothing. Workers of earlier releases send no report. A router
-that starts later does not know the limit.
+Counting vanished workers would fail valid prompts in a storm, and counting every single report limited innocent wallets
+([handoffs-1](handoffs-1-stopped-servers-lock-a-wallet.md)). Cutting long words would change the prompt. With one
+request at a time at each process, ten prompts still crashed 12 of 20 workers, and 7 of 10 valid ones got 429. When only
+the coordinator applied the limit, a leader reached a fifth real server before the next reply.
 
 ## Test
 
-`tests/simulation/test_harmful_prompts.py`, and `test_crash_is_reported_for_the_prompt_that_was_being_tokenized` in
-`tests/unit/worker/test_llama.py`.
+`tests/simulation/test_harmful_prompts.py`, and the tests of reports in `tests/unit/worker/test_llama.py`.
+
+The tester's first script no longer crashes any server. Its 60,000 tokens exceed the slot's 32,768, which the worker now
+finds by counting pieces of 8,192 characters (edge-7). With twice the context it crashes four.
 
 ## Cost
 
-`refused` has one more optional element. Four workers that lie in a row can end a stream, also one with tokens, and
-limit its wallet. Speed was not measured.
+A long prompt waits for one round trip between routers, or for about 0.6 s if the coordinator is silent. In a fleet of
+under 40 workers, one wallet's long prompts are downloaded and tokenized one at a time, so a slow worker delays all of
+them. A cancel during a tokenization can delay the next by that job's timeout: 4 s, or more for a larger prompt. Four
+workers that lie in a row can end a stream and limit its wallet. Speed was not measured.
 
 ## What remains
 
-In the simulator, ten concurrent prompts of one wallet crash 20 of 20 workers. A prototype admitted one request without
-an assignment at each process. The prompts still crashed 12, four for each process, and 7 of 10 valid prompts got 429, so
-it was not kept. A bound of four needs one queue for the whole cluster, in which a wallet's long prompts wait for each other.
+Concurrent prompts have no common bound if they are short, or crash a server after their acceptance. No such prompt is
+known, and permits until the first token would serialize a wallet's prefills. Workers of earlier releases send no
+report. A router that starts later does not know the limit, and a leader that cannot reach the coordinator needs no permit.
 
 Expected to fail, in `tests/known_issues/test_worker_issues.py`:
-`test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers`,
-`test_edge_1_harmful_prompts_that_are_cancelled_before_the_crash_reach_at_most_four_workers`.
+`test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_workers`.

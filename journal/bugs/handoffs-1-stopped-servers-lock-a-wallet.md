@@ -25,5 +25,5 @@ request counts against its wallet only with the reports of two workers.
 
 ## Cost
 
-One more local request for each job. A harmful request that is cancelled after its first crash no longer counts, which
-widens [edge-1](edge-1-prompt-crashes-every-server.md). A longer valid prompt beside a harmful one is named instead of it.
+One more local request for each job. The last two rules widened [edge-1](edge-1-prompt-crashes-every-server.md), so they no
+longer apply to the tokenization of a prompt above 16 KiB.

@@ -6,7 +6,7 @@ from math import inf
 import pytest
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
-from nobleflow.protocol.worker import MAX_SLOTS, Refused
+from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from tests.known_issues.setup_checks import check_setup
@@ -23,35 +23,6 @@ from tests.unit.worker.test_llama_model import get_fingerprint
 @pytest.fixture(autouse=True)
 def disable_rebalancing(monkeypatch):
     monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: all are admitted before the first report")
-def test_edge_1_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers():
-    with check_setup():
-        cluster = SimulatedCluster().start(20)
-        affected_workers = replace_long_preparations(cluster, crash_back_end)
-        clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
-        cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
-
-    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: a report for a stopped job is ignored")
-def test_edge_1_harmful_prompts_that_are_cancelled_before_the_crash_reach_at_most_four_workers():
-    def crash_after_cancellation(worker, job, _):
-        report = Refused(job.receipt, "failed", 0, is_harmful=True)
-        worker.machine.call_later(1, lambda: (worker.link.send_frame(report), worker.drop()))
-
-    with check_setup():
-        cluster = SimulatedCluster().start(20)
-        affected_workers = replace_long_preparations(cluster, crash_after_cancellation)
-        for _ in range(10):
-            client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
-            cluster.advance_time(0.3)
-            client.cancel()
-            cluster.advance_time(8)
-
-    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-2: the fingerprint is that of the new file")
@@ -108,3 +79,18 @@ def test_open_19_worker_that_serves_no_stream_gets_its_starting_allowance_of_pro
             test_worker_trust.count_prompts(cluster, 15, 0.8, router=router, answer_length=10, prompt_length=3000)
 
     assert len(collector.list_jobs()) <= DEFAULT_MAX_SLOTS / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: a permit ends with the prompt's acceptance")
+def test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_workers():
+    def crash_during_prefill(worker, job, prepare_job):
+        prepare_job(job)
+        crash_back_end(worker, job, None)
+
+    with check_setup():
+        cluster = SimulatedCluster().start(20)
+        affected_workers = replace_long_preparations(cluster, crash_during_prefill)
+        clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
+        cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS

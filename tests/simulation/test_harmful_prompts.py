@@ -2,6 +2,8 @@
 
 import pytest
 
+from nobleflow.protocol.worker import Refused
+from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_invalid_output import list_quarantined_ids
 
@@ -113,3 +115,81 @@ def test_cancelled_request_counts_against_its_wallet_only_after_two_reports(repo
         cluster.advance_time(2)
 
     assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).response.status == expected_status
+
+
+def test_concurrent_harmful_prompts_of_one_wallet_reach_at_most_four_workers():
+    cluster = SimulatedCluster().start(20)
+    affected_workers = replace_long_preparations(cluster, crash_back_end)
+    clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
+
+
+def test_harmful_prompts_that_are_cancelled_before_the_crash_reach_at_most_four_workers():
+    def crash_after_cancellation(worker, job, _):
+        report = Refused(job.receipt, "failed", 0, is_harmful=True)
+        worker.machine.call_later(1, lambda: (worker.link.send_frame(report), worker.drop()))
+
+    cluster = SimulatedCluster().start(20)
+    affected_workers = replace_long_preparations(cluster, crash_after_cancellation)
+    for _ in range(10):
+        client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+        cluster.advance_time(0.3)
+        client.cancel()
+        cluster.advance_time(8)
+
+    assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
+
+
+def test_harmful_prompts_that_hold_every_slot_reach_at_most_four_workers():
+    cluster = SimulatedCluster().start(12)
+    affected_workers = replace_long_preparations(cluster, crash_back_end)
+    clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(60)]
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
+
+    assert len(set(affected_workers)) == MAX_HARMED_WORKERS
+
+
+def test_valid_long_prompts_are_not_interrupted_while_they_wait_for_each_other():
+    cluster = SimulatedCluster().start(20)
+    affected_workers = replace_long_preparations(
+        cluster, lambda worker, job, prepare_job: worker.machine.call_later(2, prepare_job, job)
+    )
+    clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(10)]
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=120)
+
+    assert [client.end for client in clients] == [("stop", 5)] * 10 and len(affected_workers) == 10
+
+
+@pytest.mark.parametrize("router_index", range(3))
+def test_long_prompt_reaches_a_worker_while_any_coordinator_is_cut_off(router_index):
+    cluster = SimulatedCluster().start()
+    other_router = cluster.routers[router_index - 1]
+    cluster.add_worker(router=other_router)
+    cluster.advance_time(2)
+    affected_workers = replace_long_preparations(cluster, lambda _, job, prepare_job: prepare_job(job))
+
+    cluster.isolate_router(cluster.routers[router_index])
+    cluster.open_stream(router=other_router, prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+    cluster.advance_time(0.9)
+
+    assert affected_workers
+
+
+def test_reports_of_a_cancelled_prompt_count_toward_the_limit_of_the_next_one():
+    cluster = SimulatedCluster().start(20)
+
+    def crash_after_any_stop(worker, job, _):
+        report = Refused(job.receipt, "failed", 0, is_harmful=True)
+        worker.machine.call_later(0.3, lambda: (worker.link.send_frame(report), worker.drop()))
+
+    affected_workers = replace_long_preparations(cluster, crash_after_any_stop)
+    client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+    cluster.run_until(lambda: len(affected_workers) == 2)
+    client.cancel()
+
+    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("no_replacement", 0)
+    assert len(affected_workers) == MAX_HARMED_WORKERS

@@ -299,6 +299,11 @@ def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
 
 
+def is_long_request(request_bytes: int) -> bool:
+    """Whether the request may overflow a tokenizer's stack. The shortest known word that does has 27,000 letters."""
+    return request_bytes > 16 << 10
+
+
 def compute_tokenization_timeout(request_bytes: int) -> float:
     """Return the seconds after which a worker refuses a job that its generator has not accepted."""
     return min(2.5 + request_bytes / 20_000, 20.0)

@@ -46,6 +46,7 @@ from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.own_health import STALL_SECONDS
+from nobleflow.scheduling.workers.prompt_permits import PermitMessage
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -68,6 +69,7 @@ PeerMessage = (
     JournalMessage
     | RegistryMessage
     | LeaderMessage
+    | PermitMessage
     | SourceMessage
     | ReaderMessage
     | VocabularyMessage
@@ -78,6 +80,7 @@ PeerMessage = (
 )
 # Each `isinstance` that fails for a Struct calls its metaclass, once for each member of a union.
 _LEADER_TYPES = frozenset(get_args(LeaderMessage))
+_PERMIT_TYPES = frozenset(get_args(PermitMessage))
 _READER_TYPES = frozenset(get_args(ReaderMessage))
 _REGISTRY_TYPES = frozenset(get_args(RegistryMessage))
 _SOURCE_TYPES = frozenset(get_args(SourceMessage))
@@ -298,6 +301,7 @@ class RouterCore:
         self._acquirer.check_timeouts(read_at, now)
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
+        self.histories.permits.expire_leases(read_at, now)
         if now >= self._next_stream_check_at:
             self._check_streams(read_at, now)
         if self._drain:
@@ -504,6 +508,10 @@ class RouterCore:
                 self._dispatcher.receive_reader_message(sender_id, message, now)
             elif message_type in _VOCABULARY_TYPES:
                 self._vocabularies.receive_message(sender_id, message)
+            elif message_type in _PERMIT_TYPES:
+                has_changed = self.histories.permits.receive_message(sender_id, message, now)
+                if has_changed and (stream := self._streams.get(message.receipt)):
+                    stream.advance_handoff(now)
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:

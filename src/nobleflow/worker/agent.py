@@ -120,7 +120,8 @@ class WorkerAgent:
 
     def handle_harmful_job(self, job: Job) -> None:
         self._link.send(Refused(job.receipt, "failed", job.prompt_token_count, is_harmful=True))
-        self._remove_job(job)
+        if self.jobs.get(job.receipt) is job:
+            self._remove_job(job)
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         self._reporter.handle_step(has_tokens, is_urgent)
@@ -202,6 +203,7 @@ class WorkerAgent:
             job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
             job.max_chunk_seconds, job.cache_scope = frame.max_chunk_seconds, frame.cache_scope
             job.is_standby = job.may_use_standby_slot = frame.is_standby
+            job.request_bytes = len(frame.request)
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)
             if job.receipt in self.jobs and not job.is_accepted:

@@ -78,7 +78,7 @@ class GeneratorListener(Protocol):
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None: ...
 
     def handle_harmful_job(self, job: Job) -> None:
-        """The back end crashed or is blocked, and `job` may be the cause."""
+        """The back end crashed or is blocked, and `job`, which may have been removed, may be the cause."""
 
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         """A step ended, started, or both, and the generator has updated its jobs.

@@ -14,6 +14,7 @@ class Job:
     max_tokens: int
     prefix_token_ids: list[int]
     epoch: int = 0
+    request_bytes: int = 0
     max_chunk_seconds: float = 0.0
     """The longest prefill chunk while other jobs decode; 0 is no limit."""
     cache_scope: bytes = b""

@@ -12,6 +12,7 @@ from http import HTTPStatus
 
 import msgspec
 
+from nobleflow.protocol.worker import compute_tokenization_timeout, is_long_request
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
@@ -54,6 +55,8 @@ class LlamaGenerator:
         """Oldest first. The value is None until the job is accepted."""
         self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._tokenizations: dict[Job, asyncio.Task[None]] = {}
+        self._harm_deadlines: dict[Job, float] = {}
+        """The timeout of each long prompt that is being tokenized. It outlasts the job, as the server's work does."""
         self.predicted_step_seconds = 0.0
         """Of the running step; 0 if there is none."""
         self._initial_reply_counts: dict[Job, int] = {}
@@ -89,18 +92,33 @@ class LlamaGenerator:
 
     def remove_job(self, job: Job) -> None:
         self._jobs.pop(job, None)
+        remaining_seconds = self._harm_deadlines.get(job, 0.0) - time.monotonic()
+        if remaining_seconds > 0 and self.is_preparing_job(job):
+            asyncio.get_running_loop().call_later(remaining_seconds, self._expire_tokenization, job)
+        else:
+            self._cancel_tokenization(job)
+
+    def _expire_tokenization(self, job: Job) -> None:
+        if job in self._harm_deadlines and not self._tokenizations[job].done():
+            self._listener.handle_harmful_job(job)
+        self._cancel_tokenization(job)
+
+    def _cancel_tokenization(self, job: Job) -> None:
+        self._harm_deadlines.pop(job, None)
         self._initial_reply_counts.pop(job, None)
         if task := self._tokenizations.pop(job, None):
             task.cancel()
 
     def report_crash(self) -> None:
-        """The server is lost. Name the longest prompt that it was tokenizing, or else the jobs of its step.
+        """The server is lost. Name all long prompts that it was tokenizing, or else the longest, or its step's jobs.
 
         If it has answered nothing since a job arrived, it may have stopped before, so that job is not named.
         """
         jobs = list(filter(self.is_preparing_job, self._jobs))
-        if new_jobs := [job for job in jobs if self._jobs[job] is None]:
-            jobs = [max(new_jobs, key=lambda job: len(msgspec.msgpack.encode(job.request)))]
+        if long_jobs := list(filter(self.is_preparing_job, self._harm_deadlines)):
+            jobs = long_jobs
+        elif new_jobs := [job for job in jobs if self._jobs[job] is None]:
+            jobs = [max(new_jobs, key=lambda job: job.request_bytes)]
         else:
             jobs = [job for job in jobs if job in self._stepping_jobs]
         for job in jobs:
@@ -114,11 +132,30 @@ class LlamaGenerator:
                 if (job := await self._new_jobs.get()) in self._jobs:
                     self._tokenizations[job] = tasks.create_task(self._accept_job(job))
 
+    async def _tokenize_prompt(self, job: Job) -> list[int]:
+        """If the server is lost, `job` stays in `_harm_deadlines` for `report_crash`."""
+        deadline = time.monotonic() + compute_tokenization_timeout(job.request_bytes)
+        # This reply separates a server that had already stopped from one that the job's first call crashes.
+        await self._client.get_properties()
+        if is_long_request(job.request_bytes):
+            self._harm_deadlines[job] = deadline
+        try:
+            token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)
+        except (PromptTooLongError, LlamaRequestError):
+            self._finish_tokenization(job)
+            raise
+        self._finish_tokenization(job)
+        return token_ids
+
+    def _finish_tokenization(self, job: Job) -> None:
+        """Apply the cancellation that `remove_job` has deferred, if any."""
+        self._harm_deadlines.pop(job, None)
+        if job not in self._jobs:
+            raise asyncio.CancelledError
+
     async def _accept_job(self, job: Job) -> None:
         try:
-            # This reply separates a server that had already stopped from one that the job's first call crashes.
-            await self._client.get_properties()
-            prompt_token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)
+            prompt_token_ids = await self._tokenize_prompt(job)
         except PromptTooLongError as error:
             job.prompt_token_count = error.min_token_count
             self._listener.handle_job_failed(job, "invalid_prompt")

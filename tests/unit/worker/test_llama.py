@@ -293,6 +293,40 @@ async def test_crash_is_reported_for_the_prompt_that_was_being_tokenized(router,
     assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
 
 
+async def start_blocked_tokenization(router, server, receipt, text):
+    server.blocked_paths, server.last_blocked_path = {"/tokenize"}, None
+    router.prepare(receipt, request=GenerationRequest(messages=[ChatMessage("user", text)]))
+    await wait_until(lambda: server.last_blocked_path == "/tokenize")
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_crash_is_reported_for_a_long_prompt_beside_a_longer_one(router, server, is_stopped):
+    await start_blocked_tokenization(router, server, "harmful", "acgt" * 7000)
+    await start_blocked_tokenization(router, server, "longer", "word " * 7000)
+    if is_stopped:
+        router.deliver(Stop("harmful"))
+    server.is_loading, server.blocked_paths = True, set()
+
+    with pytest.raises(ExceptionGroup):
+        await router.generator_task
+
+    assert Refused("harmful", "failed", 0, is_harmful=True) in router.list_frames(Refused)
+
+
+async def test_stopped_long_prompt_is_reported_only_if_it_still_blocks_the_server(router, server, monkeypatch):
+    monkeypatch.setattr("nobleflow.worker.llama.compute_tokenization_timeout", lambda _: 2.0)
+    await start_blocked_tokenization(router, server, "valid", "word " * 7000)
+    router.deliver(Stop("valid"))
+    server.blocked_paths = set()
+    await wait_until(lambda: not router.back_end._generator._harm_deadlines)
+    await start_blocked_tokenization(router, server, "harmful", "acgt" * 7000)
+    router.deliver(Stop("harmful"))
+
+    await wait_until(lambda: router.list_frames(Refused))
+
+    assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
+
+
 async def test_job_of_a_hung_server_is_reported_neither_as_preparing_nor_as_harmful(router, server):
     """The worker's periodic check is among the blocked requests."""
     server.blocked_paths = {"/props", "/apply-template", "/tokenize"}

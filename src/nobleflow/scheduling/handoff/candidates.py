@@ -8,6 +8,7 @@ from typing import NamedTuple
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.worker import is_long_request
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.attempts import FailedAttempts
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
@@ -17,6 +18,7 @@ from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
 from nobleflow.scheduling.workers.history import HistoryTable
+from nobleflow.scheduling.workers.prompt_permits import PromptPermit, RequestPermit
 
 MIN_GAIN_SECONDS = 0.03
 _MAX_DEMAND_FAILURES = 3
@@ -40,7 +42,17 @@ class SlotQuery(NamedTuple):
 
 
 class Candidates:
-    __slots__ = ("_context", "_query", "_searched_since", "_stream", "attempts", "jobs", "pool_key")
+    __slots__ = (
+        "_context",
+        "_harm_report_deadline",
+        "_permit",
+        "_query",
+        "_searched_since",
+        "_stream",
+        "attempts",
+        "jobs",
+        "pool_key",
+    )
 
     def __init__(self, context: HandoffContext, stream: ManagedStream) -> None:
         self._context = context
@@ -50,6 +62,40 @@ class Candidates:
         self.attempts = FailedAttempts()
         self._query: SlotQuery | None = None
         self._searched_since = inf
+        self._permit: PromptPermit | None = None
+        """Set for a long prompt until a worker accepts it."""
+        self._harm_report_deadline = -inf
+        if is_long_request(request_bytes := len(stream.request.generation_request)) and not stream.assignments:
+            request = RequestPermit(stream.receipt, stream.request.wallet_id, self.pool_key, request_bytes, 1)
+            self._permit = PromptPermit(context.histories.permits, request)
+
+    @property
+    def may_prepare(self) -> bool:
+        return self._permit is None or self._permit.state == "granted"
+
+    @property
+    def is_permit_denied(self) -> bool:
+        return self._permit is not None and self._permit.state == "denied"
+
+    @property
+    def awaits_permit(self) -> bool:
+        return bool(self.jobs) and not self.may_prepare and not self.is_permit_denied
+
+    def review_permit(self, now: float) -> None:
+        """A stream without a slot gives its permit up, because the streams that wait for it may hold all slots."""
+        if (permit := self._permit) is None:
+            return
+        if any(job.is_accepted for job in self.jobs):
+            permit.release_request(-inf, now, is_accepted=True)
+            self._permit = None
+        elif self.jobs:
+            permit.add_harmed_workers(self.attempts.harmed_worker_ids)
+            worker_count = self._context.directory.count_workers(self.pool_key)
+            if permit.renew_request(worker_count, now) and permit.state == "waiting":
+                for job in self.jobs:
+                    job.send_classify(Priority.HANDOFF)  # As `Prepare` would. An admission's slot can be preempted.
+        elif self.is_search_exhausted(now):
+            permit.release_request(self._harm_report_deadline, now, is_accepted=False)
 
     @property
     def is_active(self) -> bool:
@@ -64,6 +110,10 @@ class Candidates:
         for job in list(self.jobs):
             if job.worker_id in replaced_ids:  # It became a candidate while it was only preempted.
                 self.stop_job(job)
+            elif not job.is_prepared and not self.may_prepare:
+                if job.condition != "healthy" or self.is_permit_denied:  # No failure, which would widen the next round.
+                    self.attempts.exclude_worker(job.worker_id)
+                    self.stop_job(job)
             elif job.condition != "healthy" or job.has_missed_deadline(now):
                 self.record_failure(job, now)
                 self.stop_job(job)
@@ -102,6 +152,7 @@ class Candidates:
     def stop_job(self, job: JobProxy) -> None:
         self.jobs.remove(job)
         job.send_stop()
+        self._harm_report_deadline = max(self._harm_report_deadline, job.harm_report_deadline)
 
     def stop_all(self, now: float) -> None:
         self.cancel_search()
@@ -109,6 +160,8 @@ class Candidates:
             if job.is_unanswered(now):
                 self.record_failure(job, now)
             self.stop_job(job)
+        if self._permit:
+            self._permit.release_request(self._harm_report_deadline, now, is_accepted=False)
 
     # The search.
 

@@ -166,6 +166,11 @@ class JobProxy:
         return self.report is not None and self.report.is_preparing and not self.report.is_accepted
 
     @property
+    def harm_report_deadline(self) -> float:
+        """Until when the worker of an unaccepted job may report harm, even if the job is stopped."""
+        return self._preparation_deadline if self.is_prepared and self.condition != "lost" else -inf
+
+    @property
     def is_out_of_contact(self) -> bool:
         """It is detached because no report arrives, and not because its worker has reconnected."""
         return self.condition == "detached" and (self.report is None or self.report.condition != "detached")

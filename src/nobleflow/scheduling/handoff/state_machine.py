@@ -334,6 +334,7 @@ class Handoff:
     def advance(self, seeker: SlotSeeker, now: float) -> StartEpoch | EndStream | None:
         """`seeker` gets the slots that a search finds."""
         candidates, primary = self._candidates, self._primary
+        candidates.review_permit(now)
         if primary is None and (first_job := self._find_punctual_first_job(now)):
             return self._advance_first_job(first_job, now)
         self._review_progress(now)
@@ -401,6 +402,8 @@ class Handoff:
         if self._needed_since is None or len(candidates.jobs) != 1 or candidates.attempts.awaits_progress:
             return None
         [job] = candidates.jobs
+        if not candidates.may_prepare:
+            return None
         return job if job.condition == "healthy" and not job.is_unanswered(now + _FIRST_ANSWER_WAIT_SECONDS) else None
 
     def _advance_first_job(self, job: JobProxy, now: float) -> StartEpoch | None:
@@ -553,7 +556,7 @@ class Handoff:
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
         refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
-        if is_request_at_fault(refusal_count, is_search_exhausted=False):
+        if self._candidates.is_permit_denied or is_request_at_fault(refusal_count, is_search_exhausted=False):
             return None
         if attempts.is_harm_confirmed or attempts.is_empty_output_confirmed(is_search_exhausted=False):
             return None
@@ -610,7 +613,7 @@ class Handoff:
         return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
-        """Only time in which this process ran, and no worker had accepted or was preparing, counts."""
+        """Only time in which this process ran, and no job was accepted, preparing or awaiting a permit, counts."""
         if self._needed_since is None:
             self._counted_at = None
             return None
@@ -623,7 +626,8 @@ class Handoff:
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None
-        if self._counted_at is not None and not any(job.is_preparing for job in self._candidates.jobs):
+        is_waiting = self._candidates.awaits_permit or any(job.is_preparing for job in self._candidates.jobs)
+        if self._counted_at is not None and not is_waiting:
             self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
         self._counted_at = now
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
@@ -637,6 +641,7 @@ class Handoff:
         return (
             self._is_slot_lent()
             and not self._candidates.attempts.is_harm_confirmed
+            and not self._candidates.is_permit_denied
             and self._context.directory.count_used_slots(self._candidates.pool_key) > 0
         )
 

@@ -37,19 +37,25 @@ class HarmLimit:
 
     def record_request(self, request: NewStream, worker_ids: list[str], now: float) -> None:
         """The request has ended, and no other worker has disproved that it harmed `worker_ids`."""
-        if len(worker_ids) < 2:  # Any stop of a back end is reported, so only a repetition implicates the request.
-            return
-        announcement = _Announcement(request.wallet_id, worker_ids, len(request.generation_request))
+        if len(worker_ids) >= 2:  # Any stop of a back end is reported, so only a repetition implicates the request.
+            self.record_harm(request.wallet_id, len(request.generation_request), worker_ids, now)
+
+    def record_harm(self, wallet_id: str, request_bytes: int, worker_ids: list[str], now: float) -> None:
+        announcement = _Announcement(wallet_id, worker_ids, request_bytes)
         self._membership.announce_to_peers(_TOPIC, msgpack.encode(announcement))
         self._announcements.append(announcement)
         self.apply_announcements(now)
 
-    def check_request(self, request: NewStream, now: float) -> RequestError | None:
+    def find_worker_ids(self, wallet_id: str, request_bytes: int, now: float) -> set[str]:
         """A request of less than half the size is spared, because many users may share a wallet."""
-        if (harms := self._harms.get(request.wallet_id)) is None:
+        harms = self._harms.get(wallet_id, {})
+        return {id_ for id_, harm in harms.items() if now < harm.expires_at and harm.request_bytes <= 2 * request_bytes}
+
+    def check_request(self, request: NewStream, now: float) -> RequestError | None:
+        if request.wallet_id not in self._harms:
             return None
         request_bytes = len(request.generation_request)
-        worker_count = sum(now < harm.expires_at and harm.request_bytes <= 2 * request_bytes for harm in harms.values())
+        worker_count = len(self.find_worker_ids(request.wallet_id, request_bytes, now))
         if worker_count < MAX_HARMED_WORKERS:
             return None
         return RequestError(

@@ -17,6 +17,7 @@ from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.workers.harm_limit import HarmLimit
+from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator
 
 logger = logging.getLogger(__name__)
 
@@ -114,6 +115,7 @@ class HistoryTable:
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
         self.harm_limit = HarmLimit(membership)
+        self.permits = PermitCoordinator(outbox, membership, self.harm_limit)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def get_history(self, worker_id: str) -> WorkerHistory:

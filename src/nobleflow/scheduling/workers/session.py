@@ -8,6 +8,7 @@ from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import expect_report
 from nobleflow.protocol.worker import (
+    MAX_JOBS,
     MAX_RUN_TOKENS,
     Accepted,
     Assign,
@@ -18,6 +19,7 @@ from nobleflow.protocol.worker import (
     Prepare,
     Refused,
     Stop,
+    is_long_request,
 )
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.messages import (
@@ -35,6 +37,7 @@ from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.detector import FailureDetector
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
+from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportHarm
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
 INITIAL_HOLD_PERIOD_SECONDS = 30.0
@@ -62,6 +65,8 @@ class WorkerSession:
         self.jobs = JobTable(context, pool, self.worker, connection)
         self.detector = FailureDetector(context.config, self.jobs, now)
         self._cache_scopes = CacheScopes(connection.max_slots)
+        self._long_prompt_wallet_ids: dict[str, str] = {}
+        """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
         self.outlasts_refusals = hello.outlasts_refusals
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
@@ -94,6 +99,8 @@ class WorkerSession:
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
         job = worker.jobs.get(accepted.receipt)
+        if (wallet_id := self._long_prompt_wallet_ids.pop(accepted.receipt, None)) and job is None:
+            self._context.histories.permits.send_to_coordinator(wallet_id, ReleasePermit(accepted.receipt, True))
         if job is None or not job.is_prepared or job.is_accepted:
             return
         if accepted.prompt_token_count >= self.pool.model.context_tokens:
@@ -123,6 +130,10 @@ class WorkerSession:
                     self.jobs.send_report(job, now)
 
     def receive_refused(self, refused: Refused, now: float) -> None:
+        is_harmful = refused.is_harmful and refused.reason == "failed"
+        if (wallet_id := self._long_prompt_wallet_ids.pop(refused.receipt, None)) and is_harmful:
+            report = ReportHarm(refused.receipt, self.worker.worker_id)
+            self._context.histories.permits.send_to_coordinator(wallet_id, report)
         job = self.worker.jobs.get(refused.receipt)
         if job is None:
             return
@@ -131,7 +142,6 @@ class WorkerSession:
             job.prompt_token_count = refused.prompt_token_count
         else:
             self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
-        is_harmful = refused.is_harmful and refused.reason == "failed"
         self.jobs.send_report(job, now, "lost", "harmful" if is_harmful else refused.reason)
         self.jobs.remove_job(job)
         # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
@@ -185,6 +195,10 @@ class WorkerSession:
         self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
         if not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
+        if is_long_request(len(command.generation_request)):
+            self._long_prompt_wallet_ids[job.receipt] = job.wallet_id
+            if len(self._long_prompt_wallet_ids) > MAX_JOBS:
+                del self._long_prompt_wallet_ids[next(iter(self._long_prompt_wallet_ids))]
         request = msgspec.Raw(command.generation_request)
         scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
         self.connection.send_frame(
