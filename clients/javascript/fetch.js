@@ -27,9 +27,9 @@ class FailedCalls {
   #entries = new Set();
 
   /** `entry` has the retry's `identity`, and the `key` to continue with or the `error` that ended all attempts. */
-  addCall(entry) {
+  addCall(entry, handleMissingRetry) {
     this.#entries.add(entry);
-    setTimeout(() => this.#entries.delete(entry), FAILED_CALL_RETENTION_MS).unref?.();
+    setTimeout(() => this.#entries.delete(entry) && handleMissingRetry(), FAILED_CALL_RETENTION_MS).unref?.();
   }
 
   takeCall(identity) {
@@ -106,7 +106,10 @@ class Call {
       });
       return new Response(body, response);
     } catch (error) {
-      this.#pool.failedCalls.addCall({ identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error });
+      const entry = { identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error };
+      this.#pool.failedCalls.addCall(entry, () => this.#reportCloseByKey(true));
+      // An abort may be the SDK's timeout. After a failed attempt, its retry might not arrive before the cancellation.
+      if (signal?.aborted && this.#attemptCount === 1) this.#reportCloseByKey(false);
       throw error;
     } finally {
       if (!this.#isStreaming) this.#finish();
@@ -218,15 +221,26 @@ class Call {
     this.#finish();
     this.#closure.abort(this.#init.signal?.reason);
     this.#reader.abort(this.#closure.signal.reason);
-    const { urls, idleTimeoutMs, fetch } = this.#pool;
     this.#headers.set("Nobleflow-Closed", "true");
-    for (const routerUrl of needsCancellation ? new Set([this.#failover.routerUrl, ...urls]) : []) {
-      const url = `${routerUrl}/v1/streams/${this.#receipt}/cancel`;
-      const init = { ...this.#init, method: "POST", headers: this.#headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };
-      const response = await fetch(url, init).catch(() => null);
+    if (needsCancellation) await this.#sendReport(`/v1/streams/${this.#receipt}/cancel`, this.#headers);
+  };
+
+  /** A response may have been in flight. Without the attempt's number, the report lets a retry continue the stream. */
+  #reportCloseByKey(isFinal) {
+    const headers = new Headers(this.#headers);
+    if (!isFinal) headers.delete("Nobleflow-Attempt");
+    if (this.#cancelsOnClose && this.#fields?.stream) this.#sendReport("/v1/streams/close", headers);
+  }
+
+  async #sendReport(path, headers) {
+    const { urls, idleTimeoutMs, fetch } = this.#pool;
+    for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
+      const init = { ...this.#init, method: "POST", headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };
+      const response = await fetch(`${routerUrl}${path}`, init).catch(() => null);
+      await response?.arrayBuffer().catch(() => null);
       if (response?.status < 500) return;
     }
-  };
+  }
 }
 
 /** One request. `read` returns the response, then the events that each part of its body completes, then null. */

@@ -1,5 +1,7 @@
 # charges-3: the retry of a keyless `background` call returned an earlier call's answer
 
+Status: open
+
 **Found by** an independent tester of the fixes to charges, pay and rotation (a model), and as trace-1 by an
 independent tester of a recorded load (a model).
 
@@ -12,5 +14,8 @@ verification, so the retry knew of no first attempt.
 
 **Test.** `test_retry_of_an_unverified_background_attempt_gets_its_own_answer`.
 
-**Cost.** By reasoning, a first attempt that arrives between two retries of its own call, the first of which has ended
+**Cost, and what remains.** A first attempt that arrives between two retries of its own call, the first of which has ended
 but lost its response, looks like a new call. The second retry then pays again, as it does without `background`.
+Routers receive the attempts 1, 0 and 2 also from two calls, if one attempt of each reached no router. Joining the
+earlier stream would then give the second call a wrong answer. Expected to fail:
+`test_charges_3_call_pays_once_if_its_first_attempt_arrives_between_two_retries`.

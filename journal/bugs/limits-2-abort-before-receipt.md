@@ -10,11 +10,18 @@ and paid for a few tokens. Before the fix of [trace-3](trace-3-transport-call-pa
 **Cause.** After the first token, a router takes a transport's close for a failure and waits for its report. The report
 needs the receipt, which was still in the proxy.
 
-**Fix.** None yet. The transports could report a close by its key, which needs a new route and a change to both. That
-was not attempted.
+**Fix.** `POST /v1/streams/close` reports a close by its `Idempotency-Key`. Both transports send it when a streaming call
+ends without a response. If the SDK may retry with that key, they wait 10 s for the retry, or the call could pay twice.
+JavaScript cannot tell an abort from the SDK's timeout. After a call's only attempt it therefore also sends a report at
+once, which a retry within 2 s revokes.
 
-**Test.** `test_limits_2_transport_call_that_is_aborted_before_its_response_releases_its_credits`, expected to fail.
+**Test.** `test_call_that_ends_while_a_proxy_has_its_response_is_cancelled`, with both real transports, and
+`test_transport_call_that_is_aborted_before_its_response_releases_its_credits`. The second is the former expected
+failure, whose simulated client now sends the report.
 
-**Cost.** None.
+**Cost.** One request and one lookup in the ledger for each such call. Closing the Python client waits up to 1 s for
+reports. A JavaScript retry that needs over 2 s after its first attempt has timed out pays for that attempt's tokens too.
 
-**What remains.** All of it.
+**What remains.** The few tokens that the proxy had read are still charged, as they are without the transport. A router
+sees the same packets whether or not the proxy passed them on, so waiving them on the client's report would make any
+answer free. Expected to fail: `test_limits_2_transport_call_that_is_aborted_before_its_response_pays_nothing`.

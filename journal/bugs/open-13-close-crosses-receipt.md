@@ -37,5 +37,8 @@ Two system calls for each streamed response.
 A hedge whose receipt has reached the client's kernel, but not its program, still keeps its reservation. So does one
 that is reset without a FIN. The router cannot tell those from a client that has read the receipt.
 
+Our OpenAI transports report such a close by its key ([limits-2](limits-2-abort-before-receipt.md)), and any client may.
+The native clients do not, because a native disconnect never cancels.
+
 Expected to fail, in `tests/known_issues/test_billing_issues.py`:
 `test_open_13_reservation_is_released_if_a_reset_crosses_the_receipt`.

@@ -13,5 +13,5 @@ separately, as it does after the first token.
 
 **Test.** `test_transport_call_pays_once_if_its_connection_closes_while_the_first_token_commits`.
 
-**Cost.** A caller that gives up in that moment without having read its receipt keeps its reservation for the resume
-window, as in [open-13](open-13-close-crosses-receipt.md).
+**Cost.** A caller that gives up in that moment without having read its receipt kept its reservation, until the fix of
+[limits-2](limits-2-abort-before-receipt.md).

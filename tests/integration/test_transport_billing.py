@@ -1,5 +1,9 @@
 """A call that times out or is closed costs the same with our SDK transports as without them."""
 
+import asyncio
+from contextlib import suppress
+from urllib.parse import urlsplit
+
 import pytest
 
 from nobleflow.protocol.ledger import ListReceipts
@@ -45,3 +49,34 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
     await other_probe.create_stream(1).wait_for_end()
     # Less than the timeout of the first attempt, after which a client without hedging would also succeed.
     await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, stream=True, timeout_seconds=5, max_retries=0))
+
+
+async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
+    start_probe: ProbeFactory, language: str
+) -> None:
+    probe = await start_probe(balance=1000, worker_count=2)
+    cluster = probe.cluster
+    router_url = urlsplit(cluster.router_urls[0])
+
+    async def copy_bytes(reader, writer, is_discarded=False):
+        with suppress(ConnectionError):
+            while data := await reader.read(65536):
+                writer.write(b"" if is_discarded else data)
+        writer.close()
+
+    async def relay_connection(client_reader, client_writer):
+        router_reader, router_writer = await asyncio.open_connection(router_url.hostname, router_url.port)
+        router_writer.write(request_line := await client_reader.readline())
+        is_call = b"/chat/completions" in request_line
+        await asyncio.gather(
+            copy_bytes(client_reader, router_writer), copy_bytes(router_reader, client_writer, is_call)
+        )
+
+    async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
+        proxy_url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        call = Call(1000, stream=True, timeout_seconds=2, max_retries=0)
+        results = await run_calls(language, [proxy_url], probe.wallet.api_key, cluster.model, call)
+
+    assert results == [TIMEOUT_ERRORS[language]]
+    [reservation] = (await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
+    assert (await probe.wait_for_settlement(reservation.receipt))["charged"] < call.max_tokens

@@ -14,6 +14,7 @@ from tests.simulation.cluster import client_sockets
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.test_cancellations import abort_call_behind_proxy
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
 SDK_CALL = {**WHOLE_ANSWER, "is_sdk": True}
@@ -86,20 +87,6 @@ def test_trace_2_streaming_call_pays_once_if_a_proxy_took_its_first_response():
         assert not cluster.ledger.count_open_reservations()
 
     assert get_wallet_amounts(cluster) == (190, 0)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="limits-2: a transport reports a close only by its receipt"
-)
-def test_limits_2_transport_call_that_is_aborted_before_its_response_releases_its_credits():
-    with check_setup():
-        cluster = create_cluster()
-        proxy = cluster.open_stream(api="chat", idempotency_key="key", numbers_attempts=True, answer_length=190)
-        cluster.run_until(lambda: proxy.token_times)
-        proxy.disconnect()  # Its client left before the response arrived, so no report follows.
-        cluster.advance_time(10)
-
-    assert not cluster.ledger.count_open_reservations()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-11: the other call's response may have been lost")
@@ -208,3 +195,32 @@ def test_open_12_request_is_served_on_the_ledgers_side_of_a_partition_that_follo
         cluster.advance_time(20)
 
     assert repeat.end == ("stop", 5), repeat.responses[0].error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits-2: the tokens that a proxy has read are charged")
+def test_limits_2_transport_call_that_is_aborted_before_its_response_pays_nothing():
+    with check_setup():
+        cluster = abort_call_behind_proxy()
+
+    assert get_wallet_amounts(cluster) == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="charges-3: the late attempt looks like a new call")
+def test_charges_3_call_pays_once_if_its_first_attempt_arrives_between_two_retries():
+    with check_setup():
+        cluster = create_cluster()
+        fields = {"api": "responses", "is_streaming": False, "is_background": True, "is_sdk": True, "answer_length": 20}
+        request, process = cluster.build_request(**fields), cluster.routers[1].processes[0]
+
+        def send_attempt(index):
+            return RESPONSE_CLASSES["responses"](process, request.encode_creation(index), handle_update=lambda _: None)
+
+        send_attempt(1)  # Its response is lost.
+        cluster.advance_time(5)
+        send_attempt(0).close(is_half_open=True)
+        cluster.advance_time(2)
+        assert get_wallet_amounts(cluster) == (20, 0)
+        send_attempt(2)
+        cluster.advance_time(10)
+
+    assert get_wallet_amounts(cluster) == (20, 0)

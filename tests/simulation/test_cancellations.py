@@ -175,6 +175,23 @@ def test_close_that_another_reader_reports_spares_the_caller(is_background):
     assert caller.end == ("stop", 190)
 
 
+def abort_call_behind_proxy():
+    """The client leaves before the response arrives, so its transport reports the close by the key."""
+    cluster = create_cluster()
+    proxy = cluster.open_stream(api="chat", answer_length=190, **TRANSPORT_FIELDS)
+    cluster.run_until(lambda: proxy.token_times)
+    proxy.disconnect()
+    headers = {"Idempotency-Key": "key", "Nobleflow-Attempt": "0"}
+    request = proxy.request.encode_http("POST", "/v1/streams/close", headers)
+    NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
+    cluster.advance_time(10)
+    return cluster
+
+
+def test_transport_call_that_is_aborted_before_its_response_releases_its_credits():
+    assert not abort_call_behind_proxy().ledger.count_open_reservations()
+
+
 def test_transport_call_pays_once_if_its_connection_closes_while_the_first_token_commits():
     cluster = create_cluster()
     caller = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=40, **TRANSPORT_FIELDS)

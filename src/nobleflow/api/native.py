@@ -7,6 +7,7 @@ import msgspec
 from nobleflow.api.authentication import authorize_admin, authorize_api_key, authorize_stream, get_receipt_parameter
 from nobleflow.api.context import ApiContext
 from nobleflow.api.http.messages import Response
+from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import (
     INTERRUPTION_MESSAGES,
@@ -41,6 +42,7 @@ from nobleflow.protocol.credentials import ApiKey, Secrets, sign_resume_token
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.ledger import FindIdempotencyKey
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 
 _END_EVENT_ID = "end"
@@ -176,6 +178,18 @@ async def cancel_stream(request: Request) -> Response:
     summary, _ = await query_stream(request, *authorize_stream(request), cancels=True)
     assert summary.end is not None, f"receipt={summary.info.receipt}: the answer to a cancellation has no end"
     return build_json_response({"receipt": summary.info.receipt, **_describe_end(summary.end)})
+
+
+@routes.add("POST", "/v1/streams/close")
+async def report_close_by_key(request: Request) -> Response:
+    """For a caller that left before its receipt arrived. The close cancels a request that is not yet accepted."""
+    wallet_id = authorize_api_key(request).wallet_id
+    if (key := get_idempotency_key(request)) is None:
+        raise RequestError("invalid", "the Idempotency-Key header is required")
+    if receipt := (await call_ledger(request.context, FindIdempotencyKey(wallet_id, key, b""))).earlier_receipt:
+        is_call = ATTEMPT_HEADER in request.head.headers
+        await query_stream(request, receipt, wallet_id, reports_close="call" if is_call else "reader")
+    return build_json_response({"receipt": receipt})
 
 
 @routes.add("GET", "/v1/streams/{receipt}/assignments")

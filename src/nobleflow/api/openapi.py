@@ -90,6 +90,10 @@ _OPERATIONS = (
         json_type=client_api.Cancellation, security=_STREAM_SECURITY,
     ),
     _Operation(
+        "post", "/v1/streams/close", "reportClose", "Report that the request with this key was closed",
+        (400, *_READ_ERRORS), json_type=dict, parameters=("Idempotency-Key",),
+    ),
+    _Operation(
         "get", "/v1/streams/{receipt}/assignments", "getAssignments", "List the workers of an answer", _READ_ERRORS,
         json_type=client_api.AssignmentList, security=_STREAM_SECURITY,
     ),

@@ -29,6 +29,9 @@ from nobleflow.client.openai_call import OpenAiCall, RefusedRequestError, TimedO
 WHOLE_ANSWER_HEDGE_SECONDS = 10.0
 """A request that does not stream is silent until its end, like a paused router. After this it also goes elsewhere."""
 
+_RETRY_WINDOW_SECONDS = 10.0
+"""The SDK waits at most 8 s before it repeats a call that got no response."""
+_CLOSE_TIMEOUT_SECONDS = 1.0
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
 _ReadResult = httpx2.Response | list[bytes] | None
@@ -65,6 +68,8 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         """The options are those of `nobleflow.client.AsyncClient`. The last two default to the environment's."""
         self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
         self._timed_out_calls = TimedOutCalls()
+        self._close_reports: dict[asyncio.Task[None], asyncio.Event] = {}
+        """Each task reports a call that ended without a response. Its event ends the wait for the SDK's retry."""
         self._create_client = partial(
             httpx2.AsyncClient,
             verify=ssl_context or httpx2.create_ssl_context(),
@@ -91,16 +96,39 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
     def close(self) -> None:
         if entry := self._blocking_clients.pop(os.getpid(), None):
             thread, client = entry
-            thread.run_cleanup(client.aclose())
+            thread.run_cleanup(self._close_client(client))
 
     async def aclose(self) -> None:
-        await self._async_client.aclose()
+        await self._close_client(self._async_client)
+
+    async def _close_client(self, client: httpx2.AsyncClient) -> None:
+        tasks = [task for task in list(self._close_reports) if task.get_loop() is asyncio.get_running_loop()]
+        for task in tasks:
+            self._close_reports[task].set()
+        try:
+            if tasks:
+                await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await client.aclose()
 
     async def _start_call(
         self, client: httpx2.AsyncClient, request: httpx2.Request
     ) -> tuple[httpx2.Response, "_EventStream | None"]:
-        events = _EventStream(client, OpenAiCall(self._pool, self._timed_out_calls, request))
-        response = await events.read_response()
+        call = OpenAiCall(self._pool, self._timed_out_calls, request)
+        events = _EventStream(client, call)
+        try:
+            response = await events.read_response()
+        except (Exception, asyncio.CancelledError) as error:
+            if call.may_have_unknown_stream:
+                is_final = asyncio.Event()
+                if not isinstance(error, httpx2.TransportError):
+                    is_final.set()
+                task = asyncio.create_task(_report_close(client, call, is_final))
+                self._close_reports[task] = is_final
+                task.add_done_callback(self._close_reports.pop)
+            raise
         return response, events if is_event_stream(response) else None
 
 
@@ -123,6 +151,19 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
         if error.obj is not None or error.name != "getpeername":
             raise
         raise httpx2.ConnectError("the connection was reset", request=request) from error
+
+
+async def _report_close(client: httpx2.AsyncClient, call: OpenAiCall, is_final: asyncio.Event) -> None:
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(is_final.wait(), _RETRY_WINDOW_SECONDS)
+    await _send_until_answered(client, call.list_close_reports())
+
+
+async def _send_until_answered(client: httpx2.AsyncClient, requests: Iterator[httpx2.Request]) -> None:
+    for request in requests:
+        with contextlib.suppress(httpx2.TransportError):
+            if client.is_closed or (await _send_request(client, request, is_streaming=False)).status_code < 500:
+                return
 
 
 class _Attempt:
@@ -207,10 +248,7 @@ class _EventStream(httpx2.AsyncByteStream):
 
     async def _close_and_cancel(self) -> None:
         await self._reader.aclose()
-        for request in self._call.list_cancellations():
-            with contextlib.suppress(httpx2.TransportError):
-                if (await _send_request(self._client, request, is_streaming=False)).status_code < 500:
-                    return
+        await _send_until_answered(self._client, self._call.list_cancellations())
 
 
 class _BlockingEventStream(httpx2.SyncByteStream):

@@ -53,6 +53,13 @@ class TimedOutCalls:
     def add_call(self, request: httpx2.Request, key: str) -> None:
         self._entries.appendleft((_compute_digest(request), key))
 
+    def remove_key(self, key: str) -> bool:
+        """Return False if a retry has taken it."""
+        entry = next((entry for entry in self._entries if entry[1] == key), None)
+        if entry:
+            self._entries.remove(entry)
+        return entry is not None
+
     def take_key(self, request: httpx2.Request) -> str | None:
         if request.headers.get("X-Stainless-Retry-Count", "0") != "0":
             digest = _compute_digest(request)
@@ -89,7 +96,7 @@ class OpenAiCall:
             self._fields.get("stream") or self._fields.get("background")
         )
         self._started_at = time.monotonic()
-        self._is_streaming = False
+        self._is_streaming = self._has_timed_out = False
         self._receipt: str | None = None
         self._sequence_number: int | None = None
 
@@ -123,6 +130,18 @@ class OpenAiCall:
                 cancel_url = f"{url}/v1/streams/{self._receipt}/cancel"
                 yield self._build_request("POST", cancel_url, self._pool.idle_timeout_seconds)
 
+    @property
+    def may_have_unknown_stream(self) -> bool:
+        """A response may have been in flight. The router itself cancels a closed request that does not stream."""
+        return self._cancels_on_close and bool(self._fields.get("stream"))
+
+    def list_close_reports(self) -> Iterator[httpx2.Request]:
+        """Report by the key that the call has ended without a response, unless the SDK's retry has taken that key."""
+        if self._has_timed_out and not self._timed_out_calls.remove_key(self._headers["Idempotency-Key"]):
+            return
+        for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
+            yield self._build_request("POST", f"{url}/v1/streams/close", self._pool.idle_timeout_seconds)
+
     def check_response(self, attempt: httpx2.Request, response: httpx2.Response) -> None:
         """Raise TransportError if the caller cannot use `response`. An error response must have been read."""
         status = response.status_code
@@ -149,6 +168,7 @@ class OpenAiCall:
         delay_seconds = self.failover.select_next_router(error.status if isinstance(error, _ErrorStatusError) else 0)
         if self._get_remaining_seconds() <= 0:
             if self._owns_key:
+                self._has_timed_out = True
                 self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
             raise error
         if delay_seconds is None or isinstance(error, _RefusedResumptionError):

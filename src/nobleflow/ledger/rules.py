@@ -294,7 +294,7 @@ def _find_key(state: LedgerState, operation: Reserve | FindIdempotencyKey, key_d
     if binding is None:
         return None
     receipt, request_hash = binding
-    if request_hash != operation.request_hash:
+    if request_hash != operation.request_hash and (operation.request_hash or isinstance(operation, Reserve)):
         return ReserveResult("idempotency_conflict")
     return ReserveResult("duplicate", earlier_receipt=encode_receipt(receipt))
 

@@ -94,7 +94,10 @@ class Reserve(Operation[ReserveResult], tag="reserve"):
 
 
 class FindIdempotencyKey(Operation[ReserveResult], tag="find_idempotency_key"):
-    """Answered `duplicate`, `idempotency_conflict` or `unknown_key`. It stores nothing."""
+    """Answered `duplicate`, `idempotency_conflict` or `unknown_key`. It stores nothing.
+
+    An empty `request_hash` matches every request.
+    """
 
     wallet_id: Identifier
     idempotency_key: str

@@ -1,5 +1,7 @@
 """The production ledger rules in memory, behind a link that delays, repeats and loses operations."""
 
+import asyncio
+
 from nobleflow.ledger import call_queue
 from nobleflow.ledger.expiry_rules import advance_expiry, compute_receipt_time, get_key_range
 from nobleflow.ledger.rules import apply_operation
@@ -69,6 +71,11 @@ class LedgerLink:
         self._machine = machine
         self._has_answer = False
         self._unanswered_call_count = 0
+
+    async def execute(self, operation, timeout_seconds):
+        result = asyncio.get_running_loop().create_future()
+        self.reserve(operation, lambda value: result.done() or result.set_result(value))
+        return await result
 
     def get_free_window(self):
         return call_queue.BASE_WINDOW - self._unanswered_call_count
