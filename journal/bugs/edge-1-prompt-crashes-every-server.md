@@ -31,8 +31,9 @@ tokenizing, also a stopped one. If no worker accepts the prompt, even a single r
 
 Counting vanished workers would fail valid prompts in a storm, and counting every single report limited innocent wallets
 ([handoffs-1](handoffs-1-stopped-servers-lock-a-wallet.md)). Cutting long words would change the prompt. With one
-request at a time at each process, ten prompts still crashed 12 of 20 workers, and 7 of 10 valid ones got 429. When only
-the coordinator applied the limit, a leader reached a fifth real server before the next reply.
+request at a time at each process, ten prompts still crashed 12 of 20 workers, and 7 of 10 valid ones got 429. Adding a
+request's own reports to its wallet's would let one stopped server fail a valid prompt. So a wallet can harm seven
+workers in all: three with cancelled requests, and four with its last one.
 
 ## Test
 

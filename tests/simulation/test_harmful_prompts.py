@@ -177,19 +177,3 @@ def test_long_prompt_reaches_a_worker_while_any_coordinator_is_cut_off(router_in
     cluster.advance_time(0.9)
 
     assert affected_workers
-
-
-def test_reports_of_a_cancelled_prompt_count_toward_the_limit_of_the_next_one():
-    cluster = SimulatedCluster().start(20)
-
-    def crash_after_any_stop(worker, job, _):
-        report = Refused(job.receipt, "failed", 0, is_harmful=True)
-        worker.machine.call_later(0.3, lambda: (worker.link.send_frame(report), worker.drop()))
-
-    affected_workers = replace_long_preparations(cluster, crash_after_any_stop)
-    client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
-    cluster.run_until(lambda: len(affected_workers) == 2)
-    client.cancel()
-
-    assert run_stream(cluster, prompt_length=LONG_PROMPT_LENGTH).end == ("no_replacement", 0)
-    assert len(affected_workers) == MAX_HARMED_WORKERS

@@ -89,7 +89,6 @@ class Candidates:
             permit.release_request(-inf, now, is_accepted=True)
             self._permit = None
         elif self.jobs:
-            permit.add_harmed_workers(self.attempts.harmed_worker_ids)
             worker_count = self._context.directory.count_workers(self.pool_key)
             if permit.renew_request(worker_count, now) and permit.state == "waiting":
                 for job in self.jobs:

@@ -4,7 +4,7 @@ Such a prompt can crash a tokenizer, and concurrent ones would reach every worke
 process coordinates each wallet. Its state is soft: a leader that gets no reply proceeds without a permit.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import inf
 from typing import Literal
@@ -53,9 +53,7 @@ class ReportHarm(RelayMessage, tag="p_harm"):
 
 class PermitReply(RelayMessage, tag="p_reply"):
     receipt: str
-    is_granted: bool
-    harmed_worker_ids: list[str]
-    """Those that count against this request: by its own reports, or by its wallet's earlier ones."""
+    state: PermitState
 
 
 PermitMessage = RequestPermit | ReleasePermit | ReportHarm | PermitReply
@@ -99,7 +97,7 @@ class PermitCoordinator:
         """Return whether the state of a local stream's permit has changed."""
         if isinstance(message, PermitReply):
             permit = self.local_permits.get(message.receipt)
-            return permit is not None and permit.apply_reply(message, now)
+            return permit is not None and permit.apply_reply(message.state, now)
         if isinstance(message, RequestPermit):
             self._renew_lease(sender_id, message, now)
         elif lease := self._leases.get(message.receipt):
@@ -150,10 +148,11 @@ class PermitCoordinator:
     def _send_reply(self, lease: _Lease, queue: _Queue, now: float) -> None:
         request = lease.request
         worker_ids = self._harm_limit.find_worker_ids(request.wallet_id, request.request_bytes, now)
-        reply = PermitReply(
-            request.receipt, request.receipt in queue.granted, sorted(worker_ids | lease.harmed_worker_ids)
-        )
-        self.outbox.send(lease.leader_id, reply)
+        state: PermitState = "granted" if request.receipt in queue.granted else "waiting"
+        # The two counts are not added, because the next worker may still disprove the request's own reports.
+        if max(len(worker_ids), len(lease.harmed_worker_ids)) >= MAX_HARMED_WORKERS:
+            state = "denied"
+        self.outbox.send(lease.leader_id, PermitReply(request.receipt, state))
 
 
 class PromptPermit:
@@ -165,7 +164,6 @@ class PromptPermit:
         self.state: PermitState | None = None
         """None until the first reply."""
         self._requested_at = self._replied_at = -inf
-        self._harmed_worker_ids: set[str] = set()
 
     def renew_request(self, worker_count: int, now: float) -> bool:
         """Return whether a request was due."""
@@ -183,16 +181,10 @@ class PromptPermit:
         coordinator.send_to_coordinator(request.wallet_id, request)
         return True
 
-    def add_harmed_workers(self, worker_ids: Iterable[str]) -> None:
-        self._harmed_worker_ids.update(worker_ids)
-        if len(self._harmed_worker_ids) >= MAX_HARMED_WORKERS:
-            self.state = "denied"
-
-    def apply_reply(self, reply: PermitReply, now: float) -> bool:
+    def apply_reply(self, state: PermitState, now: float) -> bool:
         previous_state, self._replied_at = self.state, now
-        if previous_state in (None, "waiting"):
-            self.state = "granted" if reply.is_granted else "waiting"
-        self.add_harmed_workers(reply.harmed_worker_ids)
+        if previous_state in (None, "waiting") or state == "denied":
+            self.state = state
         return self.state != previous_state
 
     def release_request(self, report_deadline: float, now: float, *, is_accepted: bool) -> None:
