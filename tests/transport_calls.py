@@ -31,8 +31,11 @@ async def run_calls(
         parameters = {"urls": urls, "api_key": api_key, "base_url": base_url, "model": model}
         options = {names[name]: 1000 * value for name, value in options.items()}
         return await run_script("transport_calls.js", calls=list(map(asdict, calls)), options=options, **parameters)
-    with openai.OpenAI(api_key=api_key, base_url=base_url, http_client=create_http_client(urls, **options)) as sdk:
+    sdk = openai.OpenAI(api_key=api_key, base_url=base_url, http_client=create_http_client(urls, **options))
+    try:
         return [await asyncio.to_thread(_read_text, sdk, model, call) for call in calls]
+    finally:
+        await asyncio.to_thread(sdk.close)
 
 
 def _read_text(sdk: openai.OpenAI, model: str, call: Call) -> str:

@@ -51,9 +51,11 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
     await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, stream=True, timeout_seconds=5, max_retries=0))
 
 
+@pytest.mark.parametrize("is_hedged", [False, True])
 async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
-    start_probe: ProbeFactory, language: str
+    start_probe: ProbeFactory, language: str, is_hedged: bool
 ) -> None:
+    """The report of a hedged call waits for a retry, so a second call keeps the program running."""
     probe = await start_probe(balance=1000, worker_count=2)
     cluster = probe.cluster
     router_url = urlsplit(cluster.router_urls[0])
@@ -75,8 +77,10 @@ async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
     async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
         proxy_url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
         call = Call(1000, stream=True, timeout_seconds=2, max_retries=0)
-        results = await run_calls(language, [proxy_url], probe.wallet.api_key, cluster.model, call)
+        calls = [call, Call(2000, timeout_seconds=13, max_retries=0)] if is_hedged else [call]
+        options = {} if is_hedged else {"hedge_after_seconds": 30}
+        results = await run_calls(language, [proxy_url], probe.wallet.api_key, cluster.model, *calls, **options)
 
-    assert results == [TIMEOUT_ERRORS[language]]
+    assert results == [TIMEOUT_ERRORS[language]] * len(calls)
     [reservation] = (await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
     assert (await probe.wait_for_settlement(reservation.receipt))["charged"] < call.max_tokens

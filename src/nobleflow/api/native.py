@@ -189,7 +189,7 @@ async def report_close_by_key(request: Request) -> Response:
     if receipt := (await call_ledger(request.context, FindIdempotencyKey(wallet_id, key, b""))).earlier_receipt:
         is_call = ATTEMPT_HEADER in request.head.headers
         await query_stream(request, receipt, wallet_id, reports_close="call" if is_call else "reader")
-    return build_json_response({"receipt": receipt})
+    return Response(204, {})
 
 
 @routes.add("GET", "/v1/streams/{receipt}/assignments")

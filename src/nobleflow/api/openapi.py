@@ -91,7 +91,7 @@ _OPERATIONS = (
     ),
     _Operation(
         "post", "/v1/streams/close", "reportClose", "Report that the request with this key was closed",
-        (400, *_READ_ERRORS), json_type=dict, parameters=("Idempotency-Key",),
+        (400, *_READ_ERRORS), parameters=("Idempotency-Key",),
     ),
     _Operation(
         "get", "/v1/streams/{receipt}/assignments", "getAssignments", "List the workers of an answer", _READ_ERRORS,
@@ -185,6 +185,8 @@ def _describe_operation(operation: _Operation, schemas: dict[type, dict[str, Any
     if operation.events:
         content["text/event-stream"] = {"schema": {"type": "string", "description": operation.events}}
     responses: dict[str, object] = {"200": {"description": "OK", "content": content}}
+    if not content:
+        responses = {"204": {"description": "No Content"}}
     if "Last-Event-ID" in operation.parameters:
         responses["204"] = {"description": "The client has received the end marker"}
     error_content = {"application/json": {"schema": schemas[client_api.ErrorDocument]}}
