@@ -10,9 +10,10 @@ their wallet. A refused request with a key then waits for a lookup, and counted 
 
 **Fix.** Requests that wait for a lookup, or for room in the ledger's window, are excluded too. That queue has its own limit.
 
-**Failed attempt.** Excluding only the lookups passed the test below, but not the tester's script: they fill the window, and
-the next requests queue. Only that script shows the second half.
+**Failed attempt.** Excluding only the lookups passed the first test, but not the tester's script: they fill the window, and
+the next requests queue.
 
-**Test.** `test_key_lookups_of_an_empty_wallet_do_not_count_toward_the_cpu_limit`.
+**Test.** `test_key_lookups_of_an_empty_wallet_do_not_count_toward_the_cpu_limit` and
+`test_requests_that_queue_behind_key_lookups_do_not_count_toward_the_cpu_limit`.
 
 **Cost.** None.

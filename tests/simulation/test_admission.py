@@ -295,6 +295,24 @@ def test_key_lookups_of_an_empty_wallet_do_not_count_toward_the_cpu_limit():
     assert count_outcomes(flood) == {"insufficient_balance": 100}
 
 
+def test_requests_that_queue_behind_key_lookups_do_not_count_toward_the_cpu_limit():
+    cluster = create_cluster()
+    cluster.ledger.create_wallet("empty", 0)
+    core = cluster.routers[0].processes[0].core
+    fields = {"router": cluster.routers[0], "wallet_id": "empty", "answer_length": 1}
+    flood = [cluster.open_stream(idempotency_key=f"key-{index}", **fields) for index in range(100)]
+    cluster.run_until(lambda: core._ledger.get_free_window() <= 0, step_seconds=0.0001)
+    flood += [cluster.open_stream(idempotency_key=f"later-{index}", **fields) for index in range(50)]
+
+    reader_counts, queue_lengths = [], []
+    while not all(client.is_finished for client in flood):
+        cluster.advance_time(0.0001)
+        reader_counts.append(core._count_load_readers())
+        queue_lengths.append(len(core._admission._queue))
+
+    assert max(queue_lengths) >= 10 > max(reader_counts)
+
+
 @pytest.mark.parametrize(("slot_count", "delay_seconds"), [(2, 0), (1, 0.05)])
 def test_many_empty_wallets_that_start_together_do_not_shut_out_another(slot_count, delay_seconds):
     cluster = create_cluster(worker_count=3, slot_count=slot_count)
