@@ -232,3 +232,21 @@ def test_guest_is_not_sent_back_to_a_router_that_still_counts_its_last_search():
             host_history.record_guest_move(now)
             search_durations.append(target_history.record_search("receipt", -1, now + 1))
     assert len(search_durations) > 1 and not any(search_durations)
+
+
+def test_no_process_repeats_the_move_of_a_guest():
+    cluster = create_cluster_with_one_old_router()
+    old_router, new_router, _ = cluster.routers
+    worker = cluster.add_worker(router=old_router)
+    client = start_stream(cluster, 600)
+    drain_router(cluster, old_router)
+    old_router.kill()
+    client.disconnect()
+    client.connect(new_router)
+    cluster.config = replace(cluster.config, models=(SIMULATED_MODEL,))
+    old_router.start()
+    cluster.run_until(cluster.is_ready)
+    cluster.advance_time(6)
+
+    for core in (router.processes[0].core for router in cluster.routers[1:]):
+        assert not core.histories.get_history(worker.worker_id).allows_guest_move(core._clock.monotonic())

@@ -8,8 +8,10 @@ from nobleflow.cluster.pool_load import matches_pool_key
 from nobleflow.protocol.generation import compute_fingerprint_digest
 from nobleflow.protocol.worker import Hello
 from nobleflow.scheduling.workers.evacuation import WorkerMover
+from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.session import WorkerSession
 
+_TOPIC = "guest_move"
 _IDLE_SECONDS = 1.5
 """A guest learns its pay in this time."""
 _FIRST_SEARCH_SECONDS = 3.0
@@ -26,11 +28,17 @@ class _Guest:
 
 
 class GuestTable:
-    def __init__(self, membership: MembershipView, move_worker: WorkerMover, random: Random) -> None:
+    def __init__(
+        self, membership: MembershipView, histories: HistoryTable, move_worker: WorkerMover, random: Random
+    ) -> None:
         self._membership = membership
         self._move_worker = move_worker
         self._random = random
         self._guests: dict[WorkerSession, _Guest] = {}
+        self._histories = histories
+        self._moved_worker_ids: list[bytes] = []
+        """Announced by other processes. A worker that is sent back may return to any of them."""
+        membership.subscribe_to_topic(_TOPIC, self._moved_worker_ids.append)
 
     def add_session(self, session: WorkerSession, hello: Hello, now: float) -> None:
         digest = compute_fingerprint_digest(hello.model_fingerprint)
@@ -41,6 +49,8 @@ class GuestTable:
 
     def review_sessions(self, now: float) -> list[WorkerSession]:
         """Move busy guests to routers that can offer their free slots. Return the idle ones, which must be closed."""
+        while self._moved_worker_ids:
+            self._histories.get_history(self._moved_worker_ids.pop().decode()).record_guest_move(now)
         for session, guest in self._guests.items():
             if jobs := session.worker.jobs.values():
                 guest.idle_deadline = now + _IDLE_SECONDS
@@ -59,4 +69,5 @@ class GuestTable:
         ]
         if urls:
             session.worker.history.record_guest_move(now)
+            self._membership.announce_to_peers(_TOPIC, session.worker.worker_id.encode())
             self._move_worker(session, self._random.choice(urls), now)

@@ -90,7 +90,7 @@ class WorkerRegistry:
         }
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
-        self._guests = GuestTable(membership, self.move_worker, random)
+        self._guests = GuestTable(membership, context.histories, self.move_worker, random)
         self.directory = PoolDirectory(self.pools, membership)
         self._router_urls = {
             pool: RouterUrls(info, membership, pool.key or None, random)
