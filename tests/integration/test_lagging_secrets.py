@@ -171,3 +171,15 @@ async def test_unread_stream_pays_a_worker_that_renewed_after_its_job_was_stoppe
 
     charged = (await wait_until(lambda: find_settled_receipt(probe, stream.receipt))).charged
     assert await probe.get_earnings(worker.worker_id) == [charged] != [0]
+
+
+async def test_unread_stream_does_not_pay_a_worker_that_kept_its_retired_credential(probe: Probe) -> None:
+    worker = await probe.add_scripted_worker()
+    stream = await probe.start_stream(ENDLESS)
+    await stream.disconnect()
+    await wait_until(lambda: stream.receipt not in worker.jobs, 60)
+    for step in ("add", "promote", "retire"):
+        await rotate_signing_secret(probe, step)
+
+    assert (await wait_until(lambda: find_settled_receipt(probe, stream.receipt))).charged > 0
+    assert await probe.get_earnings(worker.worker_id) == [0]

@@ -236,6 +236,7 @@ class _WorkerSocket:
         self._endpoint.attached_sockets[self] = self._credential
         self.max_slots, self.credential_id = self._credential.max_slots, self._credential.credential_id
         self.secret_id = self._credential.secret_id
+        self._endpoint.revocations.record_connection(self._credential)
         self._listener = self._endpoint.attach_worker(self._credential.worker_id, self)
         self._listener.receive_frame(frame)
 

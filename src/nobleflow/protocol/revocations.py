@@ -20,8 +20,8 @@ CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked"], str, str]
-"""A kind, and then a wallet id and a key id, a worker id and a credential id, or a secret id."""
+RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked", "renewed"], str, str]
+"""A kind, and then a wallet id and a key id, a worker id and a credential or secret id, or a secret id."""
 
 
 class RevocationList:
@@ -37,8 +37,8 @@ class RevocationList:
         """The latest monotonic time at which the list is known to have been complete."""
         self.is_awaiting_secrets = False
         """Until the first comparison with another router's secrets."""
-        self.loaded_secret_ids: set[str] = set()
-        """Of the signing secrets that this process has had. Any other may be a new one instead of a retired one."""
+        self.newer_secret_ids: set[str] = set()
+        """Of the signing secrets that this process has never had, but a router has that is not behind it."""
         self.missing_secret_ids: set[str] = set()
         """Of the signing secrets that the other routers accept and this one lacks."""
         self.is_signing_secret_missing = False
@@ -102,11 +102,18 @@ class RevocationList:
     def is_credential_replaced(self, worker_id: str, credential_id: str | None) -> bool:
         return ("replaced", worker_id, credential_id) in self._entry_set
 
+    def record_connection(self, credential: WorkerCredential) -> None:
+        """During a rotation, remember the worker's secret. It may have no job that could tell its streams' leaders."""
+        if len(self._secrets.signing_secrets) > 1:
+            self.add_entries([("renewed", credential.worker_id, credential.secret_id)])
+
     def is_payee_revoked(self, assignment: Assignment, is_secret_confirmed: bool) -> bool:
-        """Unless a job's report has confirmed the secret, the worker may have renewed, so only a leaked one counts."""
+        """Unless a job's report has confirmed the secret, a renewal replaces it. A leaked one always counts."""
         worker_id, secret_id = assignment.worker_id, assignment.secret_id
         is_leaked = ("leaked", secret_id, "") in self._entry_set
-        is_in_use = is_secret_confirmed and secret_id in self.loaded_secret_ids
+        valid_ids = (*map(compute_secret_id, self._secrets.signing_secrets), *self.newer_secret_ids)
+        has_renewed = any(("renewed", worker_id, id_) in self._entry_set for id_ in valid_ids)
+        is_in_use = (is_secret_confirmed or not has_renewed) and secret_id not in self.newer_secret_ids
         return (
             ("worker", worker_id, "") in self._entry_set
             or self.is_credential_replaced(worker_id, assignment.credential_id)

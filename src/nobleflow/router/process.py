@@ -201,6 +201,7 @@ class RouterProcess:
             partial(reload_certificates, config, self._security, self._accepted_files, self._use_public_certificate),
             self._repeat_revocations,
             self._revocation_sync.follow_peers,
+            self._revocation_sync.follow_renewals,
             self._revocation_sync.store_changes,
             partial(close_revoked_requests, self._api_context, self._api_server.connections),
             self._watch_process_directories,

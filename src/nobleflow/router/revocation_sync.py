@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 import zlib
 from math import inf
@@ -19,6 +20,7 @@ from nobleflow.router.peer_calls import PeerCaller, PullRevocations, RevocationP
 SYNC_INTERVAL_SECONDS = 0.25
 LEDGER_SILENCE_SECONDS = 0.6
 """The other routers are asked while the ledger's last confirmation is older than this."""
+_RENEWAL_PEER_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,7 @@ class RevocationSync:
         self._caller = caller
         self._cursors: dict[ProcessId, tuple[int, int]] = {}
         """By peer, its boot id and how many of its entries this process has."""
+        self._renewal_cursors: dict[ProcessId, tuple[int, int]] = {}
         self._ledger_confirmed_at = self._peer_had_ledger_at = -inf
         self._stored_count = self._load_file()
 
@@ -59,6 +62,21 @@ class RevocationSync:
             await asyncio.sleep(SYNC_INTERVAL_SECONDS)
             if time.monotonic() > self._ledger_confirmed_at + LEDGER_SILENCE_SECONDS:
                 await self.pull_from_routers()
+
+    async def follow_renewals(self) -> None:
+        """The ledger does not know them, so they spread from each worker's process by gossip."""
+        while True:
+            await asyncio.sleep(SYNC_INTERVAL_SECONDS)
+            peer_ids = [peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive]
+            peer_ids = random.sample(peer_ids, min(len(peer_ids), _RENEWAL_PEER_COUNT))
+            await asyncio.gather(*map(self._pull_renewals, peer_ids))
+
+    async def _pull_renewals(self, process_id: ProcessId) -> None:
+        request = PullRevocations(*self._renewal_cursors.get(process_id, (0, 0)), self._revocations.digest)
+        (page,) = await self._caller.call_processes([process_id], request)
+        if isinstance(page, RevocationPage):
+            self._revocations.add_entries(entry for entry in page.entries if entry[0] == "renewed")
+            self._renewal_cursors[process_id] = page.boot_id, page.end_index
 
     async def pull_from_routers(self) -> None:
         """Ask only other routers. The processes of this one may have been paused or cut off with this process."""

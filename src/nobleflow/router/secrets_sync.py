@@ -49,6 +49,7 @@ class SecretsSync:
         self._peer_versions: dict[str, SecretVersions] = {}
         """By router id. A newer entry outlives its router, whose loss must not bring a retired secret back."""
         self._required_vote_count = 0
+        self._loaded_secret_ids: set[str] = set()
         self._unknown_secret = generate_secret()
         """Stands for a list of which this router has no entry. Nobody holds it."""
         revocations.is_awaiting_secrets = True
@@ -113,7 +114,11 @@ class SecretsSync:
         if self._secrets.is_signing_secret_leaked:
             old_secrets = sorted(file.signing_secrets, key=get_secret_generation)[:-1]
             self._revocations.add_entries(("leaked", compute_secret_id(secret), "") for secret in old_secrets)
-        self._revocations.loaded_secret_ids.update(own.signing.secret_ids)
+        self._loaded_secret_ids.update(own.signing.secret_ids)
+        newer_versions = [peer.signing for peer in peers if not own.signing.is_newer_than(peer.signing)]
+        self._revocations.newer_secret_ids = {
+            secret_id for version in newer_versions for secret_id in version.secret_ids
+        } - self._loaded_secret_ids
         was_missing = self._revocations.is_signing_secret_missing
         self._revocations.missing_secret_ids = set(signing.secret_ids) - set(own.signing.secret_ids)
         is_missing = self._revocations.is_signing_secret_missing = signing.secret_ids[0] not in own.signing.secret_ids

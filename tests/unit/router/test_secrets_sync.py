@@ -104,3 +104,13 @@ async def test_router_that_missed_add_withholds_no_pay_for_the_new_secret() -> N
     _, revocations = await compare_files(*files)
     assignment = SimpleNamespace(worker_id="worker", credential_id="", secret_id=compute_secret_id(NEW))
     assert not revocations.is_payee_revoked(assignment, is_secret_confirmed=True)
+
+
+async def test_worker_of_a_retired_secret_earns_nothing_under_a_new_leader():
+    _, revocations = await compare_files(replace(BASE, signing_secrets=[NEW]))
+    assignment = SimpleNamespace(worker_id="worker", credential_id="", secret_id=compute_secret_id(OLD))
+    if not revocations.is_secret_retired(assignment.secret_id):
+        pytest.fail("the secret of the assignment is not retired")
+
+    # The leader has only the ASSIGN record, and no report from the worker's job.
+    assert revocations.is_payee_revoked(assignment, is_secret_confirmed=False)
