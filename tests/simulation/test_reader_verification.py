@@ -215,3 +215,42 @@ def test_whole_answer_is_free_if_its_half_closed_caller_leaves_after_the_last_pr
     cluster.advance_time(12)
 
     assert get_wallet_amounts(cluster) == (0, 0)
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+@pytest.mark.parametrize("has_left", [False, True])
+def test_leader_verifies_its_readers_after_its_own_pause(router_index, has_left):
+    cluster, client = start_stream()
+    client.disconnect()
+    client.connect(cluster.routers[router_index])
+    cluster.advance_time(1)
+    received_count = len(client.token_ids)
+    if has_left:
+        client.disconnect(is_half_open=True)
+
+    for router in cluster.routers:
+        router.pause()
+    cluster.advance_time(2)
+    for router in cluster.routers:
+        router.resume()
+        cluster.checker.resumed_at[router.router_id] = cluster.events.now
+    cluster.advance_time(20)
+
+    if has_left:
+        assert count_journaled_tokens(cluster, client) <= received_count + 0.1 * TOKENS_PER_SECOND
+    else:
+        assert client.end == ("stop", 600)
+
+
+def test_billing_pauses_when_a_draining_router_ends_the_response():
+    cluster, client = start_stream()
+    client.disconnect()
+    client.connect(cluster.routers[1])
+    cluster.advance_time(1)
+    client.is_connected = False  # It does not resume.
+
+    cluster.routers[1].processes[0].core.start_drain()
+    cluster.run_until(lambda: not client.response.is_open)
+    cluster.advance_time(4)
+
+    assert count_journaled_tokens(cluster, client) <= len(client.token_ids) + 0.1 * TOKENS_PER_SECOND

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
+from tests.simulation.test_deletions_in_the_ledger import query_stream
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
 
@@ -149,3 +150,18 @@ def test_retry_of_an_unverified_background_attempt_gets_its_own_answer():
     cluster.advance_time(10)
 
     assert get_wallet_amounts(cluster) == (40, 0)
+
+
+def test_transport_call_does_not_start_again_after_its_response_was_deleted():
+    cluster = create_cluster()
+    fields = {"api": "responses", "is_streaming": False, "idempotency_key": "key", "numbers_attempts": True}
+    call = cluster.open_stream(answer_length=20, **fields)
+    cluster.run_until(lambda: call.end)
+    assert query_stream(cluster, cluster.routers[0], call, deletes=True) == "not_found"
+
+    call.receipt = call.end = None  # The response is lost.
+    call.connect()
+    cluster.run_until(lambda: call.is_finished and not cluster.ledger.count_open_reservations())
+
+    assert get_wallet_amounts(cluster) == (20, 0)
+    assert call.error.code == "not_found"

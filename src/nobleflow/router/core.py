@@ -89,6 +89,8 @@ _VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
 _CHECKS_PER_FULL_ROUND = 4
+_PAUSE_SECONDS = 1.0
+"""Longer than the verification of all readers takes, which must not cause the next one."""
 
 
 class CoreHost(Timers, Protocol):
@@ -209,6 +211,7 @@ class RouterCore:
         self._relay_receiver_ids: set[ProcessId] = set()
         self._stream_check_count = 0
         self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
+        self._ran_at = self._read_at
 
     # Events from the host.
 
@@ -277,6 +280,7 @@ class RouterCore:
         """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
+        self._detect_pause(now)
         self._congestion.check_timeouts(now)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
@@ -492,8 +496,16 @@ class RouterCore:
         self._registry.refresh_router_urls()
         self._membership.publish_load(load)
 
+    def _detect_pause(self, now: float) -> None:
+        """Clients may have left while this process did not run, and their workers' backlog may be read first."""
+        if now - self._ran_at > _PAUSE_SECONDS:
+            for stream in list(self._streams.values()):
+                stream.verify_readers(now)
+        self._ran_at = self._clock.monotonic()
+
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
         now = self._clock.monotonic()
+        self._detect_pause(now)
         for message in messages:
             message_type = type(message)
             if message_type in _LEADER_TYPES:

@@ -324,6 +324,14 @@ class StreamLeader:
             self._review_consumers(now)
         self._schedule_checks()
 
+    def verify_readers(self, now: float) -> None:
+        """Accept no token until a client has acknowledged new data."""
+        if self.state.info and self._phase < Phase.ENDING:
+            self._subscriptions.replace_challenges(now)
+            if not self._must_withhold_stream() or self._caller.awaits_whole_answer:
+                self._subscriptions.publish_update()
+            self._review_consumers(now)
+
     def _must_withhold_stream(self) -> bool:
         """Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run.
 

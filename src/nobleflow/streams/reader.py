@@ -269,8 +269,9 @@ class Reader:
         self._output.send_comment(text)
 
     def redirect_client(self, message: str) -> None:
-        """Fail, but let the lease lapse: the stream is then still being journaled when the client returns."""
+        """Fail, but let the lease lapse: the stream is not billed, and keeps its slot until the client returns."""
         if self.lease is not None and not self.lease.is_local:
+            self.report_silence()
             self._context.leases.remove_lease(self.lease)
             self._leave_local_source(self.lease)
             self.lease = None

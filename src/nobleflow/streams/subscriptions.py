@@ -135,9 +135,12 @@ class Subscriptions:
         """A buffered response has carried no data so far, so its client must now be verified."""
         if not self._is_answer_complete:
             self._is_answer_complete = True
-            for subscription in self._subscriptions.values():
-                subscription.replace_challenge(nextafter(now, inf))
+            self.replace_challenges(now)
             self.publish_update()
+
+    def replace_challenges(self, now: float) -> None:
+        for subscription in self._subscriptions.values():
+            subscription.replace_challenge(nextafter(now, inf))
 
     def set_vocabulary(self, vocabulary: Vocabulary) -> None:
         self.vocabulary = vocabulary

@@ -145,7 +145,8 @@ class CallAttempt:
                 await query_stream(request, outcomes.completed_receipt, self._wallet_id)
                 return outcomes.completed_receipt
         except RequestError as error:
-            if error.code not in ("expired", "not_found"):
+            # A deleted stream of a generated key is this call's own, and a deletion is as final as a cancel.
+            if error.code != "expired" and (error.code != "not_found" or self._retry_count is None):
                 raise
         return None
 
