@@ -21,8 +21,12 @@ difference. An interruption or a failed router is not counted.
 
 ## Failed attempts and rejected options
 
-Charging for the discarded tokens would break the promise that a caller without text or a receipt pays nothing. A fixed
-share for non-streaming requests would keep a paying batch job from using an idle fleet.
+Charging for the discarded tokens would break the promise that a caller without text or a receipt pays nothing.
+
+A prototype limited a wallet's non-streaming requests to 24 of 32 slots. The tester's script then passed: 0 of 80 other
+requests got 429, instead of 122 of 134. But 6 of a paying wallet's 30 requests got 429 beside idle workers, so it was
+not kept. Any rule has that effect, because both wallets send the same bytes until the close. The manual promises the
+paying one all slots but 3%, and that no running stream is stopped.
 
 ## Test
 
