@@ -234,7 +234,7 @@ def test_leader_verifies_its_readers_after_its_own_pause(router_index, has_left)
     for router in cluster.routers:
         router.resume()
         cluster.checker.resumed_at[router.router_id] = cluster.events.now
-    cluster.advance_time(20)
+    cluster.advance_time(600 / TOKENS_PER_SECOND)
 
     if has_left:
         assert count_journaled_tokens(cluster, client) <= received_count + 0.1 * TOKENS_PER_SECOND
