@@ -7,7 +7,6 @@ from nobleflow.journal.config import JournalConfig
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
-from tests.simulation.test_deletions_in_the_ledger import query_stream, store_two_streams
 from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
@@ -147,18 +146,3 @@ def test_cluster_6_router_that_reaches_both_followers_serves_a_resume():
         assert_resumption(cluster, client, non_member)
 
     assert client.response.process.router is non_member
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasures-1: an unknown router does not count as silent")
-def test_erasures_1_deletion_with_a_router_that_joined_during_a_partition_holds_on_both_sides():
-    with check_setup():
-        cluster, deleted, _ = store_two_streams()
-        deleting, *isolated_routers = cluster.routers
-        cluster.add_router()
-        for router in isolated_routers:
-            cluster.isolate_router(router, [deleting, cluster.routers[-1]])
-        cluster.advance_time(20)
-        assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
-        error_code = query_stream(cluster, isolated_routers[0], deleted)
-
-    assert error_code == "not_found"

@@ -137,13 +137,44 @@ def test_two_connected_holders_serve_no_stream_that_the_third_deleted_with_a_new
     for router in isolated_routers:
         cluster.isolate_router(router, [deleting, non_holder])
     cluster.advance_time(20)
-    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "unavailable"
+    assert query_stream(cluster, deleting, deleted) == "not_found"
     if not is_ledger_available:
         cluster.ledger.outage_started_at = cluster.events.now
 
     for router in isolated_routers:
         assert query_stream(cluster, router, deleted) == ("not_found" if is_ledger_available else "unavailable")
         assert query_stream(cluster, router, kept) == (None if is_ledger_available else "unavailable")
+
+
+@pytest.mark.parametrize("is_ledger_available", [True, False])
+def test_deletion_with_a_router_that_joined_during_a_partition_is_confirmed_only_once_it_holds(is_ledger_available):
+    cluster, deleted, _ = store_two_streams()
+    deleting, *isolated_routers = cluster.routers
+    cluster.add_router()
+    for router in isolated_routers:
+        cluster.isolate_router(router, [deleting, cluster.routers[-1]])
+    cluster.advance_time(20)
+    is_confirmed = query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
+    is_served = query_stream(cluster, isolated_routers[0], deleted) is None
+
+    assert not (is_confirmed and is_served)
+
+    cluster.ledger.outage_started_at = None
+    cluster.network.blocked_links.clear()
+    cluster.advance_time(5)
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    assert {query_stream(cluster, router, deleted) for router in cluster.routers} == {"not_found"}
+
+
+def test_deletion_is_confirmed_after_two_first_members_were_retired():
+    cluster, deleted, _ = store_two_streams(5)
+    deleting, *lost_routers = list_holder_routers(cluster, deleted)
+    for router in lost_routers:
+        retire_router(cluster, router)
+
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
 
 
 @pytest.mark.parametrize("lost_role", ["one holder", "two non-holders"])

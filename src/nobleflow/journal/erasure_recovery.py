@@ -10,6 +10,8 @@ the segment's deletions replaces their answers.
 
 One silent holder can give a copy to any other silent router, and confirm a deletion with it. So reads also ask the
 ledger while a holder and another router are silent.
+They may not know that router, but every holder knows the segment's first members. So while two of those are silent, a
+deletion is not confirmed without all holders.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -22,7 +24,7 @@ from nobleflow.journal.erasures import CopyTrust, Erasures, build_bitmap
 from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, get_segment_members
 
 QUERY_INTERVAL_SECONDS = 0.25
 MIN_STALL_SECONDS = 2.0
@@ -97,6 +99,11 @@ class ErasureRecovery:
             return False
         dead_ids = (key for key in self._list_dead_peers() if includes_retired or not self._is_peer_retired(key))
         return count_routers((*holder_ids, *dead_ids)) > 1
+
+    def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
+        silent_ids = self._list_silent_holders(segment_id)
+        has_first_members = count_routers(silent_ids.intersection(get_segment_members(segment_id))) <= 1
+        return has_first_members or silent_ids.issubset(self._store.catalog.retired_ids)
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""

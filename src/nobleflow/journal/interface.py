@@ -119,6 +119,9 @@ class JournalPort(Protocol):
         Holders that an operator has removed count only with `includes_retired`.
         """
 
+    def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
+        """Return False while a silent holder may serve the segment without asking the ledger for its deletions."""
+
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 
     def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...

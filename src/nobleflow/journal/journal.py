@@ -267,6 +267,9 @@ class Journal:
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         return self._erasure_recovery.may_lack_deletions(segment_id, includes_retired=includes_retired)
 
+    def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
+        return self._erasure_recovery.can_confirm_deletion(segment_id)
+
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase:
         if segment_id in self._store.catalog.unverified_ids:
             return "recovering"

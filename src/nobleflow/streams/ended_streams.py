@@ -56,10 +56,10 @@ class EndedStreams:
         elif item_state == "deleted":
             if is_deletion(request) and not journal.delete_archive_item(*key):
                 return
-            if not is_deletion(request) or has_asked_ledger:
-                send(process_id, build_not_found(request))
-            else:
+            if is_deletion(request) and not has_asked_ledger:
                 self._call_ledger(RecordDeletion(request.receipt), process_id, request)
+            elif not is_deletion(request) or journal.can_confirm_deletion(key.segment_id):
+                send(process_id, build_not_found(request))
         elif not self.can_answer(request.receipt):
             self._table.record_search(request.receipt, process_id)
             self._release_local_reader(process_id, request)
