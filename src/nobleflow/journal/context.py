@@ -6,6 +6,7 @@ from random import Random
 
 from nobleflow.journal.catch_up_queue import CatchUpQueue
 from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.fences import SegmentFences
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
 from nobleflow.journal.messages import JournalMessage
@@ -23,6 +24,7 @@ class Context:
     random: Random
     storage: MonitoredStorage
     peers: PeerHealth
+    fences: SegmentFences
     catch_up_limit: RateLimit
     """Of received bytes."""
     catch_up_queue: CatchUpQueue

@@ -91,6 +91,12 @@ class JournalPort(Protocol):
         process restarts before the segment is closed. Raises ValueError if `get_log_position` returns None.
         """
 
+    def has_restarted(self, segment_id: SegmentId) -> bool:
+        """Return whether this process became a member of the open segment in an earlier boot."""
+
+    def mark_obsolete(self, segment_id: SegmentId) -> None:
+        """The open segment has continued beyond this log. This boot then neither votes nor leads, except by force."""
+
     def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
         """Return None unless this member holds a log of the segment with which it could lead."""
 

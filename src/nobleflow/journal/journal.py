@@ -15,6 +15,7 @@ from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.context import Context
 from nobleflow.journal.dispatcher import MessageDispatcher
 from nobleflow.journal.erasure_recovery import ErasureRecovery
+from nobleflow.journal.fences import SegmentFences
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import ItemState, JournalObserver, LogPosition, Member, SegmentPhase
 from nobleflow.journal.inventory import InventoryExchange
@@ -72,6 +73,7 @@ class Journal:
         must be a symmetric relation that connects all live processes. By default, all of them are neighbors.
         """
         running_clock = RunningClock(clock)
+        self.fences = SegmentFences(clock, running_clock)
         self._list_alive_peers = list_alive_peers
         self._context = context = Context(
             member=member,
@@ -80,6 +82,7 @@ class Journal:
             random=random,
             storage=MonitoredStorage(storage, config, running_clock),
             peers=PeerHealth(running_clock),
+            fences=self.fences,
             catch_up_limit=RateLimit(running_clock, config.journal_catch_up_bytes_per_second, CATCH_UP_BURST_SECONDS),
             catch_up_queue=CatchUpQueue(clock, running_clock, config.journal_catch_up_bytes_per_second),
             observer=observer,
@@ -217,6 +220,12 @@ class Journal:
         self.accept_copy(segment_id)
         self._context.request_flush()
 
+    def has_restarted(self, segment_id: SegmentId) -> bool:
+        return self._replicas[segment_id].has_restarted
+
+    def mark_obsolete(self, segment_id: SegmentId) -> None:
+        self._replicas[segment_id].is_obsolete = True
+
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Serve the local copy without the deletions that only unreachable holders may have."""
         self._erasure_recovery.accept_copy(segment_id)
@@ -320,7 +329,9 @@ class Journal:
         source_ids = self._store.list_possible_sources()
         is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers(source_ids))
         has_archives = self._scrubber.has_verified_archives and not is_fetching
-        return has_archives and all(item.is_serving() or item.is_unrecoverable() for item in self._replicas.values())
+        return has_archives and all(
+            item.is_serving() or item.is_unrecoverable() or item.is_fenced() for item in self._replicas.values()
+        )
 
     def list_closed_segments(self) -> list[SegmentId]:
         return list(self._store.catalog.markers)
@@ -435,7 +446,9 @@ class Journal:
                 replica.send_periodic_messages()
                 self._replica_set.apply_eagerly(replica)
         for replica in self._replicas.values():
-            if replica.leadership is None and context.clock.now >= replica.election.earliest_timeout_time:
+            if replica.leadership is not None:
+                replica.leadership.check_fence()
+            elif context.clock.now >= replica.election.earliest_timeout_time:
                 replica.election.check_timeout()
         self._dispatcher.check_timeouts()
         context.catch_up_queue.run_steps()

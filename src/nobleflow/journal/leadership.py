@@ -70,6 +70,9 @@ class Leadership:
         self.is_closing = False
         self._is_transfer_requested = False
         self._excluded_successor_ids: Collection[ProcessId] = ()
+        self.absence_ended_at = -inf
+        """The end of the last time without a quorum, in which an operator may have closed the segment by force."""
+        self._is_commit_deferred = False
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
@@ -154,6 +157,9 @@ class Leadership:
         commit_index = indexes[-1] if is_forced else indexes[-2]
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
+        self._is_commit_deferred = not is_forced and self._context.fences.awaits_ledger(self.absence_ended_at)
+        if self._is_commit_deferred or self._replica.is_fenced():
+            return
         if not is_forced and (pending := self._log.get_pending_configuration()):
             # Nothing else commits in this generation, so the two retained voters hold all that did.
             if commit_index >= pending[0]:
@@ -166,6 +172,14 @@ class Leadership:
             (_, retained_id), self._prepared_removal = self._prepared_removal, None
             if retained_id in self.list_retainable_voters():
                 self._append_configuration(retained_id, None)
+
+    def check_fence(self) -> None:
+        if self._replica.is_fenced():
+            self._replica.step_down("the ledger has a later state")
+        elif self._is_commit_deferred:
+            self._is_commit_deferred = False
+            self.advance_commit()
+            self._context.request_flush()
 
     def get_quorum_silence_seconds(self) -> float:
         """A leader that cannot write needs both followers."""
@@ -267,6 +281,8 @@ class Leadership:
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)
         has_quorum = self.get_quorum_silence_seconds() < 1.5 * timeout_seconds or self._replica.is_forced()
+        if not has_quorum:
+            self.absence_ended_at = now
         # A restarted follower may have no other way to recover than this leader's word that its term is the latest.
         if not (has_quorum or self.count_resigned_followers()):
             self._replica.step_down("no quorum")

@@ -6,6 +6,7 @@ from math import inf
 from nobleflow.journal.boots import Incarnations, raise_incarnation
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
+from nobleflow.journal.health import MIN_ABSENCE_SECONDS
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.leadership import Leadership
 from nobleflow.journal.messages import (
@@ -62,6 +63,8 @@ class Replica:
         self.is_diverged = False
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
+        self.is_obsolete = False
+        """The ledger has settled a stream whose end this log lacks."""
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
@@ -77,7 +80,8 @@ class Replica:
         """What the leader last reported."""
         self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
         self._deferred_queries: dict[ProcessId, TermQuery] = {}
-        if not self._is_named_boot():
+        self.has_restarted = not self._is_named_boot()
+        if self.has_restarted:
             self._start_recovery()
 
     def is_recovering(self) -> bool:
@@ -91,7 +95,14 @@ class Replica:
         return self._recovery is not None and len(self._recovery.new_disk_ids) + self.log.has_new_disk >= 2
 
     def can_vote(self) -> bool:
-        return self.has_adopted_term() and not self.has_resigned
+        return self.has_adopted_term() and not (self.has_resigned or self.is_fenced())
+
+    def is_fenced(self) -> bool:
+        """Return whether a commit could give a stream a second ending. The copy then waits for the first one."""
+        return (self.is_obsolete or self.segment_id in self.context.fences.released_ids) and not self.is_forced()
+
+    def has_recent_leader(self) -> bool:
+        return self.context.clock.now - self._leader_heard_at < MIN_ABSENCE_SECONDS
 
     def can_resign(self) -> bool:
         """Return whether there is a leader that would accept a resignation."""
@@ -300,6 +311,8 @@ class Replica:
         )
         self.leader_id = self.process_id
         self.leadership = Leadership(self)
+        if not self.has_recent_leader():
+            self.leadership.absence_ended_at = self.context.clock.now
         if self.log.has_new_disk:
             self.log.write_disk_recovery()
         self.leadership.append_entry(EntryKind.NO_OP)

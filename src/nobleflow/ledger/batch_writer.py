@@ -11,6 +11,7 @@ from nobleflow.ledger.transactions import LocalWriter
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.protocol.ledger import (
     CountDeletions,
+    FindFinishedReceipts,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -96,6 +97,8 @@ def _select_shard(index: int, operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
     if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
-    if isinstance(operation, (GetWallets, GetReceipts, GetWorkerAccounts, CountDeletions, ListDeletions)):
+    if isinstance(
+        operation, (GetWallets, GetReceipts, FindFinishedReceipts, GetWorkerAccounts, CountDeletions, ListDeletions)
+    ):
         return index % len(ALL_SHARDS)  # Every transaction loads from a snapshot of the whole ledger.
     return None

@@ -18,6 +18,8 @@ from nobleflow.protocol.ledger import (
     CreateWallets,
     DeletionList,
     DeletionOperation,
+    FindFinishedReceipts,
+    FinishedReceipts,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -131,6 +133,11 @@ class LedgerClient:
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None:
         unknown_wallets = WalletList([None] * len(operation.wallet_ids))
         self._submit(self._queue.admissions, operation, _replace_error(callback, unknown_wallets))
+
+    def find_finished_receipts(
+        self, operation: FindFinishedReceipts, callback: Callable[[FinishedReceipts], None]
+    ) -> None:
+        self._submit_settlement(operation, _replace_error(callback, FinishedReceipts([])))
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))

@@ -108,4 +108,6 @@ def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocat
                 revocations.worker_ids.append(worker_id)
             case "reissue", worker_id, credential_id:
                 revocations.reissues.append((worker_id, credential_id))
+            case "segment", segment_id:
+                revocations.segment_ids.append(segment_id)
     return revocations

@@ -48,7 +48,9 @@ from nobleflow.protocol.ledger import (
     DeletionList,
     Deposit,
     FencedOperation,
+    FindFinishedReceipts,
     FindIdempotencyKey,
+    FinishedReceipts,
     GetReceipts,
     GetRevocations,
     GetWallets,
@@ -103,7 +105,7 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.key_bindings.add((operation.wallet_id, _compute_key_digest(operation.idempotency_key)))
             case GetWallets() | CreateWallets():
                 keys.wallet_ids.update(operation.wallet_ids)
-            case GetReceipts():
+            case GetReceipts() | FindFinishedReceipts():
                 keys.receipts.update(map(decode_receipt, operation.receipts))
             case GetWorkerAccounts():
                 keys.worker_ids.update(operation.worker_ids)
@@ -153,6 +155,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
         case GetReceipts():
             records = (state.receipts.get(decode_receipt(receipt)) for receipt in operation.receipts)
             return ReceiptList([describe_receipt(row) if row and row.is_accepted else None for row in records])
+        case FindFinishedReceipts():
+            return FinishedReceipts([item for item in operation.receipts if _is_finished(state, decode_receipt(item))])
         case GetWorkerAccounts():
             return WorkerAccountList([describe_worker(state, worker_id) for worker_id in operation.worker_ids])
         case CreateWallets():
@@ -196,6 +200,13 @@ def describe_receipt(record: ReceiptRecord) -> ReceiptInfo:
         record.key_id,
         record.end_reason,
     )
+
+
+def _is_finished(state: LedgerState, receipt: bytes) -> bool:
+    """A stream may still run if a restore has lost its receipt, or an operator has released it."""
+    if (record := state.receipts.get(receipt)) is None:
+        return get_segment_time(receipt) < state.totals.expired_before
+    return record.state == "settled" and record.end_reason != "released"
 
 
 def _collect_fenced_keys(keys: StateKeys, operation: FencedOperation) -> None:

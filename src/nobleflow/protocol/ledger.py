@@ -226,6 +226,16 @@ class GetReceipts(Operation[ReceiptList], tag="get_receipts"):
     receipts: Annotated[list[Receipt], Meta(max_length=MAX_BULK_ITEMS)]
 
 
+class FinishedReceipts(LedgerMessage, tag="finished_receipts"):
+    receipts: list[str]
+
+
+class FindFinishedReceipts(Operation[FinishedReceipts], tag="find_finished_receipts"):
+    """Answered with those of `receipts` that a router has settled, or that are past retention."""
+
+    receipts: Annotated[list[Receipt], Meta(max_length=MAX_BULK_ITEMS)]
+
+
 class ReceiptPage(LedgerMessage, tag="receipt_page"):
     receipts: list[ReceiptInfo]
 
@@ -360,6 +370,8 @@ class Revocations(LedgerMessage, tag="revocations"):
     worker_ids: list[str]
     reissues: list[tuple[str, str]] = []
     """Pairs of worker id and credential id, oldest first. Each revokes that worker's earlier credentials."""
+    segment_ids: list[str] = []
+    """Of the released segments, in hexadecimal."""
 
 
 class ListRevocations(Operation[Revocations], tag="list_revocations"):
@@ -445,6 +457,7 @@ TransactionOperation = (
     | GetWallets
     | CreateWallets
     | GetReceipts
+    | FindFinishedReceipts
     | GetWorkerAccounts
     | GetRevocations
     | ListRevocations
@@ -468,6 +481,7 @@ Result = (
     | CountResult
     | DeletionList
     | ReceiptList
+    | FinishedReceipts
     | ReceiptPage
     | WorkerAccountList
     | TransferPage
@@ -512,6 +526,10 @@ class LedgerPort(Protocol):
     def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None: ...
 
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None: ...
+
+    def find_finished_receipts(
+        self, operation: FindFinishedReceipts, callback: Callable[[FinishedReceipts], None]
+    ) -> None: ...
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None: ...
 

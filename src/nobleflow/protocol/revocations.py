@@ -13,6 +13,7 @@ from nobleflow.protocol.credentials import (
     compute_key_digest,
     compute_secret_id,
 )
+from nobleflow.protocol.identifiers import SegmentId
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.protocol.streams import Assignment, NewStream
 
@@ -20,8 +21,8 @@ CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked", "renewed"], str, str]
-"""A kind, and then a wallet id and a key id, a worker id and a credential or secret id, or a secret id."""
+RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "segment"], str, str]
+"""A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id."""
 
 
 class RevocationList:
@@ -43,6 +44,7 @@ class RevocationList:
         """Of the signing secrets that the other routers accept and this one lacks."""
         self.is_signing_secret_missing = False
         """Whether they sign with one of those."""
+        self.released_segment_ids: set[SegmentId] = set()
         self._entry_set: set[RevocationEntry] = set()
         self._key_digests: set[str] = set()
         self._issued_ids: dict[str, list[str]] = {}
@@ -59,6 +61,7 @@ class RevocationList:
         """Apply the next page of the ledger's log."""
         self.add_entries(("key", wallet_id, key_id) for wallet_id, key_id in revocations.keys)
         self.add_entries(("worker", worker_id, "") for worker_id in revocations.worker_ids)
+        self.add_entries(("segment", segment_id, "") for segment_id in revocations.segment_ids)
         for worker_id, credential_id in revocations.reissues:
             # After a restore, the ledger may take a replaced id as the newest. It then pays none of the earlier ones.
             if credential_id not in (logged_ids := self._logged_ids.setdefault(worker_id, [])):
@@ -79,6 +82,8 @@ class RevocationList:
             kind, account_id, credential_id = entry
             if kind == "key":
                 self._key_digests.add(compute_key_digest(account_id, credential_id))
+            elif kind == "segment":
+                self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
 

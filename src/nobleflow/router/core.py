@@ -476,6 +476,7 @@ class RouterCore:
             streams = list(dict.fromkeys(streams + timed_streams))
         for stream in streams:
             stream.check_timeouts(read_at, now)
+        self._table.check_takeovers(read_at)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
         self._adapt_batching()

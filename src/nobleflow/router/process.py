@@ -130,7 +130,7 @@ class RouterProcess:
             config.ledger_addresses,
             LinkOptions(LEDGER_SERVICE, security.secrets, security.link_client_context),
             self._apply_revocations,
-            lambda confirmed_at: self._revocation_sync.confirm_by_ledger(confirmed_at),
+            self._confirm_revocations,
         )
         self._progress_file = directory / "ledger-progress"
         self._ledger.progress = read_progress(self._progress_file)
@@ -166,6 +166,8 @@ class RouterProcess:
             self._driver.caller,
         )
         self._core.set_payee_check(self._api_context.revocations.is_payee_revoked)
+        self._core.journal.fences.released_ids = self._api_context.revocations.released_segment_ids
+        self._core.journal.fences.confirmed_at = -inf
         self._secrets_sync = SecretsSync(
             security.secrets,
             self._api_context.revocations,
@@ -329,6 +331,10 @@ class RouterProcess:
     def _apply_revocations(self, revocations: Revocations) -> None:
         self._api_context.revocations.add_revocations(revocations)
         self._enforce_revocations()
+
+    def _confirm_revocations(self, confirmed_at: float) -> None:
+        self._revocation_sync.confirm_by_ledger(confirmed_at)
+        self._core.journal.fences.confirmed_at = confirmed_at
 
     async def _repeat_revocations(self) -> None:
         """Covers a retired signing secret, entries from peers, and streams that are taken over after a revocation."""

@@ -14,9 +14,17 @@ from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
 from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.journal.fences import LEDGER_TIMEOUT_SECONDS
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
-from nobleflow.protocol.ledger import ListDeletions, ReleaseSegment, WithdrawReservation
+from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
+    FindFinishedReceipts,
+    FinishedReceipts,
+    ListDeletions,
+    ReleaseSegment,
+    WithdrawReservation,
+)
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
@@ -62,6 +70,8 @@ class Segment:
         """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
         self.missed_heartbeat_at = -inf
+        self.takeover_deadline = inf
+        """Finite while the journal leads, and the streams wait for the ledger's word that none of them has finished."""
         self._lost_leadership_count = 0
         self.is_forced = False
         self.accepts_streams = False
@@ -162,8 +172,40 @@ class Segment:
                 close_segment()
 
     def start_leading(self, leaderless_seconds: float) -> None:
-        self.is_leading, context = True, self._table.context
-        self.missed_heartbeat_at = context.clock.monotonic() - leaderless_seconds
+        """After a restart, the log may be a copy from before the streams' ends. See journal/ledger-fences.md."""
+        ledger, now = self._table.context.ledger, self._table.context.clock.monotonic()
+        self.missed_heartbeat_at = now - leaderless_seconds
+        may_be_obsolete = self._table.journal.has_restarted(self.segment_id) and not self.is_forced
+        if may_be_obsolete and (receipts := self._list_open_receipts()):
+            callback = partial(self._receive_finished_receipts, self._lost_leadership_count)
+            ledger.find_finished_receipts(FindFinishedReceipts(receipts[:MAX_BULK_ITEMS]), callback)
+            if (timeout_seconds := LEDGER_TIMEOUT_SECONDS - ledger.get_outage_seconds()) > 0:
+                self.takeover_deadline = now + timeout_seconds
+                return
+        self.resume_streams()
+
+    def _list_open_receipts(self) -> list[str]:
+        return [stream.opening.receipt for stream in self.streams.values() if stream.info and stream.end is None]
+
+    def _receive_finished_receipts(self, lost_leadership_count: int, result: FinishedReceipts) -> None:
+        if lost_leadership_count != self._lost_leadership_count:
+            return
+        check_log = partial(self._check_finished_receipts, set(result.receipts))
+        if result.receipts:  # A later leader of the same log may have settled them.
+            self._table.journal.confirm_leadership(self.segment_id, check_log)
+        else:
+            check_log()
+
+    def _check_finished_receipts(self, receipts: set[str]) -> None:
+        if not receipts.isdisjoint(self._list_open_receipts()):
+            logger.error("segment lacks the end of a settled stream", extra={"segment_id": self.segment_id.hex()})
+            self.takeover_deadline = inf
+            self._table.journal.mark_obsolete(self.segment_id)
+        elif self.takeover_deadline < inf:
+            self.resume_streams()
+
+    def resume_streams(self) -> None:
+        self.is_leading, self.takeover_deadline, context = True, inf, self._table.context
         self._delay_cause = StallCause.LEADER_CHANGE
         for index, stream in self.streams.items():
             if stream.info is None:
@@ -182,7 +224,7 @@ class Segment:
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.release_stream()
         self._records, self._entries = [], []
-        self._commit_deadline = inf
+        self._commit_deadline = self.takeover_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
 
@@ -281,6 +323,10 @@ class SegmentTable:
         segment_id = parse_receipt(receipt).segment_id
         if segment_id in self.segments or self.journal.get_log_position(segment_id):
             self.get_segment(segment_id).searcher_ids.add(process_id)
+
+    def check_takeovers(self, now: float) -> None:
+        for segment in [segment for segment in self.segments.values() if now >= segment.takeover_deadline]:
+            segment.resume_streams()
 
     def list_led_segments(self) -> list[Segment]:
         return [segment for segment in self.segments.values() if segment.is_leading]

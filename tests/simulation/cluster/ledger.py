@@ -3,7 +3,9 @@
 import asyncio
 
 from nobleflow.ledger import call_queue
+from nobleflow.ledger.client import HEARTBEAT_INTERVAL_SECONDS
 from nobleflow.ledger.expiry_rules import advance_expiry, compute_receipt_time, get_key_range
+from nobleflow.ledger.revocation_rules import list_revocations
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
@@ -106,6 +108,7 @@ class LedgerLink:
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
     read_wallets, release_segment, submit_deletion, list_deletions = reserve, settle, settle, settle
+    find_finished_receipts = settle
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger
@@ -122,3 +125,14 @@ class LedgerLink:
     def _draw_delay(self):
         is_late = self._ledger.random.random() < self._ledger.loss_probability
         return self._ledger.random.uniform(0.001, 2 if is_late else 0.01)
+
+
+def poll_fences(ledger, machine, fences):
+    """Simulate the heartbeat that brings a process the released segments. It draws no random number."""
+
+    def update_fences(segment_ids, sent_at):
+        fences.released_ids, fences.confirmed_at = set(map(bytes.fromhex, segment_ids)), sent_at
+
+    machine.call_later(HEARTBEAT_INTERVAL_SECONDS, poll_fences, ledger, machine, fences)
+    if ledger.outage_started_at is None:
+        machine.call_later(0.1, update_fences, list_revocations(ledger.state, 0).segment_ids, machine.monotonic())

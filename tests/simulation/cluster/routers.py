@@ -19,7 +19,7 @@ from nobleflow.router.peer_frames import CoreBatch, decode_peer_frame, encode_pe
 from tests.simulation.cluster.client_sockets import SimulatedConnectionTable, SimulatedSocket
 from tests.simulation.cluster.event_loop import SimulatedEventLoop
 from tests.simulation.cluster.events import Machine
-from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.cluster.ledger import LedgerLink, poll_fences
 from tests.simulation.cluster.requests import SECRETS
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
@@ -129,6 +129,8 @@ class RouterProcess:
             ledger=ledger,
             host=self,
         )
+        self.core.journal.fences.confirmed_at = -inf
+        poll_fences(cluster.ledger, self.machine, self.core.journal.fences)
         self._outcomes = OutcomeDirectory(process_id, self._membership, self.send_membership_message)
         api_context = ApiContext(
             attempt_outcomes=self._outcomes,

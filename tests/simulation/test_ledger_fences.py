@@ -1,0 +1,144 @@
+"""Members that missed the end of a segment or of a stream learn it from the ledger, and commit nothing more."""
+
+import pytest
+
+from nobleflow.journal.catalog import Catalog, encode_catalog
+from nobleflow.ledger.rules import apply_operation
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
+from nobleflow.protocol.ledger import ReleaseReceipt
+from nobleflow.router.core_config import CoreConfig
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_graceful_exits import assert_resumption
+from tests.simulation.test_router_loss_scenarios import start_stream
+
+
+def get_phase(router, client):
+    return router.processes[0].core.journal.get_phase(parse_receipt(client.receipt).segment_id)
+
+
+def can_end_again(cluster, client, routers):
+    """Ask `routers` to cancel the stream, and return whether one of them reports that ending."""
+    cluster.ledger.apply_operation = lambda operation: apply_operation(cluster.ledger.state, operation)
+    outcomes = []
+    for _ in range(10):
+        for router in routers:
+            process = router.processes[0]
+            process.core.stream_service.query_stream(
+                client.receipt, None, lambda outcome, _: outcomes.append(outcome), cancels=True
+            )
+        cluster.advance_time(1)
+    assert outcomes
+    return any((end := getattr(outcome, "end", None)) and end.reason == "cancelled" for outcome in outcomes)
+
+
+def force_close_without_two_members(fault, survivor_index):
+    """Return the cluster, the client, the survivor, which is down again, and the two others, which have returned."""
+    cluster, client, absent_routers = start_stream(3)
+    survivor = absent_routers.pop(survivor_index)
+    client.disconnect()
+    cluster.advance_time(1)
+    for router in absent_routers:
+        router.pause() if fault == "pause" else cluster.isolate_router(router)
+    cluster.isolate_router(survivor)
+    cluster.advance_time(4)
+    survivor.processes[0].core.force_close_segment(parse_receipt(client.receipt).segment_id)
+    cluster.run_until(lambda: get_phase(survivor, client) == "closed")
+    cluster.advance_time(1)
+    survivor.kill(is_power_loss=True)
+    cluster.network.blocked_links.clear()
+    for router in absent_routers:
+        router.resume()
+    return cluster, client, survivor, absent_routers
+
+
+@pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader survives", "follower survives"])
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_force_closed_segment_gets_no_second_ending(fault, survivor_index):
+    cluster, client, survivor, returned_routers = force_close_without_two_members(fault, survivor_index)
+
+    assert not can_end_again(cluster, client, returned_routers)
+
+    survivor.start()
+    cluster.run_until(lambda: {get_phase(router, client) for router in cluster.routers} == {"closed"})
+    assert cluster.query_stream(client.receipt).end.reason == "journal_lost"
+
+
+def expire_stream_without_one_member():
+    """The two other members then lose the tombstone, as 0.3.0 discarded the horizons of 0.2.0."""
+    cluster = SimulatedCluster(config=CoreConfig(retention_seconds=1, segment_duration_seconds=1)).start(worker_count=1)
+    *upgraded_routers, absent = cluster.routers
+    client = cluster.open_stream(router=upgraded_routers[0], answer_length=100, max_tokens=100)
+    cluster.run_until(lambda: len(client.token_ids) > 10)
+    absent.kill()
+    cluster.run_until(lambda: {get_phase(router, client) for router in upgraded_routers} == {"deleted"}, 60)
+    for router in upgraded_routers:
+        router.kill()
+        router.disks[0].files["catalog"] = bytearray(encode_catalog(Catalog()))
+    return cluster, client
+
+
+@pytest.mark.parametrize("is_receipt_expired", [False, True], ids=["settled", "expired"])
+def test_expired_stream_does_not_run_again_after_its_tombstones_were_lost(is_receipt_expired):
+    cluster, client = expire_stream_without_one_member()
+    if is_receipt_expired:
+        record = cluster.ledger.state.receipts.pop(decode_receipt(client.receipt))
+        cluster.ledger.state.totals.expired_before = get_segment_time(record.receipt) + 1
+    for router in cluster.routers:
+        router.start()
+
+    assert not can_end_again(cluster, client, cluster.routers)
+    assert cluster.is_ready()
+
+
+def restore_former_members(*, is_stream_finished):
+    """Replace all three members, and start their backups where they reach only each other and the ledger."""
+    cluster, client, former_members = start_stream(6)
+    backups = {router: router.disks[0].copy() for router in former_members}
+    for router in former_members:
+        cluster.lose_router(router)
+        cluster.advance_time(15)
+    if is_stream_finished:
+        cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), 120)
+    client.disconnect()
+    for router, backup in backups.items():
+        cluster.isolate_router(router, cluster.routers)
+        router.disks[0] = backup
+        router.start()
+    return cluster, client, former_members
+
+
+def test_restored_former_members_do_not_continue_a_settled_stream():
+    assert not can_end_again(*restore_former_members(is_stream_finished=True))
+
+
+@pytest.mark.parametrize("ledger_fault", ["outage", "lost receipt", "released receipt"])
+def test_open_stream_continues_after_a_restart_of_all_members(ledger_fault):
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    for router in members:
+        router.kill()
+    if ledger_fault == "outage":
+        cluster.ledger.outage_started_at = cluster.events.now
+    elif ledger_fault == "lost receipt":
+        del cluster.ledger.state.receipts[decode_receipt(client.receipt)]
+    else:
+        cluster.ledger.apply_operation(ReleaseReceipt(client.receipt, client.request.wallet_id))
+    for router in members:
+        router.start()
+
+    assert_resumption(cluster, client, members[0])
+
+
+@pytest.mark.parametrize("lost_index", [0, 1], ids=["leader lost", "follower lost"])
+def test_two_paused_members_continue_without_the_ledger_and_the_third(lost_index):
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    cluster.lose_router(members.pop(lost_index))
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in members:
+        router.pause()
+    cluster.advance_time(10)
+    for router in members:
+        router.resume()
+
+    assert_resumption(cluster, client, members[0])
