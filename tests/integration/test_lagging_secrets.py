@@ -9,7 +9,7 @@ import pytest
 from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_worker_credential
-from nobleflow.protocol.ledger import ReceiptInfo
+from nobleflow.protocol.ledger import ListRevocations, ReceiptInfo
 from tests.integration.commands import run_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory
 from tests.integration.test_renewals import rotate_signing_secret, wait_for_totals
@@ -59,6 +59,42 @@ async def test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_w
     shutil.copy(cluster.secrets_file, stale_file)
     await wait_for_failed_checks(probe, [], [], [])
     assert await fetch_wallet_status(probe, router, probe.wallet.api_key) == 200
+
+
+async def test_two_routers_that_missed_a_rotation_refuse_the_retired_secret(probe: Probe, tmp_path: Path) -> None:
+    cluster, retired_key = probe.cluster, probe.wallet.api_key
+    current, *stale_routers = cluster.routers
+    stale_file = Path(shutil.copy(cluster.secrets_file, tmp_path / "stale.json"))
+    for router in stale_routers:
+        await restart_with_secrets(probe, router, stale_file)
+    for step_count, step in enumerate(("add", "promote"), 1):
+        await rotate_signing_secret(probe, step)
+        await wait_until(lambda count=step_count: cluster.ledger_nodes[0].read_log().count("secrets reloaded") == count)
+    await rotate_signing_secret(probe, "retire", "--permanent", "--data-dir", str(cluster.config.directory))
+
+    await wait_for_failed_checks(probe, [], *[["signing_secret", "secrets_file"]] * 2)
+    for router in stale_routers:
+        assert await fetch_wallet_status(probe, router, retired_key) == 503
+    assert await fetch_wallet_status(probe, current, probe.wallet.api_key) == 200
+
+    shutil.copy(cluster.secrets_file, stale_file)
+    await wait_for_failed_checks(probe, [], [], [])
+    for router in cluster.routers:
+        statuses = [await fetch_wallet_status(probe, router, key) for key in (retired_key, probe.wallet.api_key)]
+        assert statuses == [401, 200]
+
+
+async def test_rotation_of_a_copy_of_the_file_retires_nothing_in_the_ledger(probe: Probe, tmp_path: Path) -> None:
+    cluster = probe.cluster
+    path = Path(shutil.copy(cluster.secrets_file, tmp_path / "rehearsal.json"))
+    command = "secrets", "rotate", path, "--kind", "signing", "--force", "--data-dir", cluster.config.directory
+    for step in ("add", "promote"):
+        await run_command(*command, "--step", step)
+
+    result = await run_command(*command, "--step", "retire", "--permanent", expected_code=1)
+
+    assert "copy the promoted file" in result.stderr and len(read_secrets(path).signing_secrets) == 2
+    assert (await cluster.ledger_client.execute(ListRevocations())).last_sequence == 0
 
 
 async def test_router_that_missed_promote_and_retire_is_reported_and_follows_both(probe: Probe, tmp_path: Path) -> None:

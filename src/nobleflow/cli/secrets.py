@@ -6,16 +6,28 @@ from typing import Annotated
 
 import typer
 
-from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record
+from nobleflow.cli.common import (
+    DEFAULT_DATA_DIR,
+    CommandError,
+    DataDirOption,
+    ForceOption,
+    JsonOption,
+    LedgerAddressesOption,
+    TlsCaFileOption,
+    print_record,
+)
+from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import get_ledger_secrets_file, read_ledger_secrets, read_secrets, write_secrets
 from nobleflow.protocol.credentials import (
     LedgerSecrets,
     Secrets,
+    compute_secret_id,
     derive_metrics_token,
     generate_secret,
     generate_secrets,
 )
+from nobleflow.protocol.ledger import RetireSecret
 from nobleflow.protocol.secret_versions import compute_list_version, get_secret_generation
 
 app = typer.Typer()
@@ -88,6 +100,13 @@ def rotate_secret(
     leaked: Annotated[
         bool, typer.Option("--leaked", help="The old signing secret has leaked, so renew no credential that it signed.")
     ] = False,
+    permanent: Annotated[
+        bool,
+        typer.Option("--permanent", help="Record the signing secret's retirement in the ledger, for absent routers."),
+    ] = False,
+    data_dir: DataDirOption = DEFAULT_DATA_DIR,
+    ledger_addresses: LedgerAddressesOption = None,
+    tls_ca_file: TlsCaFileOption = None,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -95,6 +114,8 @@ def rotate_secret(
     secrets: Secrets | LedgerSecrets
     if leaked and kind != SecretKind.SIGNING:
         raise ConfigError(f"--leaked applies only to --kind signing, not to {kind}")
+    if permanent and (kind, step) != (SecretKind.SIGNING, RotationStep.RETIRE):
+        raise ConfigError(f"--permanent applies only to --kind signing --step retire, not to {kind} and {step}")
     if kind == SecretKind.LEDGER:
         secrets = read_ledger_secrets(secrets_file)
         secrets_file, entries = get_ledger_secrets_file(secrets_file), secrets.ledger_secrets
@@ -124,7 +145,13 @@ def rotate_secret(
         if not force:
             if kind == SecretKind.SIGNING:
                 typer.echo("`nobleflow volunteer list --old-credentials` names the workers at risk.", err=True)
+                if not permanent:
+                    typer.echo("Without --permanent, routers that miss this rotation may keep the secret.", err=True)
             typer.confirm(f"Whatever relies on the old {kind} secret will be refused. Continue?", abort=True, err=True)
+        if permanent:  # Before the file changes, so that the step can be repeated after a failure.
+            ledger = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
+            for secret in entries[1:]:
+                ledger.execute(RetireSecret(compute_secret_id(secret), compute_secret_id(entries[0])))
         del entries[1:]
     if kind == SecretKind.SIGNING and isinstance(secrets, Secrets):
         secrets.is_signing_secret_leaked = (leaked or secrets.is_signing_secret_leaked) and step != RotationStep.RETIRE

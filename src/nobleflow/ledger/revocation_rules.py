@@ -12,6 +12,7 @@ from nobleflow.protocol.ledger import (
     GetRevocations,
     OperationError,
     ReissueCredential,
+    RetireSecret,
     Revocations,
 )
 
@@ -26,6 +27,10 @@ def format_worker_subject(worker_id: str) -> str:
 
 def format_reissue_subject(operation: ReissueCredential) -> str:
     return f"reissue:{operation.worker_id}:{operation.credential_id}"
+
+
+def format_secret_subject(operation: RetireSecret) -> str:
+    return f"secret:{operation.secret_id}:{operation.successor_id}"
 
 
 def format_segment_subject(segment_id_or_receipt: bytes) -> str:
@@ -108,6 +113,8 @@ def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocat
                 revocations.worker_ids.append(worker_id)
             case "reissue", worker_id, credential_id:
                 revocations.reissues.append((worker_id, credential_id))
+            case "secret", secret_id, successor_id:
+                revocations.retired_secrets.append((secret_id, successor_id))
             case "segment", segment_id:
                 revocations.segment_ids.append(segment_id)
     return revocations

@@ -22,6 +22,7 @@ from nobleflow.ledger.revocation_rules import (
     find_revocations,
     format_key_subject,
     format_reissue_subject,
+    format_secret_subject,
     format_segment_subject,
     format_worker_subject,
     is_credential_revoked,
@@ -69,6 +70,7 @@ from nobleflow.protocol.ledger import (
     Reserve,
     ReserveResult,
     Result,
+    RetireSecret,
     RevokeKey,
     RevokeWorker,
     SetConcurrencyLimit,
@@ -119,6 +121,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.revocation_cursors.add(operation.after_sequence)
             case RevokeWorker():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
+            case RetireSecret():
+                keys.revocation_subjects.add(format_secret_subject(operation))
             case ReissueCredential():
                 keys.revocation_subjects.add(format_worker_subject(operation.worker_id))
                 keys.revocation_subjects.add(format_reissue_subject(operation))
@@ -169,6 +173,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return list_revocations(state, operation.after_sequence)
         case RevokeWorker():
             return revoke_subject(state, format_worker_subject(operation.worker_id))
+        case RetireSecret():
+            return revoke_subject(state, format_secret_subject(operation))
         case ReissueCredential():
             return reissue_credential(state, operation)
         case RecordDeletion():

@@ -25,11 +25,13 @@ from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
 from nobleflow.network.tasks import run_background_tasks
+from nobleflow.protocol.credentials import Secrets, compute_secret_id
 from nobleflow.protocol.ledger import (
     LedgerRequest,
     LedgerResponse,
     OperationError,
     Result,
+    RetireSecret,
     ScanOperation,
     TransactionOperation,
 )
@@ -67,7 +69,7 @@ async def serve_ledger(
     activity_descriptor: int | None = None,
 ) -> None:
     """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
-    service = LedgerService(storage, BatchWriter(storage, writer_processes), retention)
+    service = LedgerService(storage, BatchWriter(storage, writer_processes), retention, link_options.secrets)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
     tasks: list[asyncio.Task[None]] = [asyncio.create_task(writer.monitor_child()) for writer in writer_processes]
@@ -94,7 +96,10 @@ class _QueuedRequest(NamedTuple):
 
 
 class LedgerService:
-    def __init__(self, storage: LedgerStorage, writer: BatchWriter, retention: RetentionPolicy | None) -> None:
+    def __init__(
+        self, storage: LedgerStorage, writer: BatchWriter, retention: RetentionPolicy | None, secrets: Secrets
+    ) -> None:
+        self._secrets = secrets
         self._storage = storage
         self._scanner = Scanner(storage)
         self._retention = retention
@@ -141,7 +146,10 @@ class LedgerService:
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 operations.append(OperationError("invalid", f"invalid operation: {error}"))
                 continue
-            if not isinstance(operation, ScanOperation):
+            if type(operation) is RetireSecret and not self._has_promoted_successor(operation):
+                message = f"the ledger's secrets file does not sign with successor_id={operation.successor_id!r}"
+                operations.append(OperationError("conflict", f"{message}; copy the promoted file to every node first"))
+            elif not isinstance(operation, ScanOperation):
                 operations.append(operation)
             elif len(request.operations) > 1:
                 operations.append(OperationError("invalid", f"{type(operation).__name__} must be sent alone"))
@@ -152,6 +160,10 @@ class LedgerService:
                 return
         self._requests.append(_QueuedRequest(session, request.request_id, operations, byte_count))
         self._has_work.set()
+
+    def _has_promoted_successor(self, operation: RetireSecret) -> bool:
+        """So a rotation that was rehearsed on a copy of the file retires nothing."""
+        return compute_secret_id(self._secrets.signing_secrets[0]) == operation.successor_id != operation.secret_id
 
     async def run(self) -> None:
         """Commit requests while the database accepts writes, and answer "not active" otherwise."""

@@ -20,6 +20,7 @@ IDEMPOTENCY_KEY_LIFETIME_SECONDS = 3600
 Identifier = Annotated[str, Meta(pattern=rf"\A{IDENTIFIER_PATTERN.pattern}\Z")]
 IdentifierList = Annotated[list[Identifier], Meta(max_length=MAX_BULK_ITEMS)]
 Receipt = Annotated[str, Meta(pattern=r"\Anf_[0-9a-v]{56}\Z")]
+SecretId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{8}\Z")]
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_TOKEN_COUNT)]
 RequestHash = Annotated[bytes, Meta(max_length=64)]
 ConcurrencyLimit = Annotated[int, Meta(ge=0, le=2**31 - 1)]
@@ -363,6 +364,13 @@ class ReissueCredential(Operation[CountResult], tag="reissue_credential"):
     credential_id: Identifier
 
 
+class RetireSecret(Operation[CountResult], tag="retire_secret"):
+    """Revoke a signing secret. It is a `conflict` unless the service's own secrets file has promoted `successor_id`."""
+
+    secret_id: SecretId
+    successor_id: SecretId
+
+
 class Revocations(LedgerMessage, tag="revocations"):
     last_sequence: int
     keys: list[tuple[str, str]]
@@ -372,6 +380,8 @@ class Revocations(LedgerMessage, tag="revocations"):
     """Pairs of worker id and credential id, oldest first. Each revokes that worker's earlier credentials."""
     segment_ids: list[str] = []
     """Of the released segments, in hexadecimal."""
+    retired_secrets: list[tuple[str, str]] = []
+    """Pairs of a signing secret's id and its successor's."""
 
 
 class ListRevocations(Operation[Revocations], tag="list_revocations"):
@@ -464,6 +474,7 @@ TransactionOperation = (
     | FencedOperation
     | ReissueCredential
     | RevokeWorker
+    | RetireSecret
     | DeletionOperation
     | ListDeletions
     | ReleaseSegment

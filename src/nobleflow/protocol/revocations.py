@@ -1,7 +1,7 @@
 """Which correctly signed credentials are no longer accepted: revoked, reissued, or signed by a retired secret."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import inf
 from typing import Literal
 
@@ -21,7 +21,9 @@ CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationEntry = tuple[Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "segment"], str, str]
+RevocationEntry = tuple[
+    Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment"], str, str
+]
 """A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id."""
 
 
@@ -44,6 +46,9 @@ class RevocationList:
         """Of the signing secrets that the other routers accept and this one lacks."""
         self.is_signing_secret_missing = False
         """Whether they sign with one of those."""
+        self.successor_ids: dict[str, str] = {}
+        """By each signing secret whose retirement the ledger has recorded."""
+        self.handle_retirement: Callable[[], None] = lambda: None
         self.released_segment_ids: set[SegmentId] = set()
         self._entry_set: set[RevocationEntry] = set()
         self._key_digests: set[str] = set()
@@ -61,6 +66,7 @@ class RevocationList:
         """Apply the next page of the ledger's log."""
         self.add_entries(("key", wallet_id, key_id) for wallet_id, key_id in revocations.keys)
         self.add_entries(("worker", worker_id, "") for worker_id in revocations.worker_ids)
+        self.add_entries(("retired", *secret_ids) for secret_ids in revocations.retired_secrets)
         self.add_entries(("segment", segment_id, "") for segment_id in revocations.segment_ids)
         for worker_id, credential_id in revocations.reissues:
             # After a restore, the ledger may take a replaced id as the newest. It then pays none of the earlier ones.
@@ -82,6 +88,9 @@ class RevocationList:
             kind, account_id, credential_id = entry
             if kind == "key":
                 self._key_digests.add(compute_key_digest(account_id, credential_id))
+            elif kind == "retired":
+                self.successor_ids[account_id] = credential_id
+                self.handle_retirement()
             elif kind == "segment":
                 self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "issued":

@@ -7,6 +7,8 @@ from collections.abc import Callable, Sequence
 from copy import copy
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secret
@@ -53,6 +55,7 @@ class SecretsSync:
         self._unknown_secret = generate_secret()
         """Stands for a list of which this router has no entry. Nobody holds it."""
         revocations.is_awaiting_secrets = True
+        revocations.handle_retirement = self._apply_versions
         self._apply_versions()
 
     async def follow_file(self, path: Path) -> None:
@@ -102,6 +105,7 @@ class SecretsSync:
         vote_count = self._required_vote_count = self._count_required_votes()
         own, peers, file = self.file_versions, self._peer_versions.values(), self._file_secrets
         signing = _select_version(own.signing, [peer.signing for peer in peers], vote_count)
+        signing = self._remove_retired_secrets(signing)
         admin = _select_version(own.admin, [peer.admin for peer in peers], vote_count)
         management = _select_version(own.management, [peer.management for peer in peers], vote_count)
         self._secrets.cluster_secrets = file.cluster_secrets
@@ -125,6 +129,16 @@ class SecretsSync:
         self._report_missing_secret(is_missing)
         if is_missing and not was_missing:
             logger.error("secrets file lacks the signing secret of the other routers")
+
+    def _remove_retired_secrets(self, version: ListVersion) -> ListVersion:
+        """The ledger's record needs no votes. If no secret remains, return those that other routers may accept."""
+        successor_ids = self._revocations.successor_ids
+        secret_ids = list(version.secret_ids)
+        if successor_ids.keys() >= set(secret_ids):
+            secret_ids += successor_ids.values()
+            secret_ids += (key for peer in self._peer_versions.values() for key in peer.signing.secret_ids)
+            secret_ids.append(compute_secret_id(self._unknown_secret))
+        return replace(version, secret_ids=tuple(key for key in secret_ids if key not in successor_ids))
 
     def _select_entries(self, entries: list[str], version: ListVersion) -> list[str]:
         entries_by_id = {compute_secret_id(entry): entry for entry in entries}

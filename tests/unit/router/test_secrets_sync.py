@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secrets
+from nobleflow.protocol.ledger import Revocations
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.secret_versions import compute_secret_versions
 from nobleflow.router.secrets_sync import SecretsSync
@@ -51,6 +52,18 @@ async def test_router_that_lacks_the_new_secret_cancels_none_of_its_streams() ->
     _, revocations = await compare_files(*(replace(BASE, signing_secrets=[secret]) for secret in (OLD, NEW)))
     assert revocations.is_signing_secret_missing
     assert [revocations.is_secret_retired(compute_secret_id(secret)) for secret in (OLD, NEW)] == [True, False]
+
+
+@pytest.mark.parametrize("own", [[OLD], [OLD, NEW], [NEW, OLD]], ids=["missed_all", "missed_promote", "missed_retire"])
+async def test_retirement_in_the_ledger_needs_no_router_that_is_ahead(own) -> None:
+    secrets, revocations = await compare_files(*[replace(BASE, signing_secrets=own)] * 3)
+    old_id, new_id = map(compute_secret_id, (OLD, NEW))
+
+    revocations.add_revocations(Revocations(1, [], [], retired_secrets=[(old_id, new_id)]))
+
+    assert OLD not in secrets.signing_secrets
+    assert revocations.is_signing_secret_missing == (NEW not in own) == (secrets.signing_secrets != [NEW])
+    assert revocations.is_secret_retired(old_id) and not revocations.is_secret_retired(new_id)
 
 
 async def test_departed_routers_do_not_vote_for_the_old_secret() -> None:
