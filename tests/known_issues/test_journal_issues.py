@@ -2,8 +2,7 @@
 
 import pytest
 
-from nobleflow.journal.catalog import Catalog, encode_catalog
-from nobleflow.journal.config import JournalConfig
+from nobleflow.protocol.identifiers import parse_receipt
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
@@ -11,7 +10,13 @@ from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefu
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
 from tests.simulation.test_journal_identities import Scenario
-from tests.simulation.test_journal_tombstones import expire_without_third_member, restart_with_horizon
+from tests.simulation.test_ledger_fences import (
+    can_end_again,
+    expire_stream_without_one_member,
+    force_close_without_two_members,
+    get_phase,
+    restore_former_members,
+)
 from tests.simulation.test_router_loss_scenarios import start_stream
 
 
@@ -33,6 +38,14 @@ def test_consensus_1_restored_former_members_commit_nothing():
         has_second_history = cluster.can_commit([a, b, c])
 
     assert not has_second_history
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: the ledger knows no generations")
+def test_consensus_1_restored_former_members_do_not_continue_an_open_stream():
+    with check_setup():
+        has_second_ending = can_end_again(*restore_former_members(is_stream_finished=False))
+
+    assert not has_second_ending
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: two empty disks wait for `force-close`")
@@ -72,6 +85,8 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
         client.disconnect()
         paused.pause()
         cluster.advance_time(35)
+        configuration = leader.processes[0].core.journal.get_configuration(parse_receipt(client.receipt).segment_id)
+        assert configuration.has_vacancy() and paused.processes[0].info.process_id not in configuration.member_ids
         cluster.lose_router(leader)
         paused.resume()
         cluster.advance_time(10)
@@ -79,43 +94,37 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
     assert_resumption(cluster, client, follower)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: members that missed `force-close` continue")
-def test_open_9_force_closed_segment_commits_nothing_more():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: only the ledger knows of the `force-close`")
+def test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger():
     with check_setup():
-        cluster = Scenario()
-        survivor, *absent_nodes = cluster.nodes
-        for node in absent_nodes:
-            node.is_paused = True
-        cluster.partition([survivor], absent_nodes)
-        cluster.advance_time(3)
-        survivor.journal.force_leadership(cluster.segment_id)
-        cluster.wait_for_leader(cluster.segment_id).journal.close_segment(cluster.segment_id)
-        cluster.run_until(lambda: survivor.journal.get_phase(cluster.segment_id) == "closed", 60)
-        for node in absent_nodes:
-            node.is_paused = False
-        has_second_ending = cluster.can_commit(absent_nodes)
+        cluster, client, _, returned_routers = force_close_without_two_members("pause", survivor_index=0)
+        cluster.ledger.outage_started_at = cluster.events.now
+        has_second_ending = can_end_again(cluster, client, returned_routers)
 
     assert not has_second_ending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: 0.3.0 discarded the horizons of 0.2.0")
-def test_operations_2_expired_segment_is_not_revived_after_its_horizons_were_discarded():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: only the ledger knows of the settlement")
+def test_operations_2_expired_stream_does_not_run_again_without_the_ledger():
     with check_setup():
-        cluster = JournalCluster(config=JournalConfig(retention_seconds=1))
-        *upgraded_nodes, absent = cluster.nodes
-        segment_id = expire_without_third_member(cluster)
-        for node in upgraded_nodes:
-            restart_with_horizon(node, cluster.nodes[0])
-        for node in upgraded_nodes:
-            cluster.advance_time(5)
-            node.crash()
-            node.disk.files["catalog"] = bytearray(encode_catalog(Catalog()))
-            node.start()
-        cluster.advance_time(5)
-        absent.start()
-        cluster.advance_time(30)
+        cluster, client = expire_stream_without_one_member()
+        cluster.ledger.outage_started_at = cluster.events.now
+        for router in cluster.routers:
+            router.start()
+        has_second_ending = can_end_again(cluster, client, cluster.routers)
 
-    assert cluster.get_leader(segment_id) is None
+    assert not has_second_ending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: a settlement is no proof of an expiry")
+def test_operations_2_obsolete_copy_of_an_expired_segment_is_deleted():
+    with check_setup():
+        cluster, client = expire_stream_without_one_member()
+        for router in cluster.routers:
+            router.start()
+        cluster.advance_time(60)
+
+    assert get_phase(cluster.routers[-1], client) == "deleted"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-11: an open segment keeps the log file")
