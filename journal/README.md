@@ -46,6 +46,7 @@ Those with `Status: open` are the README's [known issues](../README.md#known-iss
 | [Segment progress](segment-progress.md) | Failing disks, pending member changes and graceful stops, with a model of progress |
 | [New disks](new-disks.md) | Keeping wiped members from forming a quorum |
 | [Graceful exits](graceful-exits.md) | When a router may exit without stranding a segment |
+| [Fences from the ledger](ledger-fences.md) | Stopping copies of a segment that has ended elsewhere |
 | [Erasure recovery](erasure-recovery.md) | Deletions that survive absent holders and old disks |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |
 | [Storage](journal-storage.md) | One log per process, compared with embedded stores |

@@ -35,7 +35,8 @@ does not count if two routers were silent at any time after its request. A delet
 if a second holder still has it after the ledger's record, so that holder announces it or falls silent.
 
 One silent holder can give a copy to another silent router, and confirm a deletion with it. So a holder also asks the
-ledger for as long as one other holder and any other known router are silent.
+ledger for as long as one other holder and any other known router are silent. It may not know that router, but it knows the
+segment's first members. So while two of those are silent, a deletion is confirmed only if all silent holders are retired.
 
 A holder that `nobleflow drain` has retired never answers. The catalog lists those. If only their answers are missing, the
 holder still asks the ledger, but serves without it during an outage.
@@ -49,6 +50,5 @@ holder still asks the ledger, but serves without it during an outage.
 ## What remains
 - During an outage of the ledger, a deletion is missed if each holder that stored it was retired or has an old disk.
 - Reads need the ledger while holders on two routers are silent, and after a restart during its outage if one is.
-- Two connected holders miss a deletion that the third confirms with a router unknown to them (erasures-1).
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

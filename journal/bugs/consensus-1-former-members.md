@@ -27,11 +27,23 @@ Partly fixed: backups restored on former members still count as old disks. No ru
 backups of A, B and C at one instant, replace all three, and start the backups where they reach only each other. Their disks
 and messages are those of a power failure at that instant, after which they must advance.
 
-Only an arbiter could tell the two apart. With the ledger as one, every change of members and every election after a restart
-would wait for it, and a restored ledger would be the same problem again. That was not built.
+Such members now [stop](../ledger-fences.md) if the ledger has settled a stream that is open in their log
+(`test_restored_former_members_do_not_continue_a_settled_stream`). They still continue while all those streams are unsettled,
+or if they lack the ledger.
+
+An independent tester of the open bugs' proofs (a model) confirmed the proof among routers, and noted that the ledger as
+an arbiter is a permitted fix. A restored ledger is no objection, because the guarantees exclude it. That fix needs:
+
+- the highest generation of each segment in the ledger, written before that generation commits anything;
+- a read of it, without a timeout, before a restarted member votes or reports a term;
+- both steps in the model checker.
+
+It was not built, because it breaks "open streams continue while the ledger is unreachable". During an outage no member could
+be replaced, and no stream would survive a restart of its routers. With a timeout on the read it would only narrow the bug further.
 
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).
 
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_consensus_1_restored_former_members_commit_nothing`.
+The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
+`test_consensus_1_restored_former_members_commit_nothing` and
+`test_consensus_1_restored_former_members_do_not_continue_an_open_stream`.

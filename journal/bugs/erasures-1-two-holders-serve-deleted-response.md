@@ -1,7 +1,5 @@
 # erasures-1: two holders on one side of a partition served a deleted response
 
-Status: open
-
 ## Found
 erasures-1, by an independent tester of the fixes to deletions and graceful exits (a model).
 
@@ -13,20 +11,28 @@ B and C answered 200 until the partition healed.
 The fix of members-1 counted only silent holders, and B and C never learned that D had become one.
 
 ## Fix
-Reads ask the ledger while a holder and any other known router are silent ([the rule](../erasure-recovery.md)).
+Reads ask the ledger while a holder and any other known router are silent. A deletion is not confirmed while two of the
+segment's first members are silent, unless all silent holders are retired ([the rule](../erasure-recovery.md)). Every holder
+knows the first members from the segment's id. The response is still erased on the reachable holders and recorded in the ledger.
 
-## Other attempts, and limits
-Partly fixed. B and C still serve the response if they do not know D: it joined during the partition, or their side has
-three routers and forgot it after `member_retention_seconds`. To them, that is the same as a crash of A.
+## Other attempts
+The first fix had only the rule for reads. B and C still served the response if D had joined during the partition.
 
-Asking the ledger whenever one holder is silent would cover that while they reach the ledger. It was not tried, for lack of
-time: it adds a ledger call to reads after every single crash.
+An independent tester of the open bugs' proofs (a model) objected that nothing proved this unavoidable, and tried two
+rules that ask the ledger whenever one holder is silent:
+
+| Rule | Verdict |
+|---|---|
+| Only while the ledger is available | It passes the old test. But a deletion needs the ledger, so in a complete partition B and C lack it, and still serve. |
+| Always | Complete, but reads need the ledger after any single crash, and two tests of availability fail. |
+
+Delaying the confirmation costs availability only after two failures.
 
 ## Test
 `tests/simulation/test_deletions_in_the_ledger.py`:
+`test_deletion_with_a_router_that_joined_during_a_partition_is_confirmed_only_once_it_holds` and
 `test_two_connected_holders_serve_no_stream_that_the_third_deleted_with_a_new_holder`.
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_erasures_1_deletion_with_a_router_that_joined_during_a_partition_holds_on_both_sides`.
 
 ## Cost
-While a holder and any other router are down, reads of the segment's ended streams need the ledger. Time not measured.
+While a holder and any other router are down, reads of the segment's ended streams need the ledger. While two first members
+are down, DELETE gets 503 until one returns, `drain` has removed the dead holders, or the response expires. Time not measured.

@@ -20,6 +20,10 @@ A recovery cannot be automatic either. To the three members, it is the same as c
 that missed its replacement. Asking all known routers does not help, because the present members may have joined after that
 leader was cut off.
 
+An independent tester of the open bugs' proofs (a model) found that this holds only among routers:
+[a generation in the ledger](consensus-1-former-members.md) could confirm the members as current. The copy may still lack entries
+that the two lost disks committed, so an automatic recovery could change delivered tokens. The tester advised keeping the operator's decision.
+
 ## Test
 `tests/integration/test_router_removal.py`:
 `test_force_close_beside_two_empty_disks_keeps_and_charges_the_tokens_of_the_only_copy`.

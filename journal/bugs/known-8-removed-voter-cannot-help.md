@@ -20,6 +20,10 @@ disk. To A and B that is a plain crash of B, so they advance, and lose the entry
 [The other options](../segment-progress.md#removing-a-voter-without-a-replacement) only move the wait, or need the ledger as
 an arbiter.
 
+An independent tester of the open bugs' proofs (a model) confirmed the proof among routers. The
+[ledger as an arbiter](consensus-1-former-members.md) might avoid the wait, which costs only availability. The tester also found
+that any stall satisfied the expected failure, so its set-up now asserts that C was removed.
+
 ## Test
 The model's weakening `last_voter_adds_members` is the attempt, and finds two configurations in one generation in 13 steps.
 

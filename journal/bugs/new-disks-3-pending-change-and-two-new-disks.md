@@ -19,6 +19,10 @@ new disks, and ignore each other's reports.
 It is [the case in which no safe system advances](../new-disks.md#the-same-after-an-election). As in
 [history-3](history-3-two-empty-disks.md), an operator must close the segment by force.
 
+An independent tester of the open bugs' proofs (a model) confirmed that among routers.
+[A generation in the ledger](consensus-1-former-members.md) would tell the two runs apart, but as in history-3 it would not show
+that the surviving copy has every committed entry.
+
 ## Test
 
 Expected to fail, in `tests/known_issues/test_overload_issues.py`:

@@ -13,12 +13,27 @@ leader, and finish its streams.
 The operator declared a quorum lost, and it was not.
 
 ## Fix
-None is possible in the journal. To B and C, the run is the same as one in which A has crashed and nobody has forced
-anything, and there they must advance. Once they reach A, its forced term wins. The ledger settles each receipt only once.
+Partly fixed. Routers read the ledger's record of the forced close with the revocations, and [fence their copies](../ledger-fences.md).
+After a stall or a time without a quorum, a leader waits for that list before it commits.
 
 ## Other attempts, and limits
-Asking the ledger before each election would prevent it, but streams would then stop whenever the ledger and one router are
-down. It was not built.
+This file first said that no fix was possible in the journal, and that asking the ledger before each election would suffice.
+An independent tester of the open bugs' proofs (a model) showed that the ledger already had the record, and that a paused
+leader needs no election.
+
+It remains if B and C get the record neither from the ledger nor from another router within 1.5 s. Their messages and disks
+are then those of a run in which A has crashed during an outage of the ledger, and there they must advance. The tester's
+complete fix, a lease from the ledger, would break that promise.
+
+It also remains until the record is written, which is after the streams' forced ends, because `force-close` must work
+without the ledger too. The outcome `already_closed` shows that it is written.
+
+## Test
+`tests/simulation/test_ledger_fences.py`: `test_force_closed_segment_gets_no_second_ending`. With real processes,
+`tests/integration/test_ledger_fences.py`: `test_paused_members_give_a_force_closed_stream_no_second_ending`.
 
 The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_open_9_force_closed_segment_commits_nothing_more`.
+`test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger`.
+
+## Cost
+During an outage of the ledger, a stall of over 3 s lasts up to 1.5 s longer.

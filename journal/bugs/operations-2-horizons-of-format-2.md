@@ -16,24 +16,37 @@ The horizons were discarded. The peers took the segment for one that their disks
 The horizons stay. A process takes no copy of an unknown segment from before its horizon, unless a leader sends it or
 its header names this boot. A holder that all other holders refuse in this way writes a real tombstone.
 
+Where the horizons are gone, a restarted leader [asks the ledger](../ledger-fences.md) before it resumes streams. If one is
+settled or past retention, the copy stops voting and leading.
+
 ## Other attempts, and limits
 Treating a horizon as a tombstone would restore the [defects of 0.2.0](../tombstones.md). Horizons are not sent to
 peers, because a refusal is evidence only from a disk that would otherwise have the copy.
 
-So a horizon is lost with its disk, and those that 0.3.0 discarded cannot be recovered. A router that has been absent
-since 0.2.0 must then be wiped. In the simulator, discarded horizons revive its open segment, and a peer with a new disk
-leaves that segment recovering.
+So a horizon is lost with its disk, and those that 0.3.0 discarded cannot be recovered. The peers then hold nothing about the
+segment, as for one that they lost with their disks, which they must recover from that copy. This file concluded that no fix was possible.
 
-The journal cannot do better. Its peers then hold nothing about the segment, as they do for one that they lost with their
-disks or never heard of, which they must recover from that copy. The segment's time cannot decide, because no promise may
-depend on a date, and a stream can stay open for any time.
+An independent tester of the open bugs' proofs (a model) named two other witnesses: the ledger, and the format of the
+returning router's files. Refusing open logs of format 2 without an option was not built. It misses a router that 0.3.0 has
+already started, and the ledger's rule covers old backups too.
+
+What remains:
+
+- Without an answer from the ledger in 1.5 s, the stream runs again, as a live one must after a restart during an outage.
+- The obsolete segment waits for `segment force-close`, and its earlier answers may be readable again. A settlement does not
+  show that the segment has expired, so no tombstone is written.
+
+A router that has been absent since 0.2.0 must therefore still be wiped.
 
 ## Test
 `tests/simulation/test_journal_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and
-`test_horizons_of_format_2_do_not_end_a_live_segment`.
+`test_horizons_of_format_2_do_not_end_a_live_segment`. `tests/simulation/test_ledger_fences.py`:
+`test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`. With real processes,
+`tests/integration/test_ledger_fences.py`: `test_backups_of_all_members_do_not_continue_a_settled_stream`.
+
+The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
+`test_operations_2_expired_stream_does_not_run_again_without_the_ledger` and
+`test_operations_2_obsolete_copy_of_an_expired_segment_is_deleted`.
 
 ## Cost
-Not measured.
-
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_operations_2_expired_segment_is_not_revived_after_its_horizons_were_discarded`.
+A new ledger operation, and one round trip when a restarted member takes over. Not measured.

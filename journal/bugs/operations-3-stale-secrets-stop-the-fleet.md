@@ -14,10 +14,20 @@ rotation, which the file already shows. It uses the newest lists, as far as it h
 current signing secret, it fails `/readyz`, attracts no workers, answers keys and workers with 503, and cancels no
 stream of that secret. After a start it admits nobody until the first comparison, for at most a second. `status` reports
 every router with an older file. A router that lacks the new secret follows only if most of the routers that it has
-asked are ahead. If half of them missed the same rotation, they keep the retired secret, and only `status` reports them.
+asked are ahead. That left the retired secret valid if half of them missed the same rotation.
+
+An independent tester of the open bugs' proofs (a model) objected that an operator's confirmation was possible and not built.
+The runbook's `retire` step now has `--permanent`, which logs the ids of the secret and its successor among the ledger's
+revocations. A router that has this entry drops the secret without any vote. The ledger refuses the entry unless its own
+secrets file has promoted that successor, so a rotation that was rehearsed on a copy retires nothing.
+
+**What remains.** The majority still decides for routers that reach neither the ledger nor a router with the entry, and after a
+`retire` without `--permanent`. The former cannot be told from a cluster without a rotation, where keys must resume their
+streams during an outage of the ledger.
 
 **Rejected options.** Following any one router would let one stale file stop all others after a secret was replaced by
-hand. Storing retired ids as revocations would make one wrong file permanent. A version field in the file would be
+hand. Recording a retirement without the operator's word would make one wrong file permanent, also if the ledger's file
+had to agree, because a router and the ledger can share a file. A version field in the file would be
 refused by nodes of the earlier release.
 
 **Failed attempt.** Each rotated secret named the first one of its chain, and one peer with a later version of the same
@@ -25,10 +35,12 @@ file sufficed. That was undone, because one file with a rehearsed or undone rota
 ([charges-1](charges-1-one-wrong-file-outvotes.md)). The routers cannot tell that case from a majority that missed a
 rotation: the files are the same. Only a separate confirmation by the operator could.
 
-**Test.** `test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker` and
-`tests/unit/router/test_secrets_sync.py`.
+**Test.** `test_router_that_missed_a_rotation_takes_no_retired_key_and_stops_no_worker`,
+`test_two_routers_that_missed_a_rotation_refuse_the_retired_secret`,
+`test_rotation_of_a_copy_of_the_file_retires_nothing_in_the_ledger` and `tests/unit/router/test_secrets_sync.py`.
 
 **Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on the nearest routers of one that has them. `status` exits with 4 while a new file is being copied.
+A permanent retirement needs the ledger, and an earlier file cannot undo it.
 
 The expected failure in `tests/known_issues/test_operator_issues.py` shows what remains:
 `test_operations_3_two_routers_that_missed_a_rotation_refuse_the_retired_secret`.
