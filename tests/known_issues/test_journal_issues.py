@@ -97,8 +97,7 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: only the ledger knows of the `force-close`")
 def test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger():
     with check_setup():
-        cluster, client, _, returned_routers = force_close_without_two_members("pause", survivor_index=0)
-        cluster.ledger.outage_started_at = cluster.events.now
+        cluster, client, _, returned_routers = force_close_without_two_members("pause", 0, is_ledger_available=False)
         has_second_ending = can_end_again(cluster, client, returned_routers)
 
     assert not has_second_ending

@@ -31,7 +31,7 @@ def can_end_again(cluster, client, routers):
     return any((end := getattr(outcome, "end", None)) and end.reason == "cancelled" for outcome in outcomes)
 
 
-def force_close_without_two_members(fault, survivor_index):
+def force_close_without_two_members(fault, survivor_index, *, is_ledger_available=True):
     """Return the cluster, the client, the survivor, which is down again, and the two others, which have returned."""
     cluster, client, absent_routers = start_stream(3)
     survivor = absent_routers.pop(survivor_index)
@@ -45,6 +45,7 @@ def force_close_without_two_members(fault, survivor_index):
     cluster.run_until(lambda: get_phase(survivor, client) == "closed")
     cluster.advance_time(1)
     survivor.kill(is_power_loss=True)
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
     cluster.network.blocked_links.clear()
     for router in absent_routers:
         router.resume()
