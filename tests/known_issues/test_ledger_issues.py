@@ -1,12 +1,15 @@
 """Open bugs of the ledger. Each test asserts the promised behavior; journal/bugs/ has the causes."""
 
+import time
+
 import pytest
 
 from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
-from nobleflow.protocol.ledger import RevokeWorker
+from nobleflow.protocol.ledger import Revocations, RevokeWorker
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.unit.router.test_revocation_sync import Router
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-8: dates order a revocation and a stream's end")
@@ -37,3 +40,15 @@ def test_failover_5_migrated_ledger_restarts_with_an_upgraded_primary():
     primary_name = propose_formation(statuses).primary_name
 
     assert statuses[primary_name].service is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unread-8: routers without the ledger confirm each other")
+async def test_unread_8_two_routers_beyond_a_partition_refuse_a_revoked_key(tmp_path):
+    with check_setup():
+        router, remote_router = Router(tmp_path / "router", Router(tmp_path / "peer")), Router(tmp_path / "remote")
+        router.peer.receive_from_ledger(Revocations(0, [], []))
+        remote_router.receive_from_ledger(Revocations(1, [("alice", "key")], []))
+
+        await router.sync.pull_from_routers()
+
+    assert router.revocations.is_key_revoked("alice", "key") or not router.revocations.is_current(time.monotonic())

@@ -1,5 +1,7 @@
 """A router that is cut off from a stream's quorum sends its reader and its worker to the other side."""
 
+from itertools import pairwise, permutations
+
 import pytest
 
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
@@ -149,3 +151,37 @@ def test_ended_stream_is_read_from_a_single_member():
     reader.connect([router for router in cluster.routers if router not in followers][-1])
     cluster.run_until(lambda: reader.end)
     assert len(reader.responses) == 1 and reader.token_ids == client.token_ids
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed):
+    cluster = SimulatedCluster(seed=seed, router_count=5).start()
+    worker = cluster.add_worker(slot_count=8)
+    cluster.advance_time(2)
+    clients = [cluster.open_stream(router=router, answer_length=2000, max_tokens=2000) for router in cluster.routers]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    member_routers = {}
+    for router, client in zip(cluster.routers, clients, strict=True):
+        member_ids = router.processes[0].core.stream_service.find_members(client.receipt)
+        member_routers[client] = [cluster.network.processes[member_id].router for member_id in member_ids]
+    minority = next(
+        set(member_routers[first][:2])
+        for first, second in permutations(clients, 2)
+        if not set(member_routers[first][:2]) <= set(member_routers[second])
+    )
+    for router in cluster.routers:
+        cluster.add_worker(router=router, slot_count=8)
+    cluster.advance_time(2)
+
+    for router in minority:
+        cluster.isolate_router(router, set(cluster.routers) - minority)
+    cluster.advance_time(7)
+    start_time = cluster.events.now
+    cluster.advance_time(20)
+
+    cluster.network.blocked_links.clear()
+    cluster.advance_time(3)
+    kept_clients = [client for client in clients if cluster.get_assigned_worker(client) is worker]
+    assert kept_clients
+    for client in kept_clients:
+        assert max(later - earlier for earlier, later in pairwise(client.token_times) if earlier > start_time) < 0.5

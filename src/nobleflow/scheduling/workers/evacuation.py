@@ -84,7 +84,9 @@ class Evacuation:
         session = self._get_session(job)
         worker = session.worker
         confirmed_at = job.lease.confirmed_at if job.lease.confirmed_at > worker.connected_at else -inf
-        if worker.history.record_search(job.receipt, confirmed_at, now) > _MAX_MOVING_SECONDS:
+        moving_seconds = worker.history.record_search(job.receipt, confirmed_at, now)
+        has_returned = moving_seconds > now - worker.connected_at
+        if moving_seconds > _MAX_MOVING_SECONDS or (has_returned and self._has_jobs_on_both_sides(session, job, now)):
             return
         members = self._reachability.list_serving_routers(job.receipt)
         # A router without the worker's model accepts it only until its jobs have ended.
@@ -94,6 +96,15 @@ class Evacuation:
         is_spare_cut_off = self._reachability.is_on_same_side(session.advertised_urls.spare_url)
         url = members[0].worker_url if members else None
         self._move_worker(session, url, now, prefers_spare=not (is_reattaching or is_spare_cut_off))
+
+    def _has_jobs_on_both_sides(self, session: WorkerSession, job: Job, now: float) -> bool:
+        """Each side of a partition would send such a worker to the other, until both had replaced it."""
+        return self._reachability.is_cut_off(job.receipt) and any(
+            other.epoch
+            and other.lease.get_search_seconds(now) <= _MOVE_AFTER_SEARCH_SECONDS
+            and not self._reachability.is_cut_off(other.receipt)
+            for other in session.worker.jobs.values()
+        )
 
     def _serves_worker(self, info: ProcessInfo, session: WorkerSession) -> bool:
         """Whether it is another router's process, and had the worker's model when it was last heard."""
