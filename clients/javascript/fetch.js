@@ -6,6 +6,7 @@ import { createRouterPool, Failover, generateKey, HedgedReader, RESPONSE_TIMEOUT
 const WHOLE_ANSWER_HEDGE_MS = 10000;
 // The SDK waits at most 8 s before it repeats a call that got no response.
 const FAILED_CALL_RETENTION_MS = 10000;
+const REPORT_BACKOFF_MS = 1000;
 const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
@@ -208,6 +209,7 @@ class Call {
     this.#closure.signal.throwIfAborted();
     this.#reader.abort();
     if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls, error.retryableStatus))) throw error;
+    this.#closure.signal.throwIfAborted();
   }
 
   #finish() {
@@ -222,17 +224,19 @@ class Call {
     this.#closure.abort(this.#init.signal?.reason);
     this.#reader.abort(this.#closure.signal.reason);
     this.#headers.set("Nobleflow-Closed", "true");
-    if (needsCancellation) await this.#sendReport(`/v1/streams/${this.#receipt}/cancel`, this.#headers);
+    if (needsCancellation) await this.#sendReport(`/v1/streams/${this.#receipt}/cancel`, this.#headers, this.#pool.retryTimeoutMs);
   };
 
   /** A response may have been in flight. Without the attempt's number, the report lets a retry continue the stream. */
   #reportCloseByKey(isFinal) {
     const headers = new Headers(this.#headers);
     if (!isFinal) headers.delete("Nobleflow-Attempt");
-    if (this.#cancelsOnClose && this.#fields?.stream) this.#sendReport("/v1/streams/close", headers);
+    if (this.#cancelsOnClose && this.#fields?.stream) this.#sendReport("/v1/streams/close", headers, isFinal ? this.#pool.retryTimeoutMs : 0);
   }
 
-  async #sendReport(path, headers) {
+  /** Tries each router once. If none answers, repeats that in the background for `timeoutMs`. */
+  async #sendReport(path, headers, timeoutMs, delayMs = REPORT_BACKOFF_MS) {
+    const deadline = performance.now() + timeoutMs;
     const { urls, idleTimeoutMs, fetch } = this.#pool;
     for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
       const init = { ...this.#init, method: "POST", headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };
@@ -240,6 +244,8 @@ class Call {
       await response?.arrayBuffer().catch(() => null);
       if (response?.status < 500) return;
     }
+    const remainingMs = deadline - performance.now() - delayMs;
+    if (remainingMs > 0) setTimeout(() => this.#sendReport(path, headers, remainingMs, delayMs + REPORT_BACKOFF_MS), delayMs).unref?.();
   }
 }
 

@@ -47,6 +47,23 @@ const scenarios = {
     return { question: await page.locator(".question").textContent(), answer: await page.locator(".text").textContent() };
   },
 
+  /** Chats once the page's own router is gone, and the one at `other_url` does not know it. */
+  async chatAtOtherRouter(page) {
+    await page.route("**/v1/service", (route) => route.fulfill({ json: { other_router_urls: [parameters.other_url] } }));
+    await saveApiKey(page, parameters.api_key);
+    await page.locator("#send:enabled").waitFor();
+    // Playwright answers preflights by itself while it has a route.
+    await page.unrouteAll({ behavior: "wait" });
+    await page.evaluate(() => {
+      const originalFetch = fetch;
+      window.fetch = (url, options) =>
+        new URL(url).origin === location.origin ? Promise.reject(new TypeError("Failed to fetch")) : originalFetch(url, options);
+    });
+    await sendPrompt(page);
+    await page.locator(".summary", { hasText: "done" }).or(page.locator("#notice:visible")).waitFor();
+    return page.locator(".text").allTextContents();
+  },
+
   /** Reads a stream with a plain EventSource that is never closed, until the server makes it stop. */
   eventSource(page) {
     return page.evaluate(

@@ -60,7 +60,7 @@ async function withholdAcceptance(page) {
     window.releaseAcceptance = release.resolve;
     window.fetch = async (url, options) => {
       const response = await originalFetch(url, options);
-      if (url.endsWith("/v1/streams")) {
+      if (new URL(url).pathname === "/v1/streams") {
         window.isAccepted = true;
         await release.promise;
       }
@@ -212,7 +212,7 @@ export const recoveryScenarios = {
     assert.deepEqual(await readTurns(page), turns);
     assert.equal(await page.getByLabel("Prompt").inputValue(), "a draft");
 
-    const request = page.waitForRequest("**/v1/streams");
+    const request = page.waitForRequest("**/v1/streams*");
     await sendPrompt(page, "four");
     const expectedContents = [...turns.flatMap((turn) => [turn.question, turn.text]), "four"];
     assert.deepEqual((await request).postDataJSON().messages.map((message) => message.content), expectedContents);
@@ -251,11 +251,11 @@ export const recoveryScenarios = {
       const originalFetch = fetch;
       window.fetch = async (url, options) => {
         const response = await originalFetch(url, options);
-        if (url.endsWith("/v1/streams")) throw new TypeError("Failed to fetch");
+        if (new URL(url).pathname === "/v1/streams") throw new TypeError("Failed to fetch");
         return response;
       };
     });
-    const readNextKey = async () => (await page.waitForRequest("**/v1/streams")).headers()["idempotency-key"];
+    const readNextKey = async () => (await page.waitForRequest("**/v1/streams*")).headers()["idempotency-key"];
     const [firstKey] = await Promise.all([readNextKey(), sendPrompt(page)]);
     await assertRefusal(page, "Send again");
     await page.reload();

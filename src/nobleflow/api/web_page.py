@@ -3,7 +3,9 @@
 import importlib.resources
 
 from nobleflow.api.http.messages import Response
+from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
+from nobleflow.protocol.credentials import sign_origin_token
 from nobleflow.protocol.errors import RequestError
 
 routes = RouteList()
@@ -38,3 +40,9 @@ async def get_file(request: Request) -> Response:
         raise RequestError("not_found", f"file={name[:80]!r} does not exist")
     content_type = _CONTENT_TYPES[name.rpartition(".")[2]]
     return Response(200, {"Content-Type": f"{content_type}; charset=utf-8", **_HEADERS}, _FILES[name])
+
+
+@routes.add("GET", "/origin-token")
+async def get_origin_token(request: Request) -> Response:
+    context = request.context
+    return build_json_response({"origin_token": sign_origin_token(context.secrets, context.process.client_url)})

@@ -17,6 +17,8 @@ HEDGE_BUDGET_PER_OPERATION = 0.1
 _UPLOAD_BYTES_PER_SECOND = 64_000
 _MIN_UPLOAD_BYTES_PER_SECOND = 8000
 _MAX_UPLOAD_SECONDS = 10.0
+_LARGE_BODY_BYTES = 16_000
+"""At the minimum upload rate, a larger body leaves a router less than its 4 s of `RESPONSE_TIMEOUT_SECONDS`."""
 _SLOW_RESPONSE_TIMEOUT_SECONDS = 26.0
 """Also covers the upload, and the 10 s for which a router may have workers check a long prompt."""
 _INITIAL_BACKOFF_SECONDS = 0.1
@@ -70,6 +72,7 @@ class Failover:
         self._last_failure_time = self._wait_started_at
         self._has_progressed = False
         self._has_given_up = False
+        self._has_extended_timeouts = False
         self._unavailable_count = 0
         self._refusal_backoff_seconds = 0.0
         pool.hedge_budget = min(pool.hedge_budget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET)
@@ -115,12 +118,12 @@ class Failover:
             self._round_count += 1
         is_backing_off = self._record_refusal(status)
         remaining_seconds = self._first_failure_time + self.pool.retry_timeout_seconds - now
-        if remaining_seconds <= 0 and (is_backing_off or self._round_count):
-            self._has_given_up = True
-            return None
         has_timed_out = not status and now - self._wait_started_at > RESPONSE_TIMEOUT_SECONDS / 2
         if is_round_complete and has_timed_out and self._body_bytes and not self._has_progressed:
             self._extend_timeouts(remaining_seconds)
+        if remaining_seconds <= 0 and (is_backing_off or self._round_count):
+            self._has_given_up = True
+            return None
         urls = self._list_other_urls() or [self.router_url]
         if is_backing_off:
             self.router_url = random.choice(urls)  # Adjacent routers may share a fault.
@@ -146,6 +149,10 @@ class Failover:
         return self.pool.urls if len(self.pool.urls) == 1 else self._list_other_urls()
 
     def _extend_timeouts(self, remaining_seconds: float) -> None:
+        if self._body_bytes > _LARGE_BODY_BYTES and not self._has_extended_timeouts:
+            # Perhaps no router has received the whole body, so another round follows even after the retry timeout.
+            self._round_count, self.response_timeout_seconds = 0, _SLOW_RESPONSE_TIMEOUT_SECONDS
+        self._has_extended_timeouts = True
         timeout_seconds = min(_SLOW_RESPONSE_TIMEOUT_SECONDS, remaining_seconds)
         self.response_timeout_seconds = max(timeout_seconds, self.response_timeout_seconds)
         self._upload_seconds = min(self._body_bytes / _MIN_UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)

@@ -7,6 +7,7 @@ Every request goes to the routers, whatever the SDK's `base_url`. See docs/opena
 
 import asyncio
 import contextlib
+import itertools
 import os
 import ssl
 from collections import deque
@@ -36,6 +37,9 @@ _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
 _ReadResult = httpx2.Response | list[bytes] | None
 """First the response, then the events that each part of its body completes, and None at its end."""
+
+_report_tasks: set[asyncio.Task[None]] = set()
+"""The event loop keeps only weak references to its tasks."""
 
 
 class TransportOptions(TypedDict, total=False):
@@ -86,8 +90,22 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         if (pid := os.getpid()) not in self._blocking_clients:
             self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
         thread, client = self._blocking_clients[pid]
-        response, events = thread.run_operation(self._start_call(client, request))
-        return _wrap_response(response, _BlockingEventStream(thread, events) if events else None)
+        events: _EventStream | None = None
+
+        async def start_call() -> httpx2.Response:
+            nonlocal events
+            response, events = await self._start_call(client, request)
+            return _wrap_response(response, _BlockingEventStream(thread, events) if events else None)
+
+        async def close_events() -> None:
+            if events:
+                await events.aclose()
+
+        try:
+            return thread.run_operation(start_call())
+        except BaseException:
+            thread.run_cleanup(close_events())  # A signal handler may have raised just as the response arrived.
+            raise
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
@@ -156,14 +174,33 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
 async def _report_close(client: httpx2.AsyncClient, call: OpenAiCall, is_final: asyncio.Event) -> None:
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(is_final.wait(), _RETRY_WINDOW_SECONDS)
-    await _send_until_answered(client, call.list_close_reports())
+    await _send_report(client, call, list(call.list_close_reports()))
 
 
-async def _send_until_answered(client: httpx2.AsyncClient, requests: Iterator[httpx2.Request]) -> None:
+async def _send_report(client: httpx2.AsyncClient, call: OpenAiCall, requests: list[httpx2.Request]) -> None:
+    """Try each router once. If none answers, repeat that in the background until the retry timeout."""
+
+    async def repeat_report() -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(call.failover.pool.retry_timeout_seconds):
+                for delay_seconds in itertools.count(1):
+                    await asyncio.sleep(delay_seconds)
+                    if await _send_until_answered(client, requests):
+                        return
+
+    if requests and not await _send_until_answered(client, requests):
+        task = asyncio.create_task(repeat_report())
+        _report_tasks.add(task)
+        task.add_done_callback(_report_tasks.discard)
+
+
+async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2.Request]) -> bool:
+    """Return whether a router has answered or `client` is closed."""
     for request in requests:
         with contextlib.suppress(httpx2.TransportError):
             if client.is_closed or (await _send_request(client, request, is_streaming=False)).status_code < 500:
-                return
+                return True
+    return False
 
 
 class _Attempt:
@@ -198,6 +235,10 @@ class _EventStream(httpx2.AsyncByteStream):
         self._call = call
         self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, client, call))
         self._events: deque[bytes] = deque()
+        self._read_lock = asyncio.Lock()
+        self._read_scope: asyncio.Timeout | None = None
+        """Set during a read. `aclose` ends that read, and any backoff in it, by letting it expire."""
+        self._is_closed = False
 
     async def read_response(self) -> httpx2.Response:
         """Return the first event stream or complete response that needs no retry."""
@@ -219,6 +260,17 @@ class _EventStream(httpx2.AsyncByteStream):
 
     async def read_event(self) -> bytes:
         """Return the next complete event, so that a cut one is never passed on. The result is empty at the end."""
+        async with self._read_lock:
+            if not self._is_closed:
+                try:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(None) as self._read_scope:
+                            return await self._read_event()
+                finally:
+                    self._read_scope = None
+        raise httpx2.ReadError("the stream was closed before its end")
+
+    async def _read_event(self) -> bytes:
         call = self._call
         while True:
             try:
@@ -243,12 +295,16 @@ class _EventStream(httpx2.AsyncByteStream):
             yield event
 
     async def aclose(self) -> None:
+        self._is_closed = True
+        if self._read_scope and not self._read_scope.expired():
+            self._read_scope.reschedule(0)
         # A server that cancels its handler when its own client leaves must not interrupt the cancellation.
         await asyncio.shield(self._close_and_cancel())
 
     async def _close_and_cancel(self) -> None:
-        await self._reader.aclose()
-        await _send_until_answered(self._client, self._call.list_cancellations())
+        async with self._read_lock:
+            await self._reader.aclose()
+        await _send_report(self._client, self._call, list(self._call.list_cancellations()))
 
 
 class _BlockingEventStream(httpx2.SyncByteStream):

@@ -34,6 +34,12 @@ class PolledRead(Generic[ValueT]):
                 self._linger_seconds = _MIN_LINGER_SECONDS
             raise
 
+    def discard_result(self) -> None:
+        """Forget a read that succeeded after its cancellation, and stay connected."""
+        if self._task is not None and has_succeeded(self._task):
+            self._task = None
+            self._cancel_timer()
+
     def stop(self) -> None:
         """Disconnect. A result that has arrived is kept for the next read."""
         if self._timer is not None:

@@ -42,10 +42,8 @@ class AsyncStream:
         self.receipt = receipt
         """Set once the stream is accepted."""
         self.resume_token: str | None = None
-        self.next_offset = next_offset
-        """That of the first token that no read has returned."""
         self._received_count = next_offset
-        self.done: Done | None = None
+        self._done: Done | None = None
         self._failure_count = 0
         self._has_moved = False
         """The connection of a move repeats the tokens that the previous one delivered while it was being opened."""
@@ -54,13 +52,13 @@ class AsyncStream:
         self._failover = Failover(pool, len(request_body or b""))
         # A bound method would make a reference cycle, in which a dropped stream stays connected.
         self._reader = HedgedReader(self._failover, partial(AsyncStream._create_attempt, weakref.proxy(self)))
-        self._polled_read: PolledRead[Tokens | None] = PolledRead(self._reader.start_closing)
+        self._polled_read: PolledRead[None] = PolledRead(self._reader.start_closing)
         self._request_body = request_body
         self._idempotency_key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         self._attempt_indexes = count() if idempotency_key is None else None
         """None for the application's key, which an earlier call may have sent."""
         self._events: deque[tuple[bytes, bytes]] = deque()
-        self._unreturned_texts: list[str] = []
+        self._unreturned_tokens: deque[Tokens] = deque()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._read_scope: asyncio.Timeout | None = None
         """Set during a read. `aclose` ends that read by letting it expire."""
@@ -68,6 +66,16 @@ class AsyncStream:
 
     def __del__(self) -> None:
         self.schedule_disconnect()
+
+    @property
+    def next_offset(self) -> int:
+        """That of the first token that no read has returned."""
+        return self._unreturned_tokens[0].offset if self._unreturned_tokens else self._received_count
+
+    @property
+    def done(self) -> Done | None:
+        """The end marker, once reads have returned every token."""
+        return None if self._done is None or self._unreturned_tokens else self._done
 
     @property
     def router_url(self) -> str:
@@ -82,22 +90,10 @@ class AsyncStream:
         return _AsyncStreamIterator(self)
 
     async def __anext__(self) -> Tokens:
-        if self._read_scope:
-            raise RuntimeError("another task is reading this stream")
-        self._loop = asyncio.get_running_loop()
-        try:
-            if not self._is_closed:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(None) as self._read_scope:
-                        if tokens := await self._polled_read.read(self._read_tokens):
-                            self.next_offset = self._received_count
-                            return tokens
-        finally:
-            self._read_scope = None
-        await self._close_connections()
-        if self.done is None:
-            raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")
-        raise StopAsyncIteration
+        await self._fill_buffer(reads_to_end=False)
+        if (tokens := self._take_tokens()) is None:
+            raise StopAsyncIteration
+        return tokens
 
     async def __aenter__(self) -> Self:
         return self
@@ -121,10 +117,39 @@ class AsyncStream:
 
     async def read_text(self) -> str:
         """Return the rest of the answer, including what an earlier call had read before it raised."""
-        async for tokens in self:
-            self._unreturned_texts.append(tokens.text)
-        texts, self._unreturned_texts = self._unreturned_texts, []
-        return "".join(texts)
+        await self._fill_buffer(reads_to_end=True)
+        return self._take_text()
+
+    async def _fill_buffer(self, *, reads_to_end: bool) -> None:
+        """The first step of a read. The caller takes the result in a second, so cancelling this one loses no token."""
+        if self._read_scope:
+            raise RuntimeError("another task is reading this stream")
+        self._loop = asyncio.get_running_loop()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._read_scope:
+                    while self._done is None and not self._is_closed:
+                        if self._unreturned_tokens and not reads_to_end:
+                            self._polled_read.discard_result()
+                            return
+                        await self._polled_read.read(self._read_tokens)
+        finally:
+            self._read_scope = None
+        await self._close_connections()
+        if self._is_closed and self.done is None:
+            raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")
+
+    def _take_tokens(self) -> Tokens | None:
+        if not self._unreturned_tokens:
+            return None
+        # CPython runs signal handlers after calls, so none may follow the removal, and `popleft` would be one.
+        tokens = self._unreturned_tokens[0]
+        del self._unreturned_tokens[0]
+        return tokens
+
+    def _take_text(self) -> str:
+        text, self._unreturned_tokens = "".join([tokens.text for tokens in self._unreturned_tokens]), deque()
+        return text
 
     async def _close_connections(self) -> None:
         closure = self._reader.start_closing()
@@ -136,13 +161,14 @@ class AsyncStream:
         if self._read_scope is None and not self._polled_read.is_lingering:
             self._reader.start_closing()
 
-    async def _read_tokens(self) -> Tokens | None:
-        while self.done is None and not self._is_closed:
+    async def _read_tokens(self) -> None:
+        while self._done is None and not self._is_closed:
             try:
                 if not self._events:
                     self._events.extend(await self._reader.read(self._failover.hedge_after_seconds))
                 elif tokens := self._handle_event(*self._events.popleft()):
-                    return tokens
+                    self._unreturned_tokens.append(tokens)
+                    return
             except Exception as error:
                 self._events.clear()
                 await self._reader.aclose()
@@ -150,7 +176,6 @@ class AsyncStream:
                     raise
                 await handle_failure(self._failover, error)
                 self._failure_count += 1
-        return None
 
     def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
@@ -181,7 +206,7 @@ class AsyncStream:
                 self._request_body = None
                 self._failover.record_progress()
             case b"done":
-                self.done = decode(data, type=Done)
+                self._done = decode(data, type=Done)
             case b"interrupted":
                 marker = decode(data, type=Interrupted)
                 raise StreamInterruptedError(marker.token_count, marker.error.code, marker.error.message)

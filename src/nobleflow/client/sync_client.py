@@ -1,8 +1,10 @@
 """The blocking client: `AsyncClient` on an event loop in a thread of its own, so it also works inside a notebook."""
 
+import asyncio
 import os
 import ssl
-from collections.abc import AsyncIterator, Iterator, Sequence
+import threading
+from collections.abc import Iterator, Sequence
 from typing import Self, Unpack
 
 from nobleflow.client.async_client import AsyncClient
@@ -16,26 +18,17 @@ from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
 
 
-class _BlockingIterator(Iterator[Tokens]):
-    def __init__(self, thread: LoopThread, iterator: AsyncIterator[Tokens]) -> None:
-        self._thread = thread
-        self._iterator = iterator
+class Stream(Iterator[Tokens]):
+    """A blocking iterator of `Tokens`. See `AsyncStream`.
 
-    def __next__(self) -> Tokens:
-        async def read_tokens() -> Tokens | None:
-            return await anext(self._iterator, None)
-
-        if (tokens := self._thread.run_operation(read_tokens())) is None:
-            raise StopIteration
-        return tokens
-
-
-class Stream(_BlockingIterator):
-    """A blocking iterator of `Tokens`. See `AsyncStream`."""
+    A signal handler may raise while a read waits for the loop, so only the caller's thread takes buffered tokens.
+    """
 
     def __init__(self, thread: LoopThread, stream: AsyncStream) -> None:
-        super().__init__(thread, stream)
+        self._thread = thread
         self._stream = stream
+        self._read_task: asyncio.Task[object] | None = None
+        self._reading_thread_id: int | None = None
 
     @property
     def receipt(self) -> str | None:
@@ -46,7 +39,13 @@ class Stream(_BlockingIterator):
         return self._stream.done
 
     def __iter__(self) -> Iterator[Tokens]:
-        return _BlockingIterator(self._thread, aiter(self._stream))
+        return _StreamIterator(self)
+
+    def __next__(self) -> Tokens:
+        self._wait_for_tokens(reads_to_end=False)
+        if (tokens := self._stream._take_tokens()) is None:
+            raise StopIteration
+        return tokens
 
     def __enter__(self) -> Self:
         return self
@@ -58,7 +57,41 @@ class Stream(_BlockingIterator):
         self._thread.run_cleanup(self._stream.aclose())
 
     def read_text(self) -> str:
-        return self._thread.run_operation(self._stream.read_text())
+        self._wait_for_tokens(reads_to_end=True)
+        return self._stream._take_text()
+
+    def _wait_for_tokens(self, *, reads_to_end: bool) -> None:
+        try:
+            self._thread.run_operation(self._fill_buffer(threading.get_ident(), reads_to_end=reads_to_end))
+        except BaseException:
+            self._stream.schedule_disconnect()  # The read may have completed before its cancellation.
+            raise
+
+    async def _fill_buffer(self, thread_id: int, *, reads_to_end: bool) -> None:
+        while task := self._read_task:
+            if not task.cancelling():
+                if thread_id != self._reading_thread_id:
+                    raise RuntimeError("another thread is reading this stream")
+                task.cancel()
+            await asyncio.wait([task])  # The task of an interrupted read outlives its call.
+        self._read_task, self._reading_thread_id = asyncio.current_task(), thread_id
+        try:
+            await self._stream._fill_buffer(reads_to_end=reads_to_end)
+        finally:
+            self._read_task = None
+
+
+class _StreamIterator(Iterator[Tokens]):
+    """Disconnects when its loop is left."""
+
+    def __init__(self, stream: Stream) -> None:
+        self._stream = stream
+
+    def __del__(self) -> None:
+        self._stream._stream.schedule_disconnect()
+
+    def __next__(self) -> Tokens:
+        return self._stream.__next__()  # Unlike `next`, a direct call runs no signal handler when it returns.
 
 
 class Client:

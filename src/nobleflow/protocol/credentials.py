@@ -137,6 +137,15 @@ def verify_resume_token(secrets: Secrets, receipt: str, token: str) -> ResumeGra
     return None
 
 
+def sign_origin_token(secrets: Secrets, origin: str) -> str:
+    """Return the proof that `origin` is or was a router's. It is public, and replaces no credential."""
+    return _compute_signature(secrets.signing_secrets[0], f"origin.{origin}")
+
+
+def verify_origin_token(secrets: Secrets, origin: str, token: str) -> bool:
+    return _contains_token((_compute_signature(key, f"origin.{origin}") for key in secrets.signing_secrets), token)
+
+
 def compute_key_digest(wallet_id: str, key_id: str) -> str:
     return hashlib.blake2s(f"{wallet_id}.{key_id}".encode(), digest_size=8).hexdigest()
 

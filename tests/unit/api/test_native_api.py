@@ -320,6 +320,22 @@ async def test_only_configured_origins_may_read_responses(cors_origins: tuple, o
             assert response.headers.get("Access-Control-Allow-Origin") == (origin if is_allowed else None)
 
 
+async def test_origin_token_allows_only_the_origin_of_the_router_that_issued_it(api):
+    own_origin, other_origin = api.context.process.client_url, "https://app.test"
+    response = await api.send_request("GET", "/origin-token", None, headers={"Origin": other_origin})
+    token = (await response.json())["origin_token"]
+    for origin, origin_token, expected_header in [
+        (own_origin, token, own_origin),
+        (other_origin, token, None),
+        (own_origin, token[:-1], None),
+        (own_origin, "潮", None),
+        (own_origin, "", None),
+    ]:
+        path = f"/v1/wallet?origin_token={origin_token}"
+        response = await api.send_request("GET", path, None, headers={"Origin": origin})
+        assert (response.status, response.headers.get("Access-Control-Allow-Origin")) == (401, expected_header)
+
+
 async def test_openapi_document_describes_exactly_the_routes(api: Api) -> None:
     document = await (await api.send_request("GET", "/openapi.json", token=None)).json()
     prefixes = ("/v1", "/admin", "/management")

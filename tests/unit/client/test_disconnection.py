@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import gc
 import pickle
+import queue
 import subprocess
 import sys
 from functools import partial
 from unittest.mock import Mock
 
 import anyio
+import openai
 import pytest
 
 from nobleflow.client import (
@@ -20,7 +22,10 @@ from nobleflow.client import (
     NobleflowError,
     StreamInterruptedError,
     failover,
+    loop_thread,
 )
+from nobleflow.client.openai import create_http_client
+from nobleflow.protocol.errors import RequestError
 from tests.javascript import SCRIPT_DIRECTORY, run_script
 from tests.support import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, serve_api
@@ -57,6 +62,25 @@ if os.fork():
     stream.close()
     print("closed", flush=True)
 sys.stdin.read()
+"""
+# CPython runs signal handlers when a Python function starts and when a C function returns.
+INTERRUPTED_PROGRAM = """
+import contextlib, itertools, signal, sys
+from nobleflow.client import Client
+signal.alarm(90)
+def raise_interrupt(frame, event, _):
+    if event in ("call", "c_return") and frame.f_code.co_name != "<module>" and next(event_indexes) == interrupt_index:
+        raise KeyboardInterrupt
+url, api_key, model = sys.argv[1:]
+with Client(url, api_key) as client:
+    for interrupt_index in range(100):
+        stream, text = client.create_stream(model=model, messages=[{"role": "user", "content": "Hello"}]), ""
+        event_indexes = itertools.count()
+        with contextlib.suppress(KeyboardInterrupt):
+            sys.setprofile(raise_interrupt)
+            text = next(stream).texts[0]
+            sys.setprofile(None)
+        print(text + stream.read_text(), end="")
 """
 RETRYING_JAVASCRIPT_PROGRAM = """
 import { createRouterPool, Failover } from "../nobleflow.js";
@@ -112,7 +136,7 @@ async def test_iteration_continues_after_a_cancelled_read(stream_service, client
 async def test_cancelled_read_text_loses_no_text(stream_service, client):
     stream = client.create_stream(**REQUEST)
     task = asyncio.create_task(stream.read_text())
-    await wait_until(lambda: stream.next_offset)
+    await wait_until(lambda: stream._received_count)
     task.cancel()
     await asyncio.wait([task])
     finish_answer(stream_service)
@@ -279,3 +303,104 @@ def test_only_a_lasting_connection_restarts_the_retry_timeout(monkeypatch, conne
         FakeTime.now += connection_seconds
         operation.record_data()
     assert (delay_seconds is not None) == expected_to_continue
+
+
+def interrupt_call(function, *, is_complete=True):
+    """Raise in the wait for the loop's thread, as a signal handler does, before or after the operation is complete."""
+
+    class InterruptedQueue(queue.SimpleQueue):
+        def get(self):
+            monkeypatch.undo()
+            if is_complete:
+                super().get()
+            raise KeyboardInterrupt
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(loop_thread, "SimpleQueue", InterruptedQueue)
+        with pytest.raises(KeyboardInterrupt):
+            function()
+
+
+@pytest.mark.parametrize("method", ["__next__", "read_text"])
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_interrupted_blocking_read_loses_no_token(stream_service, blocking_client, method, is_complete):
+    def read_after_interrupt():
+        stream = blocking_client.create_stream(**REQUEST)
+        interrupt_call(getattr(stream, method), is_complete=is_complete)
+        assert stream.done is None
+        return "".join(tokens.text for tokens in stream)
+
+    stream_service.set_answer("a", "b")
+    assert await asyncio.to_thread(read_after_interrupt) == "ab"
+
+
+async def test_blocking_read_continues_after_an_interrupt_at_any_call(stream_service, routers):
+    stream_service.set_answer("a")
+    command = [sys.executable, "-c", INTERRUPTED_PROGRAM, routers[0].url, API_KEY, MODEL.name]
+    assert await asyncio.to_thread(subprocess.check_output, command) == b"a" * 100
+
+
+async def test_iteration_after_a_cancelled_read_text_loses_no_token(stream_service, client):
+    stream = client.create_stream(**REQUEST)
+    task = asyncio.create_task(stream.read_text())
+    await wait_until(lambda: stream._received_count)
+    task.cancel()
+    await asyncio.wait([task])
+    assert stream.next_offset == 0
+    finish_answer(stream_service)
+    assert [tokens.text async for tokens in stream] == ["a", "b"]
+
+
+async def test_javascript_iteration_after_a_failed_read_text_loses_no_token():
+    parameters = {"urls": ["http://router.test"], "api_key": API_KEY}
+    result = await run_script("disconnection.js", scenario="iterateAfterFailedReadText", **parameters)
+    assert result == [{"error": "ClusterUnreachableError", "next_offset": 0, "offsets": [0, 1]}]
+
+
+async def test_transport_call_that_is_interrupted_as_its_response_arrives_is_closed(stream_service, routers):
+    with openai.OpenAI(api_key=API_KEY, http_client=create_http_client([routers[0].url])) as sdk:
+        await asyncio.to_thread(interrupt_call, partial(sdk.chat.completions.create, **REQUEST, stream=True))
+        assert stream_service.closed_receipts == [stream_service.streams[0].info.receipt]
+
+
+@pytest.mark.parametrize("is_backing_off", [False, True])
+async def test_close_ends_a_read_of_the_transport_and_is_reported(stream_service, routers, monkeypatch, is_backing_off):
+    async def read_chunks():
+        async for chunk in stream:
+            texts.append(chunk.choices[0].delta.content)
+
+    monkeypatch.setattr(failover.Failover, "select_next_router", select_next_router := Mock(return_value=600))
+    async with create_sdk([routers[0].url]) as sdk:
+        stream, texts = await sdk.chat.completions.create(**REQUEST, stream=True), []
+        read = asyncio.create_task(read_chunks())
+        await wait_until(lambda: "a" in texts)
+        if is_backing_off:
+            stream_service.refusal = RequestError("unavailable", "no quorum")
+            stream_service.streams[0].fail_readers()
+            await wait_until(lambda: select_next_router.called)
+        await stream.close()
+        stream_service.refusal = None
+        with pytest.raises(openai.APIConnectionError):
+            await asyncio.wait_for(read, 30)
+        await wait_until(lambda: stream_service.closed_receipts)
+
+
+async def test_javascript_abort_during_the_backoff_throws_and_is_reported_after_the_outage():
+    result = await run_script("disconnection.js", scenario="abortDuringBackoff", urls=["http://router.test"])
+    assert result == [{"error": "AbortError", "paths": ["/v1/streams/receipt/cancel"] * 2}]
+
+
+@pytest.mark.parametrize(("body_bytes", "expected_seconds"), [(16_000, [6.25]), (128_000, [8, 26])])
+class TestShortRetryTimeoutAllowsOneSlowUpload:
+    def test_python(self, monkeypatch, body_bytes, expected_seconds):
+        timeouts = []
+        monkeypatch.setattr(failover, "time", Mock(monotonic=lambda: sum(timeouts)))
+        operation = failover.Failover(failover.RouterPool("http://router.test", 1.2, 3, 2), body_bytes)
+        while not timeouts or operation.select_next_router() is not None:
+            operation.start_wait()
+            timeouts.append(operation.response_timeout_seconds)
+        assert timeouts == expected_seconds
+
+    async def test_javascript(self, body_bytes, expected_seconds):
+        parameters = {"urls": ["http://router.test"], "body_bytes": body_bytes}
+        assert await run_script("disconnection.js", scenario="listAttemptTimeouts", **parameters) == [expected_seconds]

@@ -6,6 +6,7 @@ import importlib.resources
 from collections.abc import AsyncGenerator
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import RequestError
@@ -83,6 +84,14 @@ async def test_page_shows_markup_as_text_and_has_no_fault_buttons(
     stream_service.set_answer(markup)
     records = await run_script("browser.js", scenario="chat", url=routers[0].url, api_key=API_KEY, prompt=markup)
     assert records == [{"question": markup, "answer": markup}]
+
+
+async def test_page_continues_at_a_router_that_does_not_know_its_origin(stream_service, routers):
+    stream_service.set_answer("a")
+    own_router, other_router = routers
+    own_router.context.process = replace(own_router.context.process, client_url=own_router.url)
+    parameters = {"url": own_router.url, "other_url": other_router.url, "api_key": API_KEY}
+    assert await run_script("browser.js", scenario="chatAtOtherRouter", **parameters) == [["a"]]
 
 
 async def test_event_source_of_another_origin_resumes_and_stops(

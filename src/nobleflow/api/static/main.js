@@ -13,8 +13,9 @@ const RETRY_TIMEOUT_MS = 2000;
 async function connectClient(apiKey, listOtherUrls) {
   const options = { apiKey, retryTimeoutMs: RETRY_TIMEOUT_MS };
   const ownRouter = new NobleflowClient({ routerUrls: location.origin, ...options });
-  const otherUrls = await retryUntilServed(() => listOtherUrls(ownRouter));
-  return new NobleflowClient({ routerUrls: [location.origin, ...otherUrls], ...options });
+  const queryOwnRouter = () => Promise.all([listOtherUrls(ownRouter), ownRouter.fetchJson("/origin-token")]);
+  const [otherUrls, { origin_token: originToken }] = await retryUntilServed(queryOwnRouter);
+  return new NobleflowClient({ routerUrls: [location.origin, ...otherUrls], originToken, ...options });
 }
 
 async function listUrlsAsUser(client) {

@@ -5,6 +5,8 @@ export const RESPONSE_TIMEOUT_MS = 6000;
 const UPLOAD_BYTES_PER_MS = 64;
 const MIN_UPLOAD_BYTES_PER_MS = 8;
 const MAX_UPLOAD_MS = 10000;
+// At MIN_UPLOAD_BYTES_PER_MS, a larger body leaves a router less than its 4 s of RESPONSE_TIMEOUT_MS.
+const LARGE_BODY_BYTES = 16000;
 // Also covers the upload, and the 10 s for which a router may have workers check a long prompt.
 const SLOW_RESPONSE_TIMEOUT_MS = 26000;
 const INITIAL_BACKOFF_MS = 100;
@@ -48,8 +50,9 @@ export class ClusterUnreachableError extends NobleflowError {}
 export class NobleflowClient {
   #pool;
 
-  constructor({ apiKey, ...options }) {
-    this.#pool = { ...createRouterPool(options), apiKey };
+  // `originToken` is for the routers' own web page. See api/cors.py.
+  constructor({ apiKey, originToken, ...options }) {
+    this.#pool = { ...createRouterPool(options), apiKey, originToken };
     if (!/^[!-~]+$/.test(apiKey ?? "")) throw new TypeError("apiKey must consist of printable ASCII characters");
   }
 
@@ -127,17 +130,24 @@ class Stream {
   // Null for the caller's own key, which an earlier call may have sent.
   #attemptCount;
   #onAccept;
-  #unreturnedTexts = [];
+  #receivedCount;
+  // What `readText` had read before it threw.
+  #unreturnedTokens = [];
 
   constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
-    this.nextOffset = nextOffset;
+    this.#receivedCount = nextOffset;
     this.#failover = new Failover(pool, signal, body);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#body = body;
     this.#idempotencyKey = idempotencyKey ?? generateKey();
     this.#attemptCount = this.#idempotencyKey === idempotencyKey ? null : 0;
     this.#onAccept = onAccept;
+  }
+
+  /** That of the first token that no read has returned. */
+  get nextOffset() {
+    return this.#unreturnedTokens[0]?.offset ?? this.#receivedCount;
   }
 
   /** The router that serves the stream now. */
@@ -150,6 +160,7 @@ class Stream {
   }
 
   async *[Symbol.asyncIterator]() {
+    while (this.#unreturnedTokens.length) yield this.#unreturnedTokens.shift();
     while (!this.done) {
       try {
         yield* this.#readConnection();
@@ -162,8 +173,14 @@ class Stream {
 
   /** Returns the rest of the answer, including what an earlier call had read before it threw. */
   async readText() {
-    for await (const tokens of this) this.#unreturnedTexts.push(tokens.text);
-    return this.#unreturnedTexts.splice(0).join("");
+    const batches = [];
+    try {
+      for await (const tokens of this) batches.push(tokens);
+    } catch (error) {
+      this.#unreturnedTokens = batches;
+      throw error;
+    }
+    return batches.map((tokens) => tokens.text).join("");
   }
 
   async *#readConnection() {
@@ -197,7 +214,7 @@ class Stream {
       const options = { method: "POST", headers, body: this.#body };
       return new EventAttempt(failover, routerUrl, "/v1/streams", options, failover.responseTimeoutMs);
     }
-    const path = `/v1/streams/${encodeURIComponent(this.receipt)}?after=${this.nextOffset - 1}`;
+    const path = `/v1/streams/${encodeURIComponent(this.receipt)}?after=${this.#receivedCount - 1}`;
     return new EventAttempt(failover, routerUrl, path, {}, failover.pool.idleTimeoutMs);
   };
 
@@ -229,13 +246,13 @@ class Stream {
   }
 
   #takeNewTokens({ offset, token_ids: tokenIds, texts }) {
-    const repeatedCount = this.nextOffset - offset;
+    const repeatedCount = this.#receivedCount - offset;
     if (repeatedCount < 0 || (repeatedCount > 0 && !this.#hasMoved)) {
-      throw new NobleflowError(`received offset=${offset}, expected offset=${this.nextOffset}`);
+      throw new NobleflowError(`received offset=${offset}, expected offset=${this.#receivedCount}`);
     }
     this.#failover.recordProgress();
-    const tokens = { offset: this.nextOffset, token_ids: tokenIds.slice(repeatedCount), texts: texts.slice(repeatedCount) };
-    this.nextOffset += tokens.token_ids.length;
+    const tokens = { offset: this.#receivedCount, token_ids: tokenIds.slice(repeatedCount), texts: texts.slice(repeatedCount) };
+    this.#receivedCount += tokens.token_ids.length;
     return tokens.token_ids.length ? { ...tokens, text: tokens.texts.join("") } : null;
   }
 }
@@ -276,6 +293,7 @@ export class Failover {
   #lastFailureTime = performance.now();
   #hasProgressed = false;
   #hasGivenUp = false;
+  #hasExtendedTimeouts = false;
   #unavailableCount = 0;
   #refusalBackoffMs = 0;
   #bodyBytes;
@@ -343,12 +361,12 @@ export class Failover {
     }
     const isBackingOff = this.#recordRefusal(status);
     const remainingMs = this.#firstFailureTime + retryTimeoutMs - performance.now();
+    const hasTimedOut = !status && performance.now() - this.#waitStartTime > RESPONSE_TIMEOUT_MS / 2;
+    if (isRoundComplete && hasTimedOut && this.#bodyBytes && !this.#hasProgressed) this.#extendTimeouts(remainingMs);
     if (remainingMs <= 0 && (isBackingOff || this.#roundCount > 0)) {
       this.#hasGivenUp = true;
       return false;
     }
-    const hasTimedOut = !status && performance.now() - this.#waitStartTime > RESPONSE_TIMEOUT_MS / 2;
-    if (isRoundComplete && hasTimedOut && this.#bodyBytes && !this.#hasProgressed) this.#extendTimeouts(remainingMs);
     const otherUrls = this.#listOtherUrls();
     // Adjacent routers may share a fault.
     this.routerUrl = otherUrls[isBackingOff ? Math.floor(Math.random() * otherUrls.length) : 0] ?? this.routerUrl;
@@ -366,6 +384,12 @@ export class Failover {
   }
 
   #extendTimeouts(remainingMs) {
+    if (this.#bodyBytes > LARGE_BODY_BYTES && !this.#hasExtendedTimeouts) {
+      // Perhaps no router has received the whole body, so another round follows even after the retry timeout.
+      this.#roundCount = 0;
+      this.responseTimeoutMs = SLOW_RESPONSE_TIMEOUT_MS;
+    }
+    this.#hasExtendedTimeouts = true;
     this.responseTimeoutMs = Math.max(Math.min(SLOW_RESPONSE_TIMEOUT_MS, remainingMs), this.responseTimeoutMs);
     this.#uploadMs = Math.min(this.#bodyBytes / MIN_UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
   }
@@ -569,7 +593,9 @@ class Attempt {
   async sendRequest() {
     const { pool, signal } = this.failover;
     signal?.throwIfAborted();
-    const request = fetch(this.#routerUrl + this.#path, {
+    const url = new URL(this.#routerUrl + this.#path);
+    if (pool.originToken && url.origin !== location.origin) url.searchParams.set("origin_token", pool.originToken);
+    const request = fetch(url.href, {
       ...this.#options,
       headers: { ...this.#options.headers, Authorization: `Bearer ${pool.apiKey}` },
       // Chromium otherwise queues a request behind an identical one that a silent router never answers.
