@@ -271,7 +271,7 @@ async def test_tls_reader_is_paused_resumed_and_reset_like_a_plain_one(tmp_path:
             [reader] = server_stream.readers
             reader.pause = Mock(wraps=reader.pause)
             server_stream.append_tokens(*texts)
-            await wait_until(lambda: stream.next_offset == len(texts))
+            await wait_until(lambda: stream._received_count == len(texts))
             assert reader.pause.called
             await api.server.stop()
             with pytest.raises(ClusterUnreachableError):
