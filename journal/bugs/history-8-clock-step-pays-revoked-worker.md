@@ -14,7 +14,9 @@ by the ledger's clock.
 only for a revocation that the leader had not received at the end. A step of the date can still misjudge that one: it
 pays a revocation of the last half second, or withholds the pay of a delayed settlement.
 
-**Rejected options.** A clock that never goes back would keep one wrong date for ever.
+**Rejected options.** A clock that never goes back would keep one wrong date for ever. A tester (a model) answered that a
+second clock, which only orders events, has no such problem. It needs a column and a protocol field, would still need the date
+after a failover of the ledger, and has not been built.
 
 **Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`.
 

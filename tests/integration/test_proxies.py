@@ -63,8 +63,10 @@ async def test_stream_behind_nginx_raises_in_both_sdks_when_its_router_is_killed
     urls = [f"http://127.0.0.1:{port}"]
     async with run_proxy(port, "/usr/sbin/nginx", "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"):
         await Answer(probe, "python", "chat", urls).verify_text_and_charge()
-        answers = [Answer(probe, language, reader, urls) for language in LANGUAGES for reader in ("chat", "responses")]
-        await asyncio.gather(*(answer.wait_for_more_text() for answer in answers))
+        answers = []
+        for language in sorted(LANGUAGES):  # Node.js is first, because its start can outlast an answer.
+            answers += [Answer(probe, language, reader, urls) for reader in ("chat", "responses")]
+            await asyncio.gather(*(answer.wait_for_more_text() for answer in answers))
         await probe.cluster.kill([probe.cluster.routers[0]])
         await asyncio.gather(*(answer.task for answer in answers))
     assert ["error" in answer.records[-1] for answer in answers] == [True] * len(answers)
