@@ -40,6 +40,8 @@ class Reachability:
         self._answered_ids: set[ProcessId] = set()
         """Those that have replied since then."""
         self._failing_ids: set[ProcessId] = set()
+        self.cut_link_ids: list[ProcessId] = []
+        """The processes that answer no probe, although gossip shows that they ran long after it was sent."""
         self._read_at = self._next_probe_at = self._sampling_until = -inf
 
     def watch_members(self, receipt: str) -> None:
@@ -53,6 +55,11 @@ class Reachability:
 
     def has_unreachable_member(self, receipt: str) -> bool:
         return bool(self._probe_members(self._outbox.find_members(receipt)))
+
+    def list_reachable_peers(self, process_ids: Sequence[ProcessId]) -> list[ProcessId]:
+        """Return those of `process_ids` that are on other routers, and are not known to be silent."""
+        silent_ids = self._probe_members(process_ids)
+        return [key for key in process_ids if key not in silent_ids and not is_same_router(key, self._outbox.local_id)]
 
     def list_serving_routers(self, receipt: str) -> list[ProcessInfo]:
         """Return processes of other routers that are on the same side of any partition as the stream's quorum.
@@ -118,11 +125,17 @@ class Reachability:
         self._requested_ids.clear()
         probed_ids = (*watched_ids, *(info.process_id for info in probed_peers))
         self._unanswered_since = {key: self._unanswered_since.get(key, now) for key in probed_ids}
+        self.cut_link_ids = list(filter(self._has_cut_link, self._unanswered_since))
         # A failed dial would keep a dead peer failing for ever. Gossip notices its return.
         dead_ids = {peer.info.process_id for peer in failing_peers if not peer.is_alive} - self._watched_until.keys()
         for process_id in self._unanswered_since:
             if process_id not in dead_ids:
                 self._outbox.send(process_id, Probe(is_reply=False))
+
+    def _has_cut_link(self, process_id: ProcessId) -> bool:
+        peer = self._membership.get_peer(process_id)
+        deadline = self._unanswered_since[process_id] + PROBE_TIMEOUT_SECONDS * self._outbox.timeout_factor
+        return peer is not None and peer.is_alive and peer.heartbeat_time > deadline
 
     def _extend_sampling(self) -> None:
         """Probe other routers for a while, to learn which ones are beyond the partition."""

@@ -28,6 +28,7 @@ from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
+from nobleflow.router.core_forwarding import ForwardedBatch, Forwarder
 from nobleflow.router.core_load import (
     LoadShedder,
     compute_batching_share,
@@ -73,6 +74,7 @@ PeerMessage = (
     | SourceMessage
     | ReaderMessage
     | VocabularyMessage
+    | ForwardedBatch
     | Probe
     | Takeover
     | NoRuns
@@ -143,6 +145,7 @@ class RouterCore:
             self._congestion,
         )
         self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
+        self._forwarder = Forwarder(outbox, self._reachability)
         self._reader_registry = ReaderRegistry(
             clock, outbox, self._reachability, random, info.boot_id, self._ticks.request_replay
         )
@@ -518,6 +521,7 @@ class RouterCore:
             elif message_type in _REGISTRY_TYPES:
                 self._registry.receive_message(sender_id, message, now)
             elif message_type in _SOURCE_TYPES:
+                self._forwarder.record_direct_request(sender_id)
                 self._dispatcher.receive_reader_message(sender_id, message, now)
             elif message_type in _VOCABULARY_TYPES:
                 self._vocabularies.receive_message(sender_id, message)
@@ -525,6 +529,8 @@ class RouterCore:
                 has_changed = self.histories.permits.receive_message(sender_id, message, now)
                 if has_changed and (stream := self._streams.get(message.receipt)):
                     stream.advance_handoff(now)
+            elif message_type is ForwardedBatch:
+                self._dispatch_forwarded_batch(sender_id, message, now)
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:
@@ -532,6 +538,13 @@ class RouterCore:
                 self._reader_registry.handle_takeover(message.segment_id, now)
             elif message_type not in (NoRuns, TickTime):
                 self.journal.receive_message(sender_id, message)
+
+    def _dispatch_forwarded_batch(self, peer_id: ProcessId, batch: ForwardedBatch, now: float) -> None:
+        for message in self._forwarder.receive_batch(peer_id, batch):
+            if isinstance(message, SourceMessage):
+                self._dispatcher.receive_reader_message(batch.sender_id, message, now)
+            else:
+                self._reader_registry.receive_message(batch.sender_id, message, now)
 
     def _deliver_local_messages(self) -> None:
         """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
@@ -544,7 +557,8 @@ class RouterCore:
 
     def _send_messages(self) -> None:
         self._deliver_local_messages()
-        batches = self._pacer.select_due_batches(self._outbox.take_batches(), self._clock.monotonic())
+        batches = self._forwarder.route_batches(self._outbox.take_batches())
+        batches = self._pacer.select_due_batches(batches, self._clock.monotonic())
         for process_id, messages in batches.items():
             messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time(), self._ticks.tick_seconds))
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

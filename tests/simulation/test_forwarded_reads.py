@@ -1,0 +1,48 @@
+"""A router that reaches only the followers of a stream's segment serves the stream through one of them."""
+
+import pytest
+
+from tests.simulation.test_deletions_in_the_ledger import query_stream
+from tests.simulation.test_graceful_exits import assert_resumption
+from tests.simulation.test_router_loss_scenarios import assert_progress, start_stream
+
+
+def start_stream_with_cut_link():
+    cluster, client, members = start_stream(4)
+    [non_member] = (router for router in cluster.routers if router not in members)
+    client.disconnect()
+    cluster.isolate_router(non_member, members[:1])
+    cluster.advance_time(10)
+    return cluster, client, members, non_member
+
+
+def test_router_that_reaches_both_followers_serves_a_resume():
+    cluster, client, _, non_member = start_stream_with_cut_link()
+    assert_resumption(cluster, client, non_member)
+
+    assert client.response.process.router is non_member
+
+
+def test_router_that_reaches_both_followers_answers_a_query():
+    cluster, client, _, non_member = start_stream_with_cut_link()
+
+    assert query_stream(cluster, non_member, client) is None
+
+
+@pytest.mark.parametrize("reachable_index", range(3), ids=["leader", "first follower", "second follower"])
+def test_stream_continues_when_its_route_changes(reachable_index):
+    cluster, client, members, non_member = start_stream_with_cut_link()
+    client.connect(non_member)
+    cluster.advance_time(3)
+    response = client.response
+    cluster.network.blocked_links.clear()
+    if reachable_index:
+        cluster.isolate_router(non_member, members[:1])
+        cluster.lose_router(members[3 - reachable_index])
+    else:
+        cluster.advance_time(1)
+        cluster.isolate_router(non_member, members[1:])
+    assert_progress(cluster, client)
+
+    # With only one member in reach, the router may send the client away.
+    assert response.process.router is non_member and (reachable_index or client.response is response)
