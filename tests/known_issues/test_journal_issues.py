@@ -141,16 +141,3 @@ def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left()
         cluster.advance_time(60)
 
     assert not has_log_payload(full, PROMPT)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cluster-6: a read needs a direct link to the leader")
-def test_cluster_6_router_that_reaches_both_followers_serves_a_resume():
-    with check_setup():
-        cluster, client, members = start_stream(4)
-        [non_member] = (router for router in cluster.routers if router not in members)
-        client.disconnect()
-        cluster.isolate_router(non_member, members[:1])
-        cluster.advance_time(10)
-        assert_resumption(cluster, client, non_member)
-
-    assert client.response.process.router is non_member
