@@ -14,6 +14,7 @@ from nobleflow.ledger.storage import Query
 from nobleflow.protocol.ledger import (
     Audit,
     Deposit,
+    FindFinishedReceipts,
     ListReceipts,
     ListRevocations,
     ListSelfDealing,
@@ -232,3 +233,14 @@ async def test_operator_repeats_a_refund_that_a_router_sent_before_its_deposit(l
     await ledger.execute(Deposit(wallet_id, "payment", 900))
     assert await get_error_code(ledger, early_refund) == code
     assert (await ledger.execute(Refund(wallet_id, "refund", 600, attempt=0))).balance == 400
+
+
+async def test_only_a_receipt_that_a_router_has_settled_is_finished(ledger):
+    settled, released, reserved, _ = reservations = [build_reserve(10) for _ in range(4)]
+    await asyncio.gather(*map(ledger.execute, (settled, released, reserved)))
+    await ledger.execute(Settle(settled.receipt, 0, None, 0))
+    await ledger.execute(ReleaseReceipt(released.receipt, "alice"))
+
+    result = await ledger.execute(FindFinishedReceipts([item.receipt for item in reservations]))
+
+    assert result.receipts == [settled.receipt]
