@@ -45,6 +45,6 @@ three tests after it.
 Three small messages for each non-streaming keyless answer. CPU was not measured. Of two identical calls that overlap,
 one whose router dies may now get the other's answer for free instead of a new one.
 
-A call that repeats a recent one, and retries while its first attempt still looks open, now starts again instead of
+A call that repeats a recent, uncompleted one, and retries while its first attempt still looks open, now starts again instead of
 continuing. That needs a second reservation for a few seconds. Behind a proxy that has not noticed the loss when the first
 answer is complete, both are charged, as in [trace-2](trace-2-retry-behind-proxy-pays-twice.md).

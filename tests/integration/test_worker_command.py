@@ -281,15 +281,17 @@ async def test_invalid_option_is_explained(arguments, credential, message, start
 
 
 async def test_restarted_worker_refuses_a_file_that_was_replaced_under_a_remote_server(
-    start_worker, allocate_port, tmp_path
+    start_worker, allocate_port, tmp_path, monkeypatch
 ) -> None:
     """Like a server on another machine, the fake has no local process that is named llama-server."""
     model_file = tmp_path / "model.gguf"
     model_file.write_bytes(b"weights")
     server = FakeLlamaServer(model_file)
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
 
     async def read_startup_error():
         options = ("--llama-server", str(server.http_server.make_url("")), "--model", "model", "--json")
+        options += ("--pause-dir", "/proc/pauses")  # Under the systemd unit, it is not writable.
         worker = await start_worker("--router", f"ws://127.0.0.1:{allocate_port()}", back_end=options)
         if await read_line(worker):
             worker.kill()

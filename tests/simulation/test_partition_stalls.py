@@ -153,8 +153,9 @@ def test_ended_stream_is_read_from_a_single_member():
     assert len(reader.responses) == 1 and reader.token_ids == client.token_ids
 
 
+@pytest.mark.parametrize("unread_side", [None, "minority", "majority"])
 @pytest.mark.parametrize("seed", range(3))
-def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed):
+def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unread_side):
     cluster = SimulatedCluster(seed=seed, router_count=5).start()
     worker = cluster.add_worker(slot_count=8)
     cluster.advance_time(2)
@@ -169,6 +170,10 @@ def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed):
         for first, second in permutations(clients, 2)
         if not set(member_routers[first][:2]) <= set(member_routers[second])
     )
+    for client, routers in member_routers.items():
+        if unread_side == ("minority" if minority <= set(routers) else "majority"):
+            client.disconnect()
+            clients.remove(client)
     for router in cluster.routers:
         cluster.add_worker(router=router, slot_count=8)
     cluster.advance_time(2)
@@ -184,4 +189,4 @@ def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed):
     kept_clients = [client for client in clients if cluster.get_assigned_worker(client) is worker]
     assert kept_clients
     for client in kept_clients:
-        assert max(later - earlier for earlier, later in pairwise(client.token_times) if earlier > start_time) < 0.5
+        assert max(later - earlier for earlier, later in pairwise(client.token_times) if later > start_time) < 0.5

@@ -101,6 +101,24 @@ def test_concurrent_identical_calls_get_separate_answers_if_one_is_retried(retri
     assert get_wallet_amounts(cluster) == (200, 0)
 
 
+@pytest.mark.parametrize("token_count", [95, 100])
+def test_two_identical_calls_pay_for_two_answers_if_the_second_begins_as_the_first_response_is_lost(token_count):
+    cluster = create_cluster()
+    call = cluster.open_stream(answer_length=100, is_sdk=True, **WHOLE_ANSWER)
+    cluster.run_until(
+        lambda: call.end or any(len(job.token_ids) > token_count for job in cluster.workers[0].list_jobs())
+    )
+    identical_call = cluster.send_request(call.request)
+    cluster.run_until(lambda: call.end)
+    cluster.advance_time(0.4)
+
+    call.receipt = call.end = None
+    call.connect()
+    cluster.run_until(lambda: call.end and identical_call.end and not cluster.ledger.count_open_reservations())
+
+    assert get_wallet_amounts(cluster) == (200, 0)
+
+
 @pytest.mark.parametrize("earlier_call_count", [0, 1])
 def test_retry_beside_its_own_half_open_attempt_pays_once(earlier_call_count):
     cluster = create_cluster()
@@ -115,6 +133,7 @@ def test_retry_beside_its_own_half_open_attempt_pays_once(earlier_call_count):
     call.connect()
     cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
 
+    assert len(cluster.ledger.list_accepted_receipts()) == earlier_call_count + 1
     assert get_wallet_amounts(cluster) == (40 * (earlier_call_count + 1), 0)
 
 

@@ -133,7 +133,7 @@ def run_worker(
                 model_file=model_file,
                 slot_count=slots,
                 print_event=print_event,
-                state_directory=pause_dir,
+                state_directory=DEFAULT_PAUSE_DIR,
             )
             await create_runner(back_end).run()
 

@@ -121,9 +121,11 @@ class CallAttempt:
         return _get_arrival_time(info) < outcomes.first_attempt_at < self._received_at and not has_overlapped
 
     def _is_read_by_other_call(self, summary: StreamSummary) -> bool:
-        """An SDK closes an attempt before it retries. Without another call, the reader is a half-open attempt."""
-        previous_call_at = self._previous_outcomes.previous_call_at
-        return summary.has_reader and previous_call_at > max(0.0, self._received_at - _SDK_TIMEOUT_SECONDS)
+        """An SDK closes an attempt before it retries. Unless calls overlap, the reader may be a half-open attempt."""
+        outcomes, arrival_time = self._previous_outcomes, _get_arrival_time(summary.info)
+        is_sequential = outcomes.previous_call_at < outcomes.completed_at <= arrival_time + _CLOCK_ERROR_SECONDS
+        is_recent = outcomes.previous_call_at > max(0.0, self._received_at - _SDK_TIMEOUT_SECONDS)
+        return summary.has_reader and is_recent and not is_sequential
 
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""

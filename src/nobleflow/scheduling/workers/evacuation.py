@@ -9,6 +9,7 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.protocol.identifiers import is_same_router
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -101,6 +102,7 @@ class Evacuation:
         """Each side of a partition would send such a worker to the other, until both had replaced it."""
         return self._reachability.is_cut_off(job.receipt) and any(
             other.epoch
+            and (other.priority is not Priority.UNREAD or job.priority is Priority.UNREAD)
             and other.lease.get_search_seconds(now) <= _MOVE_AFTER_SEARCH_SECONDS
             and not self._reachability.is_cut_off(other.receipt)
             for other in session.worker.jobs.values()
