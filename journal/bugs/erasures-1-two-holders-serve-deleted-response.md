@@ -12,7 +12,7 @@ The fix of members-1 counted only silent holders, and B and C never learned that
 
 ## Fix
 Reads ask the ledger while a holder and any other known router are silent. A deletion is not confirmed while two of the
-segment's first members are silent, unless all silent holders are retired ([the rule](../erasure-recovery.md)). Every holder
+segment's first members are silent and not retired ([the rule](../erasure-recovery.md)). Every holder
 knows the first members from the segment's id. The response is still erased on the reachable holders and recorded in the ledger.
 
 ## Other attempts

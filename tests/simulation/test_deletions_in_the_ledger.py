@@ -177,6 +177,16 @@ def test_deletion_is_confirmed_after_two_first_members_were_retired():
     assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
 
 
+def test_deletion_is_confirmed_with_one_first_member_retired_and_one_down():
+    cluster, deleted, _ = store_two_streams(5)
+    deleting, retired, lost = list_holder_routers(cluster, deleted)
+    retire_router(cluster, retired)
+    cluster.lose_router(lost)
+    cluster.advance_time(10)
+
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+
+
 @pytest.mark.parametrize("lost_role", ["one holder", "two non-holders"])
 def test_lost_routers_that_cannot_confirm_a_deletion_do_not_make_reads_depend_on_the_ledger(lost_role):
     cluster, _, kept = store_two_streams(5)

@@ -101,9 +101,8 @@ class ErasureRecovery:
         return count_routers((*holder_ids, *dead_ids)) > 1
 
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
-        silent_ids = self._list_silent_holders(segment_id)
-        has_first_members = count_routers(silent_ids.intersection(get_segment_members(segment_id))) <= 1
-        return has_first_members or silent_ids.issubset(self._store.catalog.retired_ids)
+        silent_ids = self._list_silent_holders(segment_id).difference(self._store.catalog.retired_ids)
+        return count_routers(silent_ids.intersection(get_segment_members(segment_id))) <= 1
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""
