@@ -36,7 +36,7 @@ if a second holder still has it after the ledger's record, so that holder announ
 
 One silent holder can give a copy to another silent router, and confirm a deletion with it. So a holder also asks the
 ledger for as long as one other holder and any other known router are silent. It may not know that router, but it knows the
-segment's first members. So while two of those are silent, a deletion is confirmed only if all silent holders are retired.
+segment's first members. So while two of those are silent and not retired, a deletion is not confirmed.
 
 A holder that `nobleflow drain` has retired never answers. The catalog lists those. If only their answers are missing, the
 holder still asks the ledger, but serves without it during an outage.

@@ -32,3 +32,6 @@ in both runs, and end the second with a wrong empty answer beside 52 idle correc
 defective workers empty an answer. That holds for 32 too, but a wrong answer is worse than 24 more prefills. Expected to
 fail: `test_handoffs_3_empty_answer_reaches_few_workers` in `tests/known_issues/test_handoff_issues.py`, which is the
 original test.
+
+A tester (a model) objected that a router could tell the two runs apart, by probing new workers with a prompt that is known
+to give text. That needs such a prompt for each model, and unpaid jobs. It has not been built.

@@ -19,6 +19,9 @@ It needs a second inference of every answer, on a trusted machine. None was atte
 [Worker trust](../worker-trust.md) has the checks that exist. Valid garbage and the delay by a worker that sends no token
 have no expected-to-fail test.
 
+A tester (a model) showed that false refusals need no inference: with `invalid_prompt` confirmed only after every free worker
+was asked, that test passes. It was not adopted, because one free request would then reach the whole fleet, as in edge-1.
+
 ## Test
 
 Expected to fail, in `tests/known_issues/test_worker_issues.py`:

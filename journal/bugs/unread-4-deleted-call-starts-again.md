@@ -12,5 +12,6 @@ stream, because the deleted one may be an earlier call's. Nothing else was tried
 
 **Test.** `test_transport_call_does_not_start_again_after_its_response_was_deleted`, which is charged twice without the
 fix. The tester's script does not expect the 404, and exits with 2 on it.
+Another tester's replacement fails before the fix and passes after it.
 
 **Cost.** None.

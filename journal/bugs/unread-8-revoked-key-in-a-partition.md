@@ -12,6 +12,9 @@ after its revocation.
 **Fix.** None. They see the same if the ledger and the third router are down, and valid keys must then still resume
 their streams. They accept no new stream, since that needs the ledger.
 
+A tester (a model) agreed that the two cases look alike, and added that `key revoke` could name the routers that have not
+confirmed. That has not been built.
+
 **Test.** `test_unread_8_two_routers_beyond_a_partition_refuse_a_revoked_key`, expected to fail.
 
 **Cost.** None.
