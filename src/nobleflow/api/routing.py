@@ -21,6 +21,8 @@ class Request:
     path_parameters: dict[str, str]
     body_bytes: int = 0
     """Set once the body is read."""
+    first_reader: tuple[str, int] | None = None
+    """The receipt and the id of a reader that has seen the acceptance, and has detached without a response."""
 
 
 Handler = Callable[[Request], Awaitable[Response | None]]

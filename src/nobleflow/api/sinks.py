@@ -2,13 +2,13 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from typing import Protocol, cast
 
 from nobleflow.api.http.messages import Response
 from nobleflow.api.http.verification import ClientVerification
 from nobleflow.api.replies import add_common_headers, convert_exception, send_response
-from nobleflow.api.routing import Request
+from nobleflow.api.routing import Handler, Request
 from nobleflow.dataplane.readers import TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import CloseReporter, NewStream, StreamEnd, StreamInfo, StreamSummary
@@ -60,6 +60,10 @@ class _ConnectionSink:
     def is_call_attempt(self) -> bool:
         return ATTEMPT_HEADER in self._request.head.headers
 
+    @property
+    def first_reader_id(self) -> int | None:
+        return self._request.first_reader[1] if self._request.first_reader else None
+
     def attach_reader(self, open_reader: ReaderOpener) -> None:
         """Raise ConnectionError if the client has left."""
         connection = self._request.connection
@@ -108,9 +112,8 @@ class _ConnectionSink:
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
         if self._reader is not None:
-            has_missed_receipt = self._reader.is_started and not self._may_have_delivered_receipt(
-                is_by_client=is_by_client
-            )
+            is_accepted = self._reader.is_started or self.first_reader_id is not None
+            has_missed_receipt = is_accepted and not self._may_have_delivered_receipt(is_by_client=is_by_client)
             self._reader.close(is_by_client=is_by_client, has_missed_receipt=has_missed_receipt)
         self._detach_reader()
 
@@ -164,6 +167,14 @@ class RequestSink(_ConnectionSink):
         super().handle_disconnect(is_by_client=is_by_client)
         self._complete(ConnectionResetError("the client disconnected"))
 
+    def _complete_for_successor(self, receipt: str) -> None:
+        """Detach the reader of a request that may attach another."""
+        if self._reader is not None:
+            if self.first_reader_id is None:
+                self._request.first_reader = receipt, self._reader.reader_id
+            self._reader.close(has_successor=True)
+        self._complete()
+
     def _complete(self, error: Exception | None = None) -> None:
         self._detach_reader()
         if not self._completion.done():
@@ -189,7 +200,7 @@ class AcceptanceSink(RequestSink):
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info = info
-        self._complete()
+        self._complete_for_successor(info.receipt)
 
 
 class EventStreamSink(_ConnectionSink):
@@ -327,6 +338,21 @@ def _escape_unicode_line_breaks(events: bytes) -> bytes:
         .replace(b"\xe2\x80\xa8", rb"\u2028")
         .replace(b"\xe2\x80\xa9", rb"\u2029")
     )
+
+
+def report_close_between_readers(handler: Handler) -> Handler:
+    """Decorate a handler that attaches several readers in turn. No sink observes its connection between them."""
+
+    @wraps(handler)
+    async def handle_request(request: Request) -> Response | None:
+        try:
+            return await handler(request)
+        except (ConnectionError, asyncio.CancelledError):
+            if request.first_reader:
+                request.context.stream_service.report_missed_receipt(*request.first_reader)
+            raise
+
+    return handle_request
 
 
 def record_transport_attempt(request: Request, new_stream: NewStream) -> None:

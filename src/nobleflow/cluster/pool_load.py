@@ -1,8 +1,15 @@
 """What a process advertises about its workers of one model."""
 
+from collections.abc import Sequence
 from functools import lru_cache
+from hashlib import blake2b
 
 from msgspec import Struct
+
+_DIGEST_BYTES = 3
+"""Gossip carries each field as a float32, which is exact up to 24 bits."""
+_MAX_COMPARED_WORKERS = 10
+"""Their subsets match a given digest by chance with a probability of at most 2^-14."""
 
 
 class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
@@ -21,6 +28,27 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
     """The process's streams that have lost their worker and found no slot in any pool."""
     min_standby_tokens: int = 0
     """The shortest context that gets a warm standby in the pool; 0 if none does."""
+    worker_digest: int = 0
+    """The XOR of `hash_worker_id` over the pool's workers. Its sum is not used."""
+
+
+@lru_cache
+def hash_worker_id(worker_id: str) -> int:
+    return int.from_bytes(blake2b(worker_id.encode(), digest_size=_DIGEST_BYTES).digest())
+
+
+def is_digest_of_subset(worker_digest: int, worker_ids: Sequence[str]) -> bool:
+    """Return whether a non-empty subset of `worker_ids` has `worker_digest`, by Gaussian elimination over GF(2)."""
+    basis: list[int] = []
+    for worker_id in worker_ids[-_MAX_COMPARED_WORKERS:]:
+        basis.append(_reduce_vector(hash_worker_id(worker_id), basis))
+    return worker_digest != 0 and _reduce_vector(worker_digest, basis) == 0
+
+
+def _reduce_vector(vector: int, basis: Sequence[int]) -> int:
+    for basis_vector in basis:
+        vector = min(vector, vector ^ basis_vector)
+    return vector
 
 
 @lru_cache

@@ -51,6 +51,8 @@ class NewStream(Struct, kw_only=True, omit_defaults=True, gc=False):
     """Both are those of the model's entry at acceptance. They are unset in journal formats 1 and 2."""
     may_follow_close: bool = False
     """OpenAI's protocol. The request waits for the credits that the close of an earlier one may release."""
+    is_key_derived: bool = False
+    """The router derived `idempotency_key` from the body. Unset in a stream of release 0.3.0 or earlier."""
 
     @property
     def may_be_repeat(self) -> bool:

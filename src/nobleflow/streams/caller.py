@@ -36,6 +36,7 @@ class Caller:
         "_uncommitted_return_count",
         "_unread_interval_seconds",
         "_unread_since",
+        "expects_reader",
         "has_closed",
         "has_reported_close",
         "is_acknowledged",
@@ -53,7 +54,9 @@ class Caller:
         self._lacks_receipt = not self.is_acknowledged
         """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
         self._sole_reader_id: int | None = None
-        """The reader that created the stream, until another attaches."""
+        """The reader that created the stream, until one of another HTTP request attaches."""
+        self.expects_reader = False
+        """The last reader was detached by its router, and not by its client."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
         self.is_consuming = self.lends_slot = self.has_reported_close = False
         self._unread_since = self._recorded_at = self._closed_at = now
@@ -111,11 +114,16 @@ class Caller:
             self.is_acknowledged = self.is_acknowledgement_committed = False
         return is_revoked
 
-    def handle_reader(self, reader_id: int, *, is_new: bool) -> None:
-        if reader_id != self._sole_reader_id:
+    def handle_reader(self, first_reader_id: int, verified_since: float | None) -> None:
+        """`verified_since` is a time after which the client has acknowledged data. A delayed request has none."""
+        if first_reader_id != self._sole_reader_id:
             self._sole_reader_id = None
-        self.has_closed &= not is_new
+        if verified_since is not None and verified_since >= self._closed_at:
+            self.has_closed = False
         self._lacks_receipt &= not self.is_acknowledgement_committed
+
+    def handle_detached_reader(self, *, has_successor: bool) -> None:
+        self.expects_reader = has_successor
 
     def record_reported_close(self) -> None:
         self.has_reported_close = True
@@ -126,8 +134,8 @@ class Caller:
 
     def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
-        if self.is_consuming and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
-            self.has_closed = False  # Another reader has outlasted the close.
+        if self._unbilled_since is None and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
+            self.has_closed = False  # Another billed reader has outlasted the close.
         is_consuming = has_reader or self.consumes_without_reader
         if is_consuming != self.is_consuming:
             self.is_consuming, self._unread_since = is_consuming, now
@@ -155,13 +163,13 @@ class Caller:
     def _must_lend_slot(self, now: float, *, is_billable: bool) -> bool:
         """A reader whose client acknowledges nothing is not billed, so it holds the slot only for its verification."""
         if is_billable:
-            self._unbilled_since = None
+            self._unbilled_since, self.expects_reader = None, False
             return False
         if self._unbilled_since is None:
             self._unbilled_since = now
         if self.consumes_without_reader:  # Its ACKNOWLEDGE is uncommitted, and an UNREAD would revoke it.
             return False
-        if self.is_consuming:
+        if self.is_consuming or self.expects_reader:
             return self.lends_slot or now >= self._unbilled_since + REATTACHMENT_SECONDS
         return now >= self._lends_slot_at
 
@@ -182,7 +190,7 @@ class Caller:
             can_return = not self._lacks_receipt or request.idempotency_key is not None
             if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:
                 return "cancelled"
-        is_key_derived = request.cancels_on_close and request.transport_attempt is None
+        is_key_derived = request.is_key_derived or (request.cancels_on_close and request.transport_attempt is None)
         has_own_key = request.idempotency_key is not None and not is_key_derived
         if self._lacks_receipt and (self.can_withdraw or not has_own_key) and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"

@@ -22,6 +22,10 @@ class StreamSink(Protocol):
     def is_call_attempt(self) -> bool:
         """Whether the connection belongs to the call of one of our transports that created the stream."""
 
+    @property
+    def first_reader_id(self) -> int | None:
+        """The id of the HTTP request's first reader, if that has detached with `has_successor`."""
+
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         """Set up `output`, which then takes the committed tokens, with no gap and no repeat, until `end` returns."""
 
@@ -35,6 +39,7 @@ class StreamSink(Protocol):
 
 class ReaderControl(Protocol):
     is_started: bool
+    reader_id: int
 
     def pause(self) -> None:
         """Stop tokens and keepalives while the client's buffer is full. The reader stays attached."""
@@ -44,7 +49,9 @@ class ReaderControl(Protocol):
     def report_silence(self) -> None:
         """Pause the billing until the sink has verified its client again."""
 
-    def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
+    def close(
+        self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
+    ) -> None:
         """Idempotent; the sink gets no further call. `is_by_client`: it closed the connection, which did not fail."""
 
 
@@ -61,6 +68,9 @@ class StreamServicePort(Protocol):
         """Read from offset 0 the stream that an earlier attempt of `request` created."""
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
+
+    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+        """The client of that reader, which has detached, has left before any response."""
 
     def count_workers(self, model: str) -> int:
         """Count those of the whole cluster."""

@@ -98,7 +98,7 @@ class StreamLeader:
             self._context.metrics.count_pending_settlement(1 if phase is Phase.SETTLING else -1)
         if phase is Phase.JOURNALING or previous_phase is Phase.JOURNALING:
             self._writer.set_enabled(phase is Phase.JOURNALING, now)
-            self._handoff.set_needs_tokens(phase is Phase.JOURNALING, now)
+            self._handoff.set_needs_tokens(phase is Phase.JOURNALING, now, expects_reader=self._caller.expects_reader)
             self.advance_handoff(now)
         return True
 
@@ -154,7 +154,7 @@ class StreamLeader:
             metrics.record_end(state)
             self._record_unpaid_work(record)
             self._release_unread_quota()
-            if self.request.keeps_prompt:
+            if self.request.keeps_prompt and not record.is_withdrawn:
                 self._context.prompt_quota.add_stored_prompt(self.request, state.token_count, now)
             self._handoff.handle_committed_end(now)
             self._subscriptions.publish_update()
@@ -312,9 +312,9 @@ class StreamLeader:
             self._context.outbox.send(process_id, Refusal(request.reader_id, "unavailable", "the call has been closed"))
             return
         is_withheld = not request.is_buffered and self._must_withhold_stream()
-        is_new = request.reader_id not in self._subscriptions
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
-            self._caller.handle_reader(request.reader_id, is_new=is_new)
+            verified_since = self._subscriptions.get_answered_challenge(request.reader_id)
+            self._caller.handle_reader(request.first_reader_id or request.reader_id, verified_since)
             if not request.is_searching or process_id == self._context.outbox.local_id:
                 if self.state.info and not request.is_buffered:
                     self._acknowledge_receipt(now)
@@ -343,7 +343,10 @@ class StreamLeader:
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
         was_attached = request.reader_id in self._subscriptions
         self._subscriptions.remove_reader(request.reader_id)
-        if request.has_missed_receipt and self._caller.is_sole_reader(request.reader_id) and self._phase < Phase.ENDING:
+        if was_attached:
+            self._caller.handle_detached_reader(has_successor=request.has_successor)
+        is_sole_reader = self._caller.is_sole_reader(request.first_reader_id or request.reader_id)
+        if request.has_missed_receipt and is_sole_reader and self._phase < Phase.ENDING:
             self._send_receipt(now)  # It finds no reader.
         # Beside another reader, a transport closes the attempt that has lost, and a repeat may follow a resume.
         is_close_final = self._subscriptions.is_empty or (was_attached and not self.request.transport_attempt)

@@ -34,6 +34,8 @@ class Subscribe(RelayMessage, tag="r_subscribe"):
     answered_challenge: float | None = None
     """The last `ReaderUpdate.challenge` after which the client has acknowledged data, unless it is silent by now."""
     is_call_attempt: bool = False
+    first_reader_id: int | None = None
+    """Set if an earlier reader of the same HTTP request has detached."""
 
 
 class RenewReaderGroup(RelayMessage, tag="r_renew_group"):
@@ -50,6 +52,9 @@ class Unsubscribe(RelayMessage, tag="r_unsubscribe"):
     cancels: bool = False
     """The client closed a request that has `cancels_on_close`. It is repeated until `ReleaseReader` answers."""
     has_missed_receipt: bool = False
+    first_reader_id: int | None = None
+    has_successor: bool = False
+    """The router has detached the reader, and its client is expected to continue with another."""
 
 
 class Query(RelayMessage, tag="r_query"):

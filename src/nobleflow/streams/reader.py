@@ -165,10 +165,14 @@ class Reader:
             self._challenge = self._answered_challenge = None
             self.subscribe(self._context.clock.monotonic())
 
-    def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
+    def close(
+        self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
+    ) -> None:
         if not self.is_closed and self.lease is not None:
             cancels = is_by_client and self.cancels_on_close
-            message = Unsubscribe(self._receipt, self.reader_id, cancels, has_missed_receipt)
+            message = Unsubscribe(
+                self._receipt, self.reader_id, cancels, has_missed_receipt, self.sink.first_reader_id, has_successor
+            )
             if cancels:
                 self._context.pending_closes[self.reader_id] = self.lease, message
             if self.lease.source_id is not None:
@@ -260,23 +264,23 @@ class Reader:
         elif backlog_token_count > 0 or update.end:
             self.subscribe(now)
 
-    def fail(self, error: RequestError) -> None:
+    def fail(self, error: RequestError, *, has_successor: bool = False) -> None:
         if not self.is_closed:
-            self.close()
+            self.close(has_successor=has_successor)
             self.sink.fail(error)
 
     def send_comment(self, text: str) -> None:
         self._output.send_comment(text)
 
     def redirect_client(self, message: str) -> None:
-        """Fail, but let the lease lapse: the stream is not billed, and keeps its slot until the client returns."""
+        """Fail. The stream is not billed, and keeps its slot until the client returns. A remote lease lapses."""
         if self.lease is not None and not self.lease.is_local:
             self.report_silence()
             self._context.leases.remove_lease(self.lease)
             self._leave_local_source(self.lease)
             self.lease = None
         if self._receipt:
-            self.fail(self._context.build_unavailable_error(self._receipt, message))
+            self.fail(self._context.build_unavailable_error(self._receipt, message), has_successor=True)
         else:
             self.fail(RequestError("unavailable", message))
 
@@ -331,6 +335,7 @@ class Reader:
             self.lease is not None and self.lease.source_id is None,
             self._answered_challenge,
             self.sink.is_call_attempt,
+            self.sink.first_reader_id,
         )
 
     def _unregister(self) -> None:

@@ -10,6 +10,7 @@ from nobleflow.streams.admission import Admission
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.interface import StreamSink
+from nobleflow.streams.messages import Unsubscribe
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import QueryCallback, ReaderRegistry
 from nobleflow.streams.segment_allocator import SegmentAllocator
@@ -54,6 +55,11 @@ class StreamService:
         reader = self._reader_registry.create_reader(wallet_id, next_offset, sink)
         self._attach_reader(reader, receipt)
         return reader
+
+    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+        """Only the leader that accepted the stream for that reader uses the report, and it is in this process."""
+        outbox = self._context.outbox
+        outbox.send(outbox.local_id, Unsubscribe(receipt, first_reader_id, has_missed_receipt=True))
 
     def count_workers(self, model: str) -> int:
         return self._context.handoffs.directory.count_model_workers(model)

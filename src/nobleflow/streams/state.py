@@ -142,7 +142,8 @@ class StreamState:
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
             summary.is_payment_withheld |= settlement.is_payment_withheld
-        if includes_prompt and self.opening.request.keeps_prompt:
+        # Nobody has the receipt of a withdrawn stream, so nobody could delete its prompt.
+        if includes_prompt and self.opening.request.keeps_prompt and not (self.end and self.end.is_withdrawn):
             summary.generation_request = self.opening.request.generation_request
         return summary
 

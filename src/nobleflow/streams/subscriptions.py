@@ -113,6 +113,10 @@ class Subscriptions:
     def has_verified_reader(self) -> bool:
         return any(entry.is_verified for entry in self._subscriptions.values())
 
+    def get_answered_challenge(self, reader_id: int) -> float | None:
+        subscription = self._subscriptions.get(reader_id)
+        return subscription.challenge if subscription and subscription.is_verified else None
+
     def has_expired_lease(self, now: float) -> bool:
         return any(entry.is_expired(now) for entry in self._subscriptions.values())
 

@@ -32,6 +32,7 @@ class FleetClient:
 
     is_resumable = True
     is_call_attempt = False
+    first_reader_id = None
 
     def __init__(self, run, plan):
         self._run, self._events, self.plan = run, run.cluster.events, plan

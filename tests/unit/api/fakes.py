@@ -86,6 +86,7 @@ class FakeReader:
         self._outputs = ReaderTable(Random(0))
         self._output = TokenOutput(self._outputs, next_offset, lambda: None)
         self._output.set_enabled(True)
+        self.reader_id = self._output.row.handle
         asyncio.get_running_loop().call_soon(self._start)
 
     def pause(self) -> None:
@@ -104,7 +105,9 @@ class FakeReader:
     def report_silence(self) -> None:
         pass
 
-    def close(self, *, is_by_client: bool = False, has_missed_receipt: bool = False) -> None:
+    def close(
+        self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
+    ) -> None:
         self._is_closed = True
         asyncio.get_running_loop().call_soon(self._output.release)
         if self in self._stream.readers:
@@ -163,6 +166,9 @@ class FakeStreamService:
         elif stream.request.request_hash != request.request_hash:
             return _refuse_reader(sink, RequestError("idempotency_conflict", "another request has this key"))
         return self.read_stream(stream.info.receipt, request.wallet_id, 0, sink)
+
+    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+        pass
 
     def rejoin_stream(self, receipt: str, request: NewStream, sink: StreamSink) -> Any:
         return self.read_stream(receipt, request.wallet_id, 0, sink)

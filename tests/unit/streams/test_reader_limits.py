@@ -59,7 +59,7 @@ class Process:
 
         receipt = build_receipt(SEGMENT_ID, stream_index, wallet_id)
         self._streams[receipt] = StreamInfo(receipt, wallet_id, "model", 0, token_count, False, (), b"")
-        sink = SimpleNamespace(is_call_attempt=False, token_ids=[], outcomes=[], start=start)
+        sink = SimpleNamespace(is_call_attempt=False, first_reader_id=None, token_ids=[], outcomes=[], start=start)
         sink.end = sink.fail = sink.outcomes.append
         sink.reader = self._registry.create_reader(wallet_id, 0, sink)
         sink.reader.bind_stream(receipt, PROCESS_ID, self.now)

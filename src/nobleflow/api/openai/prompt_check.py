@@ -26,7 +26,7 @@ class _AssignmentSink(RequestSink):
 
     def _receive_event(self, event: bytes) -> None:
         if event:
-            self._complete()
+            self._complete_for_successor(self.info.receipt)
         else:
             self._request.context.stream_service.query_stream(self.info.receipt, None, self._receive_summary)
 
@@ -36,7 +36,7 @@ class _AssignmentSink(RequestSink):
 
     def _receive_summary(self, result: StreamSummary | RequestError, process_id: int) -> None:
         if self._reader is not None and isinstance(result, StreamSummary) and result.assignments and not result.end:
-            self._complete()
+            self._complete_for_successor(self.info.receipt)
 
 
 async def wait_for_prompt_check(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:

@@ -77,7 +77,7 @@ class CallAttempt:
         request = self._request
         stream_service, headers = request.context.stream_service, request.head.headers
         attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
-        new_stream.may_follow_close = True
+        new_stream.may_follow_close, new_stream.is_key_derived = True, self._retry_count is not None
         if not new_stream.is_background:
             new_stream.is_buffered = not is_streaming
             new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
@@ -99,6 +99,7 @@ class CallAttempt:
             return create_stream
         if attempt_index != "0" and (receipt := await self._find_usable_stream(create_stream)):
             return partial(stream_service.rejoin_stream, receipt, new_stream)
+        request.first_reader = None  # Any earlier reader was of another stream.
         # The first attempt with a generated key must not take it over, because its own hedge may have arrived earlier.
         replaces_key = new_stream.transport_attempt != "first"
         new_stream = msgspec.structs.replace(new_stream, replaces_idempotency_key=replaces_key)

@@ -22,7 +22,13 @@ from nobleflow.api.openai.retries import CallAttempt
 from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
-from nobleflow.api.sinks import AcceptanceSink, EventStreamSink, build_reader_opener, query_stream
+from nobleflow.api.sinks import (
+    AcceptanceSink,
+    EventStreamSink,
+    build_reader_opener,
+    query_stream,
+    report_close_between_readers,
+)
 from nobleflow.api.validation import ParsedRequest, get_model, parse_offset
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ModelConfig
@@ -35,6 +41,7 @@ routes = RouteList()
 
 
 @routes.add("POST", "/v1/chat/completions")
+@report_close_between_readers
 async def create_chat_completion(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _CHAT_DECODER)
@@ -86,6 +93,7 @@ async def resume_chat_completion(request: Request) -> None:
 
 
 @routes.add("POST", "/v1/responses")
+@report_close_between_readers
 async def create_response(request: Request) -> Response | None:
     api_key = authorize_api_key(request)
     body = await read_json_body(request, api_key.wallet_id, _RESPONSE_DECODER)

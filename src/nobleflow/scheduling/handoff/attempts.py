@@ -143,10 +143,13 @@ class FailedAttempts:
             failures.clear()
         return causes
 
+    def list_lasting_exclusions(self) -> list[str]:
+        harmed_ids = (id_ for id_ in self.harmed_worker_ids if id_ not in self._excused_worker_ids)
+        return [*self._prompt_refusals, *harmed_ids]
+
     def clear_exclusions(self) -> bool:
         """No other worker is free, and a correct one can fail once. Return whether any may now be tried again."""
-        harmed_ids = (id_ for id_ in self.harmed_worker_ids if id_ not in self._excused_worker_ids)
-        kept_ids = dict.fromkeys([*self._prompt_refusals, *harmed_ids])
+        kept_ids = dict.fromkeys(self.list_lasting_exclusions())
         has_exclusions = len(self.excluded_worker_ids) > len(kept_ids)
         self.excluded_worker_ids = kept_ids
         return has_exclusions

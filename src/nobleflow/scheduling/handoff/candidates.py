@@ -178,6 +178,11 @@ class Candidates:
     def is_search_exhausted(self, now: float) -> bool:
         return now - self._searched_since > EXHAUSTION_SECONDS
 
+    def may_get_used_slot(self) -> bool:
+        """Return whether the end of another stream may free a slot that this one can use."""
+        excluded_ids = [*self._list_replaced_worker_ids(), *self.attempts.list_lasting_exclusions()]
+        return self._context.directory.has_used_slot(self.pool_key, excluded_ids)
+
     def build_slot_request(self, query: SlotQuery, primary: JobProxy | None, slack_seconds: float = 0.0) -> RequestSlot:
         stream, excluded_ids = self._stream, self._list_excluded_worker_ids(primary)
         is_needed = query.priority <= Priority.FIRST_WORKER and query.max_first_token_seconds is None

@@ -46,7 +46,7 @@ _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _READER_CHANGE_SECONDS = 1.0
-"""A request that may be a repeat reads its stream's state, and then attaches again. Meanwhile it keeps its slot."""
+"""How long a stream without a token keeps its candidates after a router has detached its reader."""
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
 """Nothing is due this soon after a new stream's first `Prepare`, and most workers have answered by then."""
 
@@ -76,7 +76,6 @@ class Handoff:
         "_has_released_first_slot",
         "_is_committing",
         "_last_writer",
-        "_may_change_reader",
         "_needed_since",
         "_paused_at",
         "_pool_size",
@@ -107,7 +106,6 @@ class Handoff:
         self._is_committing = self._has_full_context_claim = False
         self._has_released_first_slot = False
         """The reader left before the first assignment, so the admission's slot went back to its pool."""
-        self._may_change_reader = not stream.is_accepted and stream.request.may_be_repeat
         self._slot_kept_until = -inf
         self._needed_since: float | None = None
         self._paused_at, self._waited_seconds = now, 0.0
@@ -128,7 +126,7 @@ class Handoff:
 
     # Events from the stream.
 
-    def set_needs_tokens(self, needs_tokens: bool, now: float) -> None:
+    def set_needs_tokens(self, needs_tokens: bool, now: float, *, expects_reader: bool = False) -> None:
         """A reader's absence stops the timeouts. If it restarted them, one that reconnects often would wait forever."""
         if needs_tokens:
             refund_seconds = min(now - self._paused_at, _MAX_REFUND_SECONDS)
@@ -138,8 +136,8 @@ class Handoff:
         else:
             self._paused_at, self._waited_seconds = now, now - self._get_progress_time()
             self._needed_since = None
-            if self._may_change_reader and not self._stream.next_offset:
-                self._may_change_reader, self._slot_kept_until = False, now + _READER_CHANGE_SECONDS
+            if expects_reader and not self._stream.next_offset:
+                self._slot_kept_until = now + _READER_CHANGE_SECONDS
             else:
                 self._has_released_first_slot |= self._primary is None
         if needs_tokens and self._primary and not self._is_committing:
@@ -642,7 +640,7 @@ class Handoff:
             self._is_slot_lent()
             and not self._candidates.attempts.is_harm_confirmed
             and not self._candidates.is_permit_denied
-            and self._context.directory.count_used_slots(self._candidates.pool_key) > 0
+            and self._candidates.may_get_used_slot()
         )
 
     def _end_search(self, now: float) -> EndStream:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from nobleflow.cluster.interface import MembershipView, Peer
-from nobleflow.cluster.pool_load import PoolLoad, build_pool_key
+from nobleflow.cluster.pool_load import PoolLoad, build_pool_key, is_digest_of_subset
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.slots.pool import WorkerPool
@@ -51,6 +51,18 @@ class PoolDirectory:
         """Count those of the whole cluster. Each becomes free when its stream ends."""
         pool = self.local_pools.get(pool_key)
         return (pool.used_slot_count if pool else 0) + self.sum_peer_loads(pool_key).used_slot_count
+
+    def has_used_slot(self, pool_key: str, excluded_worker_ids: Sequence[str]) -> bool:
+        """Leave out the pools that have only workers of `excluded_worker_ids`."""
+        slot_count = self.count_used_slots(pool_key)
+        if slot_count and self.count_workers(pool_key) <= len(excluded_worker_ids):
+            pools: list[PoolLoad | WorkerPool] = [*read_loads(self.list_serving_peers(pool_key), pool_key).values()]
+            if local_pool := self.local_pools.get(pool_key):
+                pools.append(local_pool)
+            for pool in pools:
+                if is_digest_of_subset(pool.worker_digest, excluded_worker_ids):
+                    slot_count -= pool.used_slot_count
+        return slot_count > 0
 
     def is_losing_workers(self, pool_key: str) -> bool:
         pool = self.local_pools.get(pool_key)

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from nobleflow.cluster.membership import FAILURE_TIMEOUT_SECONDS
-from nobleflow.cluster.pool_load import PoolLoad
+from nobleflow.cluster.pool_load import PoolLoad, hash_worker_id
 from nobleflow.dataplane.kernels import Integers
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
@@ -90,10 +90,12 @@ class WorkerPool:
         self._new_wallet_slot_seconds = 0.0
         """For how long after a worker has joined the pool keeps a slot for a wallet that has none."""
         self._last_join_at = -inf
+        self.worker_digest = 0
 
     # Workers and their jobs.
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
+        self.worker_digest ^= hash_worker_id(worker.worker_id)
         self.workers.append(worker)
         self._last_join_at, self._row_indexes = now, None
         worker.estimates.rank_decode_speed(self._median_step_seconds)
@@ -103,6 +105,7 @@ class WorkerPool:
             self.rank_workers()
 
     def remove_worker(self, worker: WorkerState) -> None:
+        self.worker_digest ^= hash_worker_id(worker.worker_id)
         self.workers.remove(worker)
         self._row_indexes = None
         self._count_slots(worker, -1)
@@ -278,6 +281,7 @@ class WorkerPool:
             self._losses.compute_score(now),
             sum(now - since > EXHAUSTION_SECONDS for since in self.demand.values()),
             ceil(AT_RISK_FACTOR * self.count_min_standby_tokens()),
+            self.worker_digest,
         )
 
     def review_fleet(
