@@ -1,12 +1,13 @@
 """A stream keeps its slot, its caller's identity and a reported close while its readers change."""
 
+from dataclasses import replace
+
 import pytest
 
-from nobleflow.api.sinks import AcceptanceSink
+from nobleflow.api.sinks import AcceptanceSink, EventStreamSink
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
 from nobleflow.streams.segments import Segment
-from tests.simulation.cluster import client_sockets
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.test_admission import ENDLESS, OTHER_WALLET_ID, create_cluster
 from tests.simulation.test_undelivered_answers import get_wallet_amounts
@@ -60,9 +61,13 @@ def test_stream_keeps_its_slot_while_its_draining_leader_redirects_the_reader(mo
 @pytest.mark.usefixtures("_check_every_prompt")
 @pytest.mark.parametrize("retry_count", [0, 1])
 def test_stream_keeps_its_slot_after_the_prompt_check(monkeypatch, retry_count):
-    monkeypatch.setattr(client_sockets, "UPSTREAM_DELAY_SECONDS", 0.1)
     set_retry_count(monkeypatch, retry_count)
-    cluster = create_cluster_with_one_slot()
+    cluster, verify_client = create_cluster_with_one_slot(), EventStreamSink.verify_client
+
+    def verify_distant_client(*arguments):
+        cluster.events.schedule(0.2, verify_client, *arguments)
+
+    monkeypatch.setattr(EventStreamSink, "verify_client", verify_distant_client)
     client = cluster.open_stream(router=cluster.routers[1], api="chat", is_sdk=True, **ENDLESS)
     cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
 
@@ -186,3 +191,55 @@ def test_invalid_prompt_of_a_resumed_stream_ends_although_the_only_worker_is_bus
     cluster.advance_time(15)
 
     assert (client.end, other_client.end) == (("invalid_prompt", 0), None)
+
+
+def start_non_streaming_repeat(router_index, *, is_half_open):
+    cluster = create_cluster_with_one_slot(prefill_tokens_per_second=20, decode_tokens_per_second=20)
+    fields = {"api": "chat", "idempotency_key": "key", "answer_length": 400, "max_tokens": 500}
+    first = cluster.open_stream(router=cluster.routers[0], **fields)
+    if not is_half_open:
+        cluster.run_until(lambda: first.receipt, step_seconds=0.005)
+    first.disconnect(is_half_open=is_half_open)
+    cluster.advance_time(1)
+    repeat = cluster.send_request(replace(first.request, is_streaming=False), cluster.routers[router_index])
+    cluster.advance_time(10)
+    assert get_wallet_amounts(cluster) == (0, 500) and repeat.response.is_open
+    return cluster, first, repeat
+
+
+@pytest.mark.parametrize("router_index", [0, 2])
+@pytest.mark.parametrize("is_half_open", [False, True])
+@pytest.mark.parametrize("changes_leader", [False, True])
+@pytest.mark.parametrize("outcome", ["stays", "closes", "streams_again", "loses_worker"])
+def test_non_streaming_repeat_pays_only_for_a_delivered_answer(router_index, is_half_open, changes_leader, outcome):
+    cluster, first, repeat = start_non_streaming_repeat(router_index, is_half_open=is_half_open)
+
+    if outcome in ("closes", "streams_again"):
+        repeat.disconnect()
+    if changes_leader:
+        cluster.routers[0].kill()
+    if outcome == "streams_again":
+        first.connect(cluster.routers[1])
+    elif outcome == "loses_worker":
+        cluster.workers[0].drop()
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), timeout_seconds=400, step_seconds=1)
+    cluster.advance_time(1)
+
+    is_delivered = outcome in ("stays", "streams_again")
+    assert get_wallet_amounts(cluster) == (400 * is_delivered, 0)
+    assert (("stop", 400) in (first.end, repeat.end)) == is_delivered
+
+
+def test_non_streaming_repeat_obeys_the_limit_on_unpaid_work(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.unpaid_work.UNPAID_TOKEN_ALLOWANCE", -1)
+    cluster, first, _ = start_non_streaming_repeat(0, is_half_open=False)
+    cluster.add_worker(prefill_tokens_per_second=20)
+    cluster.advance_time(2)
+    second = cluster.send_request(replace(first.request, idempotency_key="other"), cluster.routers[0])
+    cluster.run_until(lambda: second.receipt, step_seconds=0.005)
+    second.disconnect()
+
+    repeat = cluster.send_request(replace(second.request, is_streaming=False))
+    cluster.advance_time(1)
+
+    assert repeat.error and repeat.error.code == "overloaded"

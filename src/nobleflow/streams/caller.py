@@ -41,6 +41,7 @@ class Caller:
         "has_reported_close",
         "is_acknowledged",
         "is_acknowledgement_committed",
+        "is_buffered",
         "is_consuming",
         "lends_slot",
     )
@@ -48,6 +49,8 @@ class Caller:
     def __init__(self, state: StreamState, resume_window_seconds: float, now: float) -> None:
         self._unread_interval_seconds = compute_unread_interval(resume_window_seconds)
         self._request = state.opening.request
+        self.is_buffered = state.is_buffered
+        """Includes a BUFFER that is only proposed."""
         self.is_acknowledged = not state.awaits_acknowledgement
         """Includes an ACKNOWLEDGE that is only proposed."""
         self.is_acknowledgement_committed = self.is_acknowledged
@@ -78,12 +81,12 @@ class Caller:
 
     @property
     def awaits_whole_answer(self) -> bool:
-        return self._request.is_buffered and not self.is_acknowledged
+        return self.is_buffered and not self.is_acknowledged
 
     @property
     def can_withdraw(self) -> bool:
         """A background or buffered stream instead waits for a repeat of its request."""
-        return self._lacks_receipt and not (self._request.is_background or self._request.is_buffered)
+        return self._lacks_receipt and not (self._request.is_background or self.is_buffered)
 
     @property
     def awaits_cancellation(self) -> bool:
@@ -98,6 +101,10 @@ class Caller:
 
     def is_sole_reader(self, reader_id: int) -> bool:
         return reader_id == self._sole_reader_id
+
+    def start_buffering(self) -> None:
+        self.is_buffered = self._lacks_receipt = True
+        self.is_acknowledged = self.is_acknowledgement_committed = False
 
     def acknowledge_receipt(self) -> bool:
         """Return whether that needs an ACKNOWLEDGE."""

@@ -21,7 +21,7 @@ from nobleflow.streams.context import LeaderContext, RecordSink
 from nobleflow.streams.messages import Query, QueryResult, Refusal, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.phases import TRANSITIONS, Event, Phase
-from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Resume, Settled, Unread
+from nobleflow.streams.records import Accept, Acknowledge, Assign, Buffer, End, Record, Resume, Settled, Unread
 from nobleflow.streams.settlement import build_settlement
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.subscriptions import Subscriptions
@@ -63,6 +63,8 @@ class StreamLeader:
         self._segment = segment
         self.state = state
         self.receipt, self.request = state.opening.receipt, state.opening.request
+        if state.is_buffered != self.request.is_buffered:
+            self.request = replace(self.request, is_buffered=True)
         self._stream_index = state.opening.stream_index
         self._phase = Phase.PAUSED
         self._caller = Caller(state, context.config.resume_window_seconds, now)
@@ -411,12 +413,13 @@ class StreamLeader:
         if self._phase >= Phase.ENDING:
             return
         caller, had_lent_slot = self._caller, self._caller.lends_slot
+        has_paying_reader = self._subscriptions.has_verified_reader
+        if not (self._writer.row.next_offset or caller.is_buffered or self._start_buffering()):
+            has_paying_reader = self._subscriptions.has_verified_streaming_reader
         is_reader_unproven = self.request.is_background and self.state.info and not caller.is_acknowledged
         has_reader = not (self._subscriptions.is_empty or is_reader_unproven)
         # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
-        is_billable = (
-            self._subscriptions.has_verified_reader or caller.pays_without_reader or not self.state.assignments
-        )
+        is_billable = has_paying_reader or caller.pays_without_reader or not self.state.assignments
         if caller.update_presence(now, has_reader=has_reader, is_billable=is_billable):
             lost_at = self._subscriptions.lost_at
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
@@ -439,6 +442,20 @@ class StreamLeader:
         is_lent = caller.lends_slot and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming and is_billable else Event.CONSUMER_ABSENT, now)
+
+    def _start_buffering(self) -> bool:
+        """Return whether BUFFER was proposed. Non-streaming repeats must not make the first tokens chargeable."""
+        if not self._subscriptions.has_only_buffered_readers:
+            return False
+        request = replace(self.request, is_buffered=True)
+        if error := self._context.unpaid_work.check_request(request):
+            self._subscriptions.refuse_readers(error)
+            return False
+        self.request = request
+        self._context.unpaid_work.count_open_stream(request, 1)
+        self._caller.start_buffering()
+        self._segment.append_record(Buffer(self._stream_index))
+        return True
 
     def _release_unread_quota(self) -> None:
         if self._caller.stop_lending_slot():

@@ -71,6 +71,10 @@ class Resume(StreamRecord, tag=12):
     """A reader has returned, which resets the `unread_seconds` of the last UNREAD. Since journal format 4."""
 
 
+class Buffer(StreamRecord, tag=13):
+    """A non-streaming repeat has joined a stream without a token, which is buffered from here on. Since format 4."""
+
+
 class TextTokens(StreamRecord, tag=5):
     """Only in journal format 1."""
 
@@ -108,7 +112,21 @@ class Settled(StreamRecord, tag=7):
     is_payment_withheld: bool = False
 
 
-Record = Intent | Open | Accept | Reject | Acknowledge | Assign | Unread | Resume | TextTokens | Tokens | End | Settled
+Record = (
+    Intent
+    | Open
+    | Accept
+    | Reject
+    | Acknowledge
+    | Assign
+    | Unread
+    | Resume
+    | Buffer
+    | TextTokens
+    | Tokens
+    | End
+    | Settled
+)
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode

@@ -13,6 +13,7 @@ from nobleflow.streams.records import (
     Accept,
     Acknowledge,
     Assign,
+    Buffer,
     End,
     Intent,
     Open,
@@ -28,7 +29,7 @@ from nobleflow.streams.records import (
 from nobleflow.streams.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
-Transition = Accept | Acknowledge | Assign | Unread | Resume | End
+Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | End
 
 
 class StreamListener(Protocol):
@@ -67,7 +68,7 @@ decode_archived_digest = msgspec.msgpack.Decoder(_ArchivedDigest).decode
 
 
 class StreamState:
-    """OPEN, ACCEPT, any ACKNOWLEDGE, ASSIGN, UNREAD, RESUME and TOKENS, END and SETTLED. REJECT may replace ACCEPT."""
+    """OPEN, ACCEPT, any other transitions and TOKENS, END and SETTLED. REJECT may replace ACCEPT."""
 
     __slots__ = (
         "_is_resumed",
@@ -81,6 +82,7 @@ class StreamState:
         "history",
         "info",
         "is_acknowledged",
+        "is_buffered",
         "is_closed_by_caller",
         "is_payee_revoked",
         "listener",
@@ -97,6 +99,7 @@ class StreamState:
         self.info: StreamInfo | None = None
         self.accepted_at = 0.0
         self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
+        self.is_buffered = opening.request.is_buffered
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
         self.unread_seconds = 0.0
@@ -128,7 +131,7 @@ class StreamState:
     def awaits_acknowledgement(self) -> bool:
         """Journal format 1 has no ACKNOWLEDGE, so a token also counts as one for a background stream."""
         request = self.opening.request
-        return not self.is_acknowledged and (request.is_buffered or (request.is_background and not self.token_count))
+        return not self.is_acknowledged and (self.is_buffered or (request.is_background and not self.token_count))
 
     def set_listener(self, listener: StreamListener | None) -> None:
         self.listener = listener
@@ -211,6 +214,8 @@ class StreamState:
             self.is_acknowledged &= not self.opening.request.is_background
         elif type(record) is Resume:
             self._is_resumed = True
+        elif type(record) is Buffer:
+            self.is_buffered = True
         else:
             self.is_acknowledged = True
 

@@ -5,6 +5,7 @@ from math import inf, nextafter
 
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.dataplane.token_store import TokenStore
+from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -57,6 +58,7 @@ class _Subscription:
     challenge: float
     """The time of its creation or of the complete answer, which no delayed request can contain."""
     is_call_attempt: bool
+    is_buffered: bool
     is_verified: bool = False
 
     def replace_challenge(self, challenge: float) -> None:
@@ -113,6 +115,14 @@ class Subscriptions:
     def has_verified_reader(self) -> bool:
         return any(entry.is_verified for entry in self._subscriptions.values())
 
+    @property
+    def has_verified_streaming_reader(self) -> bool:
+        return any(entry.is_verified and not entry.is_buffered for entry in self._subscriptions.values())
+
+    @property
+    def has_only_buffered_readers(self) -> bool:
+        return not self.is_empty and all(entry.is_buffered for entry in self._subscriptions.values())
+
     def get_answered_challenge(self, reader_id: int) -> float | None:
         subscription = self._subscriptions.get(reader_id)
         return subscription.challenge if subscription and subscription.is_verified else None
@@ -154,13 +164,20 @@ class Subscriptions:
     def add_caller(self, request: Subscribe, now: float) -> None:
         """Attach the local reader of a new stream, which has nothing to tell it yet."""
         self._subscriptions[request.reader_id] = _Subscription(
-            self._outbox.local_id, inf, not request.is_paused, None, 0, now, request.is_call_attempt
+            self._outbox.local_id,
+            inf,
+            not request.is_paused,
+            None,
+            0,
+            now,
+            request.is_call_attempt,
+            request.is_buffered,
         )
         self._update_readers()
 
     def answer_request(self, process_id: ProcessId, request: Subscribe, now: float, *, is_withheld: bool) -> bool:
         """Attach the reader or renew its lease. Return False if it was refused or sent to another source."""
-        state, is_buffered = self._state, self._state.opening.request.is_buffered
+        state, is_buffered = self._state, self._state.is_buffered or request.is_buffered
         update: ReaderUpdate | Refusal | ReleaseReader
         if state.info is None or is_withheld:
             update = ReaderUpdate(request.reader_id, None, None, 0, None)
@@ -199,7 +216,15 @@ class Subscriptions:
         grant = grants.grant_renewal(process_id, update.granted_id, now) if update.granted_id and not is_local else None
         renewed_at = inf if is_local else now
         self._subscriptions[reader_id] = _Subscription(
-            process_id, renewed_at, is_live, grant, update.token_count, challenge, request.is_call_attempt, is_verified
+            process_id,
+            renewed_at,
+            is_live,
+            grant,
+            update.token_count,
+            challenge,
+            request.is_call_attempt,
+            request.is_buffered,
+            is_verified,
         )
         if previous is None or previous.is_live != is_live:
             self._update_readers()
@@ -209,6 +234,11 @@ class Subscriptions:
             self.lost_at = lost_at
             subscription.revoke_grant()
             self._update_readers()
+
+    def refuse_readers(self, error: RequestError) -> None:
+        for reader_id, subscription in list(self._subscriptions.items()):
+            self._outbox.send(subscription.process_id, Refusal(reader_id, error.code, error.message))
+            self.remove_reader(reader_id)
 
     def remove_call_attempts(self) -> None:
         for reader_id in [key for key, entry in self._subscriptions.items() if entry.is_call_attempt]:
