@@ -1,5 +1,7 @@
 # slots-3: a resumed stream waited for a worker that could never serve it
 
+Status: open
+
 Found as lifecycle-3 by the independent tester of a stream's life (a model).
 
 ## How it showed
@@ -35,3 +37,5 @@ chance with a probability of 2^-23 for one exclusion, and at most 2^-14. The 10 
 
 Only the last ten exclusions are compared, and a pool counts if it has any other worker, even a quarantined one. In
 those cases the stream waits as before.
+
+Expected to fail: `test_slots_3_resumed_stream_ends_if_its_only_other_worker_is_quarantined`.

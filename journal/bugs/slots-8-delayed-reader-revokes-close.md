@@ -1,5 +1,7 @@
 # slots-8: a delayed request revoked a confirmed close
 
+Status: open
+
 Found as lifecycle-8 by the independent tester of a stream's life (a model).
 
 ## How it showed
@@ -24,3 +26,5 @@ Only a reader that was verified after the close revokes it, or one that is billa
 A resume whose connection fails before its verification has 2 s for its next attempt, and not the whole resume window.
 The journal still records the close as revoked while an unverified reader is attached, so a change of leader in those
 1.5 s leaves the stream to be `abandoned`.
+
+Expected to fail: `test_slots_8_close_survives_a_delayed_request_and_a_change_of_leader`.

@@ -69,3 +69,17 @@ def test_end_marker_arrives_with_the_last_token_during_a_ledger_outage():
     cluster.run_until(lambda: client.is_finished, timeout_seconds=2)
 
     assert client.ended_at - client.token_times[-1] < 0.02
+
+
+def test_answer_that_ends_at_a_stop_string_counts_as_completed_for_its_worker():
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(answer_length=190, stop=("e",))
+
+    cluster.run_until(lambda: client.is_finished)
+    cluster.advance_time(1)
+
+    assert client.end[0] == "stop" and client.end[1] < 100
+    sessions = [
+        session for process in cluster.list_processes() for session in process.core.get_worker_sessions().values()
+    ]
+    assert [session.worker.history.completed_job_count for session in sessions] == [1]

@@ -211,3 +211,19 @@ def test_transport_call_pays_once_if_its_connection_closes_while_the_first_token
     cluster.advance_time(10)
 
     assert get_wallet_amounts(cluster) == (40, 0)
+
+
+def test_transport_that_leaves_a_silent_router_during_the_prefill_is_not_cancelled():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(prefill_tokens_per_second=500)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(api="responses", prompt_length=3000, answer_length=20, **TRANSPORT_FIELDS)
+    cluster.advance_time(3)
+    assert client.receipt and not cluster.query_stream(client.receipt).token_count
+
+    client.disconnect()
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 1)
+    client.connect()
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 20)

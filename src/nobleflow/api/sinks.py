@@ -25,6 +25,8 @@ _EVENT_STREAM_HEADERS = {
     "Cache-Control": "no-store, no-transform",
     "X-Accel-Buffering": "no",
 }
+_RECEIPT_READ_SECONDS = 1.0
+"""Longer than a round trip, and shorter than the silence after which our clients leave a connection."""
 _LAST_CHUNK = b"0\r\n\r\n"
 
 EventWriter = Callable[[bytes], None]
@@ -213,6 +215,7 @@ class EventStreamSink(_ConnectionSink):
         "_is_chunked",
         "_is_started",
         "_row",
+        "_started_at",
         "is_resumable",
     )
 
@@ -289,14 +292,20 @@ class EventStreamSink(_ConnectionSink):
             send_response(self._request, convert_exception(self._request.head.path, error))
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:
-        # Such a client also closes connections that it will resume. Once it has a token, it cancels by the receipt.
-        if self._reader and self._is_started and ATTEMPT_HEADER in self._request.head.headers and self._row.next_offset:
+        # Such a client also closes connections that it will resume. Once it has the receipt, it cancels by that.
+        if self._reader and ATTEMPT_HEADER in self._request.head.headers and self._has_read_receipt():
             is_by_client = False
         super().handle_disconnect(is_by_client=is_by_client)
         self._request.connection.reset()
 
+    def _has_read_receipt(self) -> bool:
+        if not self._is_started:
+            return False
+        is_old = self._request.connection.loop.time() > self._started_at + _RECEIPT_READ_SECONDS
+        return self._row.next_offset > 0 or (is_old and self._may_have_delivered_receipt(is_by_client=True))
+
     def _start_response(self, response: Response) -> None:
-        self._is_started = True
+        self._is_started, self._started_at = True, self._request.connection.loop.time()
         keepalive = _frame_events(self._encoder.keepalive, self._is_chunked)
         self._request.connection.start_response(add_common_headers(self._request, response), keepalive)
 

@@ -148,6 +148,8 @@ class ClassifyJob(JobMessage, tag="s_classify"):
 class StopJob(JobMessage, tag="s_stop"):
     max_epoch: int
     """The registry ignores the message if the job's epoch is higher, because the sender is then a deposed leader."""
+    is_completed: bool = False
+    """The job wrote the end of the answer. After a stop string, the worker does not know that."""
 
 
 class ReportPayment(RelayMessage, tag="s_payment"):

@@ -158,7 +158,7 @@ class StreamLeader:
             self._release_unread_quota()
             if self.request.keeps_prompt and not record.is_withdrawn:
                 self._context.prompt_quota.add_stored_prompt(self.request, state.token_count, now)
-            self._handoff.handle_committed_end(now)
+            self._handoff.handle_committed_end(now, is_completed=record.reason == "stop")
             self._subscriptions.publish_update()
             self._settle_credits(now)
             self._answer_waiting_queries(now)

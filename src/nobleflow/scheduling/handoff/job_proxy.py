@@ -325,8 +325,8 @@ class JobProxy:
         self._send(RenewJob(self._stream.receipt, self.worker_id, writer_handle, grant.renewal_id if grant else 0))
         self._grant = grant
 
-    def send_stop(self) -> None:
-        self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments)))
+    def send_stop(self, *, is_completed: bool = False) -> None:
+        self._send(StopJob(self._stream.receipt, self.worker_id, len(self._stream.assignments), is_completed))
 
     def send_payment(self, amount: int) -> None:
         result = ClaimResult(self._stream.receipt, "paid", amount, len(self._stream.assignments))

@@ -181,7 +181,7 @@ class Handoff:
         self._primary.mark_failure_recorded()
         self._primary.set_condition("invalid", now)
 
-    def handle_committed_end(self, now: float) -> None:
+    def handle_committed_end(self, now: float, *, is_completed: bool = False) -> None:
         attempts = self._candidates.attempts
         if attempts.suspects:
             self._review_progress(now)  # A short answer can end before the next periodic check.
@@ -190,7 +190,7 @@ class Handoff:
             harm_limit = self._context.histories.harm_limit
             harm_limit.record_request(self._stream.request, list(attempts.harmed_worker_ids), now)
         if primary := self._primary:
-            primary.send_stop()
+            primary.send_stop(is_completed=is_completed and primary.has_written and primary.condition != "invalid")
             suspects = attempts.suspects
             if primary.has_written and primary.worker_id not in suspects:
                 for worker_id, cause in suspects.items():

@@ -211,7 +211,7 @@ class WorkerRegistry:
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
                     session.jobs.send_report(job, now, "lost")
-                session.stop_job(job, now)
+                session.stop_job(job, now, is_completed=message.is_completed)
         elif type(message) is ReleaseJob:
             if job.lease.source_id == sender_id:
                 self._search_leader(job, now)

@@ -261,7 +261,7 @@ class WorkerSession:
             return [], 0
         return self._context.run_history.find_tokens(job.list_writers(), job.epoch, command.next_offset)
 
-    def stop_job(self, job: Job, now: float) -> None:
+    def stop_job(self, job: Job, now: float, *, is_completed: bool = False) -> None:
         worker, outbox = self.worker, self._context.outbox
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
@@ -271,7 +271,7 @@ class WorkerSession:
             self._context.histories.start_quarantine(worker.worker_id, "no_progress", now)
         elif job.is_stalled:
             outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
-        elif job.has_sent_last_token:
+        elif job.has_sent_last_token or is_completed:
             worker.history.record_completed_job(now, is_empty=job.next_offset <= job.prefix_token_count)
             self.pool.update_free_slots(worker)
 
