@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import os
+import queue
 import sys
 import threading
 from collections.abc import Coroutine
-from queue import SimpleQueue
 from typing import Any, Generic, TypeVar
 
 from nobleflow.client.errors import NobleflowError
@@ -19,7 +19,8 @@ class _LoopTask(Generic[ResultT]):
 
     def __init__(self) -> None:
         self._task: asyncio.Task[ResultT] | None = None
-        self._completion: SimpleQueue[asyncio.Task[ResultT]] = SimpleQueue()
+        # gevent may replace the class after this module's import.
+        self._completion: queue.SimpleQueue[asyncio.Task[ResultT]] = queue.SimpleQueue()
 
     def start(self, operation: Coroutine[Any, Any, ResultT]) -> None:
         self._task = asyncio.create_task(operation)

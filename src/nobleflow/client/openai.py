@@ -238,7 +238,7 @@ class _EventStream(httpx2.AsyncByteStream):
         self._read_lock = asyncio.Lock()
         self._read_scope: asyncio.Timeout | None = None
         """Set during a read. `aclose` ends that read, and any backoff in it, by letting it expire."""
-        self._is_closed = False
+        self._is_closed = self._has_last_event = False
 
     async def read_response(self) -> httpx2.Response:
         """Return the first event stream or complete response that needs no retry."""
@@ -268,15 +268,24 @@ class _EventStream(httpx2.AsyncByteStream):
                             return await self._read_event()
                 finally:
                     self._read_scope = None
+        if (event := self._take_event()) or self._has_last_event:  # Without the transport, the SDK has buffered these.
+            return event
         raise httpx2.ReadError("the stream was closed before its end")
+
+    def _take_event(self) -> bytes:
+        while self._events:
+            is_new = self._call.record_event(event := self._events.popleft())
+            self._has_last_event |= is_new and self._call.is_finished
+            if is_new:
+                return event + b"\n\n"
+        return b""
 
     async def _read_event(self) -> bytes:
         call = self._call
         while True:
             try:
-                while self._events:
-                    if call.record_event(event := self._events.popleft()):
-                        return event + b"\n\n"
+                if event := self._take_event():
+                    return event
                 result = await self._reader.read(call.hedge_after_seconds)
                 if result is None:
                     call.receive_end_of_body()

@@ -42,10 +42,13 @@ class Stream(Iterator[Tokens]):
         return _StreamIterator(self)
 
     def __next__(self) -> Tokens:
-        self._wait_for_tokens(reads_to_end=False)
-        if (tokens := self._stream._take_tokens()) is None:
-            raise StopIteration
-        return tokens
+        while True:  # Another thread may take the tokens first.
+            self._wait_for_tokens(reads_to_end=False)
+            is_done = self.done is not None
+            if (tokens := self._stream._take_tokens()) is not None:
+                return tokens
+            if is_done:
+                raise StopIteration
 
     def __enter__(self) -> Self:
         return self

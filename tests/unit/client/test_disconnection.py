@@ -22,7 +22,6 @@ from nobleflow.client import (
     NobleflowError,
     StreamInterruptedError,
     failover,
-    loop_thread,
 )
 from nobleflow.client.openai import create_http_client
 from nobleflow.protocol.errors import RequestError
@@ -316,7 +315,7 @@ def interrupt_call(function, *, is_complete=True):
             raise KeyboardInterrupt
 
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(loop_thread, "SimpleQueue", InterruptedQueue)
+        monkeypatch.setattr(queue, "SimpleQueue", InterruptedQueue)
         with pytest.raises(KeyboardInterrupt):
             function()
 
@@ -404,3 +403,42 @@ class TestShortRetryTimeoutAllowsOneSlowUpload:
     async def test_javascript(self, body_bytes, expected_seconds):
         parameters = {"urls": ["http://router.test"], "body_bytes": body_bytes}
         assert await run_script("disconnection.js", scenario="listAttemptTimeouts", **parameters) == [expected_seconds]
+
+
+async def test_transport_stream_that_is_closed_at_its_last_chunk_ends_normally(stream_service, routers):
+    def list_finish_reasons():
+        with openai.OpenAI(api_key=API_KEY, http_client=create_http_client([routers[0].url])) as sdk:
+            for chunk in (stream := sdk.chat.completions.create(**REQUEST, stream=True)):
+                if finish_reason := chunk.choices[0].finish_reason:
+                    yield finish_reason
+                    stream.close()
+
+    stream_service.set_answer("a")
+    assert await asyncio.to_thread(list, list_finish_reasons()) == ["stop"]
+
+
+async def test_blocking_client_uses_a_queue_class_that_was_replaced_after_its_import(
+    stream_service, blocking_client, monkeypatch
+):
+    """gevent does that, and the original class would block all of its threads."""
+    stream_service.set_answer("a")
+    create_queue = Mock(wraps=queue.SimpleQueue)
+
+    def read_text():
+        monkeypatch.setattr(queue, "SimpleQueue", create_queue)
+        return blocking_client.create_stream(**REQUEST).read_text()
+
+    assert await asyncio.to_thread(read_text) == "a"
+    assert create_queue.called
+
+
+async def test_blocking_read_continues_if_another_thread_has_taken_its_tokens(stream_service, blocking_client):
+    stream, loop = blocking_client.create_stream(**REQUEST), asyncio.get_running_loop()
+
+    def lose_tokens():
+        del stream._stream._take_tokens
+        stream._stream._take_tokens()
+        loop.call_soon_threadsafe(finish_answer, stream_service)
+
+    stream._stream._take_tokens = lose_tokens
+    assert await asyncio.to_thread(lambda: [tokens.text for tokens in stream]) == ["b"]
