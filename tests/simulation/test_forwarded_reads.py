@@ -46,3 +46,19 @@ def test_stream_continues_when_its_route_changes(reachable_index):
 
     # With only one member in reach, the router may send the client away.
     assert response.process.router is non_member and (reachable_index or client.response is response)
+
+
+@pytest.mark.parametrize("delay_seconds", [0.05, 0.1, 0.15, 0.2])
+def test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens(delay_seconds):
+    cluster, client, members, non_member = start_stream_with_cut_link()
+    client.connect(non_member)
+    cluster.advance_time(5)
+    non_member.processes[0].handle_link_reset(members[0].processes[0].info.process_id)
+    cluster.advance_time(delay_seconds)
+    client.disconnect()
+    cluster.advance_time(4)
+    cluster.network.blocked_links.clear()
+    client.cancel()
+    cluster.advance_time(5)
+
+    assert 0 <= cluster.ledger.get_record(client.receipt).charged - len(client.token_ids) <= 1

@@ -133,9 +133,11 @@ class Reachability:
                 self._outbox.send(process_id, Probe(is_reply=False))
 
     def _has_cut_link(self, process_id: ProcessId) -> bool:
+        """Each failed redial marks the peer dead until its next heartbeat, so only a reply ends a known cut."""
         peer = self._membership.get_peer(process_id)
         deadline = self._unanswered_since[process_id] + PROBE_TIMEOUT_SECONDS * self._outbox.timeout_factor
-        return peer is not None and peer.is_alive and peer.heartbeat_time > deadline
+        is_known_cut = process_id in self.cut_link_ids
+        return peer is not None and (peer.is_alive or is_known_cut) and peer.heartbeat_time > deadline
 
     def _extend_sampling(self) -> None:
         """Probe other routers for a while, to learn which ones are beyond the partition."""
