@@ -38,7 +38,8 @@ One silent holder can give a copy to another silent router, and confirm a deleti
 ledger for as long as one other holder and any other known router are silent. It may not know that router, but it knows the
 segment's first members. So while two of those are silent and not retired, a deletion is not confirmed.
 
-A holder that `nobleflow drain` has retired never answers. The catalog lists those. If only their answers are missing, the
+A holder that `nobleflow drain` has retired never answers. The catalog lists those, and holders report them in their
+answers, so a new disk learns them. If only their answers are missing, the
 holder still asks the ledger, but serves without it during an outage.
 
 | Option | Verdict |

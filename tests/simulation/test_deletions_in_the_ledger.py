@@ -9,6 +9,7 @@ from nobleflow.protocol.identifiers import parse_receipt
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.memory_storage import MemoryDisk
 from tests.simulation.test_graceful_exits import stop_gracefully
 
 
@@ -185,6 +186,28 @@ def test_deletion_is_confirmed_with_one_first_member_retired_and_one_down():
     cluster.advance_time(10)
 
     assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+
+
+def test_new_disks_learn_of_retired_first_members_that_gossip_has_forgotten():
+    cluster, deleted, kept = store_two_streams(5)
+    deleting, *lost_routers = list_holder_routers(cluster, deleted)
+    for router in lost_routers:
+        retire_router(cluster, router)
+    for router in cluster.routers:
+        router.kill()
+    for router in cluster.routers:
+        router.start()
+    cluster.advance_time(5)
+    for router in cluster.routers:
+        router.kill()
+        router.disks[0] = MemoryDisk()
+        router.start()
+        cluster.advance_time(15)
+
+    assert query_stream(cluster, deleting, deleted) is None
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+    cluster.ledger.outage_started_at = cluster.events.now
+    assert query_stream(cluster, deleting, kept) is None
 
 
 @pytest.mark.parametrize("lost_role", ["one holder", "two non-holders"])

@@ -111,7 +111,7 @@ class ErasureRecovery:
 
     def receive_query(self, sender: ProcessId, query: ErasureQuery) -> None:
         self._detect_stall()
-        reply = ErasureReply(query.boot_id, [])
+        reply = ErasureReply(query.boot_id, [], retired_ids=self._store.catalog.retired_ids)
         for segment_id, trust in query.segments:
             if self._store.get_phase(segment_id) == "deleted":
                 self._context.send_message(sender, SegmentDeleted(segment_id))
@@ -124,6 +124,8 @@ class ErasureRecovery:
     def receive_reply(self, sender: ProcessId, reply: ErasureReply) -> None:
         if reply.querier_boot_id != self._context.member.boot_id:
             return
+        if set(reply.retired_ids).difference(self._store.catalog.retired_ids):
+            self._review_silent_holders(reply.retired_ids)
         sender_stale_ids = set(reply.stale_ids)
         for segment_id, trust, erasures in reply.segments:
             if self._has_copy(segment_id):
@@ -174,11 +176,12 @@ class ErasureRecovery:
             self._update_alive_peers(set())
             self._review_silent_holders()
 
-    def _review_silent_holders(self) -> None:
+    def _review_silent_holders(self, reported_retired_ids: Iterable[ProcessId] = ()) -> None:
         catalog = self._store.catalog
         segment_ids = *self._replicas, *catalog.markers
         silent_ids = {key for segment_id in segment_ids for key in self._list_silent_holders(segment_id)}
-        retired_ids = sorted(key for key in silent_ids if key in catalog.retired_ids or self._is_peer_retired(key))
+        known_retired_ids = {*catalog.retired_ids, *reported_retired_ids}
+        retired_ids = sorted(key for key in silent_ids if key in known_retired_ids or self._is_peer_retired(key))
         if retired_ids != catalog.retired_ids:
             catalog.retired_ids = retired_ids
             self._store.writer.write_catalog()

@@ -262,6 +262,8 @@ class ErasureReply(msgspec.Struct, array_like=True, gc=False, tag="jer"):
     segments: list[tuple[SegmentIdField, CopyTrust, Erasures]]
     stale_ids: list[SegmentIdField] = []
     """Those of `segments` whose deletions the sender may have missed too."""
+    retired_ids: list[ProcessIdField] = []
+    """The sender's `Catalog.retired_ids`, which gossip may have forgotten."""
 
 
 JournalMessage = (

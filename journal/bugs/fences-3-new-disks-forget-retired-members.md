@@ -1,0 +1,17 @@
+# fences-3: a healthy cluster refused DELETE after it forgot two drained members
+
+**Found by** an independent tester of the fixes to fences and deletions (a model).
+
+**How it showed.** Two of a segment's first members were drained. All other routers restarted together, and then got new
+disks one at a time. DELETE got 503 although `status` was healthy, and `drain` refused the unknown routers.
+
+**Cause.** The rule of [erasures-1](erasures-1-two-holders-serve-deleted-response.md) exempts the retired holders in the
+catalog. A new disk learned them only from gossip, which forgets them when all routers restart.
+
+**Fix.** `ErasureReply`, which every new copy needs before it is served, lists the sender's retired holders. The receiver
+stores those that are its own silent holders, and drops each once it is alive. Nothing else was tried.
+
+**Test.** `test_new_disks_learn_of_retired_first_members_that_gossip_has_forgotten`.
+
+**Cost.** One optional field in a message. A holder that missed the return of a drained router can report it as retired
+while it is silent again. The receivers then treat it as drained, with [that risk](fences-1-deletion-fails-after-a-drain.md).
