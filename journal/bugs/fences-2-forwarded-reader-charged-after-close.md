@@ -9,8 +9,12 @@ non-member, 7 paid for 35 to 89 tokens that they had not received.
 Each failed redial marked it dead until its next heartbeat, which dropped the route. A reader's only `Unsubscribe` then
 went to the cut link, and the stream ran until the subscription expired.
 
-**Fix.** A link that is known to be cut stays so until the peer answers a probe, or is no longer probed. Nothing else was tried.
+**Fix.** A link that is known to be cut stays so until the peer answers a probe, or is no longer probed.
+An `Unsubscribe` without a route selects one, as a search does.
 
-**Test.** `test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens`.
+**Other attempts.** The first fix only ignored the failed redials, and 2 of 17 closes still paid too much. A router's first
+search restarted the measurement of the leader's silence, which dropped the route too.
+
+**Test.** `test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens` and the two tests after it.
 
 **Cost.** If the leader dies while the link is cut, searches still send it their messages through a member.

@@ -48,13 +48,7 @@ def test_stream_continues_when_its_route_changes(reachable_index):
     assert response.process.router is non_member and (reachable_index or client.response is response)
 
 
-@pytest.mark.parametrize("delay_seconds", [0.05, 0.1, 0.15, 0.2])
-def test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens(delay_seconds):
-    cluster, client, members, non_member = start_stream_with_cut_link()
-    client.connect(non_member)
-    cluster.advance_time(5)
-    non_member.processes[0].handle_link_reset(members[0].processes[0].info.process_id)
-    cluster.advance_time(delay_seconds)
+def assert_close_ends_charges(cluster, client):
     client.disconnect()
     cluster.advance_time(4)
     cluster.network.blocked_links.clear()
@@ -62,3 +56,38 @@ def test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens
     cluster.advance_time(5)
 
     assert 0 <= cluster.ledger.get_record(client.receipt).charged - len(client.token_ids) <= 1
+
+
+@pytest.mark.parametrize("delay_seconds", [0.05, 0.1, 0.15, 0.2])
+def test_reader_that_closes_after_a_failed_redial_is_charged_for_no_later_tokens(delay_seconds):
+    cluster, client, members, non_member = start_stream_with_cut_link()
+    client.connect(non_member)
+    cluster.advance_time(5)
+    non_member.processes[0].handle_link_reset(members[0].processes[0].info.process_id)
+    cluster.advance_time(delay_seconds)
+
+    assert_close_ends_charges(cluster, client)
+
+
+def test_first_search_after_a_failed_redial_keeps_a_known_cut_link():
+    cluster, client, members, non_member = start_stream_with_cut_link()
+    process, leader_id = non_member.processes[0], members[0].processes[0].info.process_id
+    reachability = process.core._forwarder._reachability
+    reachability._list_failing_ids = lambda: [leader_id]
+    cluster.run_until(lambda: reachability.cut_link_ids == [leader_id])
+    process.handle_link_reset(leader_id)
+    cluster.isolate_router(non_member)  # No later heartbeat arrives.
+    cluster.advance_time(0.5)
+    reachability.watch_members(client.receipt)
+    cluster.advance_time(0.2)
+
+    assert leader_id in reachability.cut_link_ids
+
+
+def test_close_selects_a_route_if_the_previous_one_was_dropped():
+    cluster, client, _, non_member = start_stream_with_cut_link()
+    client.connect(non_member)
+    cluster.advance_time(5)
+    non_member.processes[0].core._forwarder._request_routes.clear()
+
+    assert_close_ends_charges(cluster, client)

@@ -158,7 +158,7 @@ class Reachability:
         remote_ids = [member_id for member_id in member_ids if member_id != self._outbox.local_id]
         self._requested_ids.update(remote_ids)
         for member_id in remote_ids:
-            is_new = member_id not in self._watched_until
+            is_new = member_id not in self._watched_until and member_id not in self.cut_link_ids
             if is_new and (peer := self._membership.get_peer(member_id)) and not peer.is_alive:
                 # Gossip's verdict stands for a short silence, which decides nothing while peers are slow.
                 self._unanswered_since[member_id] = self._read_at - 2 * PROBE_TIMEOUT_SECONDS

@@ -7,7 +7,7 @@ from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.router.core_pacing import Batches
-from nobleflow.streams.messages import Query, ReaderMessage, SourceMessage, Subscribe
+from nobleflow.streams.messages import Query, ReaderMessage, SourceMessage, Subscribe, Unsubscribe
 
 _READER_TYPES = frozenset(get_args(ReaderMessage))
 _SOURCE_TYPES = frozenset(get_args(SourceMessage))
@@ -58,8 +58,8 @@ class Forwarder:
             if not messages:
                 continue
             candidate_ids = [source_id, routes.pop(source_id, source_id)]  # Each is probed while it is in this list.
-            if search := next((message for message in messages if isinstance(message, Subscribe | Query)), None):
-                candidate_ids += self._outbox.find_members(search.receipt)
+            if request := next((item for item in messages if isinstance(item, Subscribe | Unsubscribe | Query)), None):
+                candidate_ids += self._outbox.find_members(request.receipt)
             if reachable_ids := reachability.list_reachable_peers(candidate_ids):
                 routes[source_id] = reachable_ids[0]
 
